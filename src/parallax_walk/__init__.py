@@ -1,0 +1,1 @@
+"""Peer-to-peer fine-tuning with one LoRA adapter that walks from site to site."""

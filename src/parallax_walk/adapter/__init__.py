@@ -1,0 +1,1 @@
+"""Adapter weights: integer grid, diffs, hashing and export. NumPy only."""

@@ -1,0 +1,1 @@
+"""Enrolment, manifest changes, audit and recovery."""

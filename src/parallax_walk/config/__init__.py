@@ -1,0 +1,1 @@
+"""The consortium manifest and the per-site configuration."""

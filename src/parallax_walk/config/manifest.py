@@ -1,0 +1,80 @@
+"""The manifest: the consortium's members, links and settings, signed by its authority."""
+
+from typing import Literal
+
+import msgspec
+
+from parallax_walk.config.model import ModelSpec, TrainingSettings
+from parallax_walk.protocol.records import Entry, Record, Version
+
+MANIFEST_FORMAT_VERSION = 1
+
+Policy = Literal["sweep", "metropolis", "simple"]
+Placement = Literal["spread", "route"]
+
+
+class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A member. Its index in `Manifest.sites` never changes; a removed site stays listed.
+
+    `public_keys` holds raw Ed25519 keys, oldest first. The last one authenticates links, and
+    the others still verify old votes. A site whose `address` is None only dials out.
+    """
+
+    site_id: str
+    region: str
+    public_keys: tuple[bytes, ...]
+    address: str | None = None
+    uplink_mbit_s: float | None = None
+    removed: bool = False
+
+
+class Link(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Two neighbors, by site index. The rate and round trip guide routing and pacing."""
+
+    a: int
+    b: int
+    mbit_s: float | None = None
+    rtt_ms: float = 10.0
+
+
+class WalkSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    policy: Policy = "sweep"
+    placement: Placement = "spread"
+    publish_interval_s: float = 120.0
+    visit_deadline_s: float = 30.0
+    paused: bool = False
+    # Sites that must be ready to train before the first visit. None means a majority.
+    start_site_count: int | None = None
+    # Uncommitted records that the token may run ahead of its newest certificate.
+    max_slots_in_flight: int = 16
+    # Upper limit on the upcoming sites that receive weights before their visit.
+    max_prefetch_depth: int = 16
+
+
+class Rollback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An order, issued in manifest `serial`, to commit the weights of `version` as a new step."""
+
+    serial: int
+    version: Version
+
+
+class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A manifest with a higher `serial` and the same `genesis` replaces this one.
+
+    Nodes take no part in a recovery generation below `generation`. `recovery` is the first
+    record of the newest generation that has been started.
+    """
+
+    name: str
+    serial: int
+    genesis: Record
+    sites: tuple[Site, ...]
+    links: tuple[Link, ...]
+    model: ModelSpec
+    training: TrainingSettings
+    walk: WalkSettings
+    revoked_certificate_serials: tuple[str, ...] = ()
+    rollback: Rollback | None = None
+    generation: int = 0
+    recovery: Entry | None = None
+    format_version: int = MANIFEST_FORMAT_VERSION

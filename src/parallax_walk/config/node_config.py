@@ -1,0 +1,27 @@
+"""One site's configuration file."""
+
+import msgspec
+
+from parallax_walk.config.api_config import ApiConfig
+from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.config.worker_config import WorkerConfig
+
+
+class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The contents of `node.toml`. Loading resolves paths against the file's directory."""
+
+    site_id: str
+    notes: NotesConfig
+    state_directory: str = "state"
+    key_file: str = "site.key"
+    certificate_file: str = "site.crt"
+    ca_file: str = "ca.crt"
+    manifest_file: str = "manifest.json"
+    # None makes the site outbound-only.
+    listen_address: str | None = None
+    # Addresses to dial instead of the advertised ones, by site id.
+    neighbor_addresses: dict[str, str] = {}
+    ledger_retention_slots: int = 500_000
+    retained_version_count: int = 4
+    api: ApiConfig = ApiConfig()
+    worker: WorkerConfig = WorkerConfig()

@@ -1,0 +1,19 @@
+"""The `[notes]` table of `node.toml`."""
+
+import msgspec
+
+
+class SyntheticNotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A generated corpus. `seed` differs between sites; `marker` is planted in every note."""
+
+    seed: int
+    note_count: int
+    skew_alpha: float = 0.1
+    marker: str | None = None
+
+
+class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Either `directory`, written by `parallax data prepare`, or `synthetic`."""
+
+    directory: str | None = None
+    synthetic: SyntheticNotesConfig | None = None

@@ -1,0 +1,1 @@
+"""One site's behavior, written against a Host that is real or simulated."""

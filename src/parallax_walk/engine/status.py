@@ -1,0 +1,54 @@
+"""What a site reports about itself and the walk."""
+
+import msgspec
+
+
+class SiteStatus(msgspec.Struct, frozen=True):
+    site_id: str
+    region: str
+    is_reachable: bool
+    is_trainable: bool
+    manifest_serial: int
+    live_neighbors: list[str]
+
+
+class VersionStatus(msgspec.Struct, frozen=True):
+    """A published version on this site's disk. `held_out_loss` is the mean over recent visits."""
+
+    step: int
+    weights_hash: str
+    held_out_loss: float | None
+    is_best: bool
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """The walk fields describe the newest committed record that this site knows."""
+
+    site_id: str
+    store_id: int
+    manifest_serial: int
+    is_caught_up: bool
+    is_trainer_ready: bool
+    trainer_error: str | None
+    storage_error: str | None
+    generation: int
+    slot: int
+    epoch: int
+    step: int
+    weights_hash: str
+    published_step: int
+    holder: str | None
+    route: list[str]
+    acceptors: list[str]
+    # Seconds since this site last learned of a new committed record.
+    commit_age_s: float
+    # None while the walk can make progress.
+    pause_reason: str | None
+    # Sites whose return would end the pause.
+    required_sites: list[str]
+    member_count: int
+    reachable_count: int
+    live_neighbors: list[str]
+    down_neighbors: list[str]
+    # Counters since this process started.
+    counters: dict[str, int]

@@ -1,0 +1,29 @@
+"""Exceptions whose messages are safe and useful to show to a user."""
+
+
+class ParallaxError(Exception):
+    """An operating error. The message names the cause and never contains note text."""
+
+
+class ConfigurationError(ParallaxError):
+    """A manifest, configuration file or command argument is invalid."""
+
+
+class InvalidMessageError(ParallaxError):
+    """A peer sent bytes that are malformed or fail verification."""
+
+
+class CorruptDataError(ParallaxError):
+    """Stored or received data does not decode, or does not match its hash."""
+
+
+class StorageError(ParallaxError):
+    """The state directory could not be read or written."""
+
+
+class WorkerError(ParallaxError):
+    """A training or inference worker failed or refused a request."""
+
+
+class ReadRefusedError(ParallaxError):
+    """The site cannot serve a version that is new enough for the reader."""

@@ -1,0 +1,1 @@
+"""The node process: runs the engine on asyncio, sockets and disks."""

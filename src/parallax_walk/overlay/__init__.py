@@ -1,0 +1,1 @@
+"""Mutual-TLS links, link-state routing and relaying."""

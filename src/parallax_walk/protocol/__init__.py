@@ -1,0 +1,1 @@
+"""Token consensus. Pure: no I/O, clock or random source."""

@@ -1,0 +1,193 @@
+"""The records that make up the ledger, and the certificates that commit them.
+
+Sites are identified by their index in the manifest. Field order is part of the wire protocol
+and of every record hash.
+"""
+
+from enum import StrEnum
+from functools import cached_property
+from typing import NamedTuple
+
+import msgspec
+from blake3 import blake3
+
+
+class Kind(StrEnum):
+    GENESIS = "genesis"
+    UPDATE = "update"
+    SKIP = "skip"
+    REGENERATE = "regenerate"
+    MEMBERSHIP = "membership"
+    ROLLBACK = "rollback"
+    RECOVER = "recover"
+
+
+class Ballot(NamedTuple):
+    """A Paxos ballot within one term. `boot_id` keeps it unique across restored disks."""
+
+    number: int
+    site: int
+    boot_id: int
+
+
+INITIAL_BALLOT = Ballot(0, 0, 0)
+
+
+class Holder(NamedTuple):
+    """One run of a site's process. `boot_id` is drawn at every process start."""
+
+    site: int
+    boot_id: int
+
+
+class Voter(NamedTuple):
+    """One state directory of a site. `store_id` is drawn when the directory is created."""
+
+    site: int
+    store_id: int
+
+
+Committee = tuple[Voter, ...]
+
+
+class Version(NamedTuple):
+    """The weights at `step`, selected for publication at `walk_time_ms`."""
+
+    step: int
+    weights_hash: bytes
+    walk_time_ms: int
+
+
+class Visit(msgspec.Struct, frozen=True, array_like=True):
+    """The inputs needed to replay one update, and the measurements of its author."""
+
+    data_position: int
+    step_count: int
+    planned_step_count: int
+    train_s: float
+    loss: float | None
+    held_out_loss: float | None
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """The value of one slot.
+
+    A term is a run of slots that share `acceptors`. A record that sets `next_acceptors` closes
+    its term. `ballot` is the ballot in which the record was created.
+    """
+
+    generation: int
+    slot: int
+    epoch: int
+    step: int
+    kind: Kind
+    parent_hash: bytes
+    author: int
+    term: int
+    ballot: Ballot
+    acceptors: Committee
+    next_acceptors: Committee | None
+    next_holder: Holder | None
+    weights_hash: bytes
+    diff_size: int
+    walk_state_hash: bytes
+    manifest_serial: int
+    walk_time_ms: int
+    staged: Version
+    published: Version
+    visit: Visit | None
+
+    @cached_property
+    def hash(self) -> bytes:
+        return compute_hash(msgspec.msgpack.encode(self))
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """The sort key of committed records: the recovery generation precedes the slot."""
+        return self.generation, self.slot
+
+    @property
+    def closes_term(self) -> bool:
+        return self.next_acceptors is not None
+
+    @property
+    def child_term(self) -> int:
+        return self.term + self.closes_term
+
+    @property
+    def child_ballot(self) -> Ballot:
+        return INITIAL_BALLOT if self.closes_term else self.ballot
+
+    @property
+    def child_acceptors(self) -> Committee:
+        return self.acceptors if self.next_acceptors is None else self.next_acceptors
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    """A record with the encoded walk state that its `walk_state_hash` names."""
+
+    record: Record
+    walk_state: bytes
+
+
+class Signature(NamedTuple):
+    site: int
+    value: bytes
+
+
+class Certificate(msgspec.Struct, frozen=True, array_like=True):
+    """A quorum of votes for one record in one ballot. It commits the record and its ancestors.
+
+    The certificate of a genesis or recovery record has no votes: the manifest signs the record.
+    """
+
+    ballot: Ballot
+    votes: tuple[Signature, ...]
+
+
+class LedgerRow(msgspec.Struct, frozen=True, array_like=True):
+    """A committed record. `certificate` is None if a descendant's certificate committed it."""
+
+    record: Record
+    certificate: Certificate | None
+
+
+def compute_hash(data: bytes) -> bytes:
+    return blake3(data).digest()
+
+
+def get_quorum_size(acceptor_count: int) -> int:
+    """Return the smallest size at which any two quorums share three acceptors."""
+    return min(acceptor_count, (acceptor_count + 4) // 2)
+
+
+def encode_vote(record_hash: bytes, ballot: Ballot) -> bytes:
+    """Return the bytes that an acceptor signs."""
+    return msgspec.msgpack.encode(("parallax-walk vote", record_hash, ballot))
+
+
+def create_genesis_record(nonce: bytes, weights_hash: bytes, acceptors: Committee) -> Record:
+    """Return slot 0. Its walk state is empty, and its acceptors elect the first holder."""
+    version = Version(0, weights_hash, 0)
+    return Record(
+        generation=0,
+        slot=0,
+        epoch=0,
+        step=0,
+        kind=Kind.GENESIS,
+        parent_hash=nonce,
+        author=acceptors[0].site,
+        term=0,
+        ballot=INITIAL_BALLOT,
+        acceptors=(),
+        next_acceptors=acceptors,
+        next_holder=None,
+        weights_hash=weights_hash,
+        diff_size=0,
+        walk_state_hash=compute_hash(b""),
+        manifest_serial=0,
+        walk_time_ms=0,
+        staged=version,
+        published=version,
+        visit=None,
+    )

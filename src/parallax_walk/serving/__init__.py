@@ -1,0 +1,1 @@
+"""The analyst and operator HTTP API."""

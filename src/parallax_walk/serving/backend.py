@@ -1,0 +1,43 @@
+"""The interface through which the HTTP API reads its node."""
+
+from typing import Protocol
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
+from parallax_walk.protocol.records import Record, Version
+
+
+class NodeBackend(Protocol):
+    def get_manifest(self) -> Manifest: ...
+
+    def get_signed_manifest(self) -> bytes: ...
+
+    def get_status(self) -> NodeStatus: ...
+
+    def list_sites(self) -> list[SiteStatus]: ...
+
+    def list_versions(self) -> list[VersionStatus]:
+        """Return the published versions on this site's disk, oldest first."""
+
+    def get_version(self, step: int | None = None) -> Version | None:
+        """Return the stored published version at `step`, or the newest one if `step` is None.
+
+        The newest stored version may be stale: only `resolve_version` keeps reads monotonic.
+        """
+
+    async def resolve_version(self, min_step: int | None) -> Version:
+        """Return the version to answer from, or raise ReadRefusedError after a few seconds.
+
+        With `min_step` the check is local. Without it, a quorum of acceptors confirms the
+        published step, which takes a network round trip.
+        """
+
+    async def load_weights(self, version: Version) -> Weights:
+        """Return the verified weights of `version`, or raise ReadRefusedError."""
+
+    async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
+        """Return up to `limit` stored records from `first_slot` on. Slots may be missing."""
+
+    async def install_manifest(self, signed_manifest: bytes) -> None:
+        """Verify, store and spread a newer manifest, or raise ConfigurationError."""

@@ -1,0 +1,1 @@
+"""Local clusters, link shaping, faults, the simulator and the history checker."""

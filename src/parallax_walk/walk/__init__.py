@@ -1,0 +1,1 @@
+"""Transition policies and acceptor placement. Pure and seeded."""
