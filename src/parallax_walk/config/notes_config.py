@@ -4,12 +4,16 @@ import msgspec
 
 
 class SyntheticNotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A generated corpus. `seed` differs between sites; `marker` is planted in every note."""
+    """A generated corpus. `seed` differs between sites; `marker` is planted in every note.
+
+    Sites with the same `topic_region` share most of their specialty distribution.
+    """
 
     seed: int
     note_count: int
     skew_alpha: float = 0.1
     marker: str | None = None
+    topic_region: str | None = None
 
 
 class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
