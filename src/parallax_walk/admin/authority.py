@@ -1,0 +1,130 @@
+"""The authority directory: the CA key and everything that it has signed.
+
+ca.key, ca.crt                   the root, never replaced
+manifests/SERIAL.json            every signed manifest, each written once
+manifest.json                    a copy of the newest one, to hand to sites
+certificates/SITE_ID/SERIAL.crt  every issued certificate
+certificates/SITE_ID.crt         a copy of the site's newest one, to hand to the site
+"""
+
+from datetime import timedelta
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from parallax_walk.admin import certificates
+from parallax_walk.admin.files import write_file
+from parallax_walk.config.keys import (
+    get_certificate_serial,
+    get_common_name,
+    get_public_key,
+    load_certificate,
+    load_private_key,
+)
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.signed_manifest import check_successor, sign_manifest, verify_manifest
+from parallax_walk.errors import ConfigurationError
+
+
+class Authority:
+    """Only the methods that sign read `ca.key`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.ca_file = directory / "ca.crt"
+        self.manifest_file = directory / "manifest.json"
+        if not self.ca_file.exists():
+            raise ConfigurationError(
+                f"{directory} is not an authority directory: it has no ca.crt; "
+                "pass --authority, or run `parallax consortium init`"
+            )
+        self.ca_certificate = load_certificate(self.ca_file)
+
+    @classmethod
+    def create(cls, directory: Path) -> "Authority":
+        """Create the root in `directory`, or open the root that is already there."""
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        key_file, ca_file = directory / "ca.key", directory / "ca.crt"
+        if not ca_file.exists():
+            if not key_file.exists():
+                pem = certificates.encode_private_key(Ed25519PrivateKey.generate())
+                write_file(key_file, pem, mode=0o600, overwrite=False)
+            certificate = certificates.create_ca_certificate(load_private_key(key_file))
+            write_file(ca_file, certificates.encode_certificate(certificate), overwrite=False)
+        return cls(directory)
+
+    @cached_property
+    def ca_key(self) -> Ed25519PrivateKey:
+        key = load_private_key(self.directory / "ca.key")
+        if key.public_key() != get_public_key(self.ca_certificate):
+            raise ConfigurationError(f"ca.key in {self.directory} is not the key of ca.crt")
+        return key
+
+    def has_manifest(self) -> bool:
+        return bool(self._list_manifest_files())
+
+    def read_signed_manifest(self) -> bytes:
+        """Return the newest signed manifest."""
+        paths = self._list_manifest_files()
+        if not paths:
+            raise ConfigurationError(
+                f"{self.directory} has no manifest; run `parallax consortium init`"
+            )
+        return paths[-1].read_bytes()
+
+    def load_manifest(self) -> Manifest:
+        return self.verify_manifest(self.read_signed_manifest())
+
+    def verify_manifest(self, signed: bytes) -> Manifest:
+        return verify_manifest(signed, certificates.encode_certificate(self.ca_certificate))
+
+    def sign_genesis(self, manifest: Manifest) -> None:
+        if self.has_manifest():
+            raise ConfigurationError(
+                f"{self.directory} already has a manifest; genesis is signed only once"
+            )
+        self._store_manifest(manifest.serial, sign_manifest(manifest, self.ca_key))
+
+    def sign_successor(self, changed: Manifest) -> Manifest:
+        """Sign `changed`, an edited copy of the newest manifest, with the next serial."""
+        successor = msgspec.structs.replace(changed, serial=changed.serial + 1)
+        check_successor(self.load_manifest(), successor)
+        self._store_manifest(successor.serial, sign_manifest(successor, self.ca_key))
+        return successor
+
+    def create_certificate(
+        self,
+        site_id: str,
+        public_key: Ed25519PublicKey,
+        validity: timedelta = certificates.DEFAULT_SITE_VALIDITY,
+    ) -> Path:
+        """Issue and archive a certificate, and return the file to hand to the site."""
+        certificate = certificates.create_site_certificate(
+            site_id, public_key, self.ca_key, self.ca_certificate, validity
+        )
+        pem = certificates.encode_certificate(certificate)
+        archive_directory = self.directory / "certificates" / site_id
+        write_file(archive_directory / f"{get_certificate_serial(certificate)}.crt", pem)
+        write_file(self.get_certificate_file(site_id), pem)
+        return self.get_certificate_file(site_id)
+
+    def get_certificate_file(self, site_id: str) -> Path:
+        return self.directory / "certificates" / f"{site_id}.crt"
+
+    def list_certificates(self, site_id: str) -> list[x509.Certificate]:
+        """Return every certificate issued to `site_id`."""
+        paths = sorted((self.directory / "certificates" / site_id).glob("*.crt"))
+        issued = map(load_certificate, paths)
+        return [certificate for certificate in issued if get_common_name(certificate) == site_id]
+
+    def _list_manifest_files(self) -> list[Path]:
+        """Return the archived manifests, oldest first."""
+        return sorted((self.directory / "manifests").glob("[0-9]" * 8 + ".json"))
+
+    def _store_manifest(self, serial: int, signed: bytes) -> None:
+        # The exclusive write prevents two commands from signing different manifests as `serial`.
+        write_file(self.directory / "manifests" / f"{serial:08d}.json", signed, overwrite=False)
+        write_file(self.manifest_file, signed)

@@ -1,0 +1,33 @@
+"""Network addresses as they are written in configuration files."""
+
+import ipaddress
+import re
+
+from parallax_walk.errors import ConfigurationError
+
+_ADDRESS_PATTERN = re.compile(
+    r"(?:\[(?P<ipv6>[^\]]+)\]|(?P<host>[A-Za-z0-9_][A-Za-z0-9_.-]{0,252})):(?P<port>[0-9]{1,5})"
+)
+
+
+def parse_address(text: str) -> tuple[str, int]:
+    """Return the host, without brackets, and the port. Port 0 lets a listener pick a port."""
+    match = _ADDRESS_PATTERN.fullmatch(text)
+    if match is None:
+        raise ConfigurationError(
+            f"address {text!r} must be HOST:PORT, such as 192.0.2.1:7400, "
+            "[2001:db8::1]:7400 or node.example.org:7400"
+        )
+    host, port = match["ipv6"] or match["host"], int(match["port"])
+    if port > 65535:
+        raise ConfigurationError(f"address {text!r} has a port above 65535")
+    try:
+        if match["ipv6"]:
+            ipaddress.IPv6Address(host)
+        elif host.replace(".", "").isdigit():
+            ipaddress.IPv4Address(host)
+        else:
+            host.encode("idna")
+    except ValueError as error:
+        raise ConfigurationError(f"address {text!r} has an invalid host: {error}") from None
+    return host, port

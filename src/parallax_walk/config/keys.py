@@ -1,0 +1,57 @@
+"""Loads Ed25519 keys and X.509 certificates. A site uses one key for TLS and for its votes."""
+
+import stat
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from parallax_walk.config.loading import read_text_file
+from parallax_walk.errors import ConfigurationError
+
+
+def load_private_key(path: Path | str) -> Ed25519PrivateKey:
+    """Return the key in `path`. Raise ConfigurationError if other users can access the file."""
+    path = Path(path)
+    pem = read_text_file(path).encode()
+    mode = stat.S_IMODE(path.stat().st_mode)
+    if mode & 0o077:
+        raise ConfigurationError(
+            f"private key {path} has mode {mode:03o}, which gives other users access; "
+            f"run `chmod 600 {path}`"
+        )
+    try:
+        key = load_pem_private_key(pem, password=None)
+    except (ValueError, TypeError):
+        raise ConfigurationError(f"{path} is not an unencrypted PEM private key") from None
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ConfigurationError(f"{path} is not an Ed25519 key")
+    return key
+
+
+def load_certificate(path: Path | str) -> x509.Certificate:
+    try:
+        return x509.load_pem_x509_certificate(read_text_file(Path(path)).encode())
+    except ValueError:
+        raise ConfigurationError(f"{path} is not a PEM certificate") from None
+
+
+def get_public_key(subject: x509.Certificate | x509.CertificateSigningRequest) -> Ed25519PublicKey:
+    key = subject.public_key()
+    if not isinstance(key, Ed25519PublicKey):
+        raise ConfigurationError(f"the key of {subject.subject.rfc4514_string()} is not Ed25519")
+    return key
+
+
+def get_common_name(subject: x509.Certificate | x509.CertificateSigningRequest) -> str:
+    """Return the subject's common name, which is the site id in a site's certificate."""
+    attributes = subject.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    if len(attributes) != 1:
+        raise ConfigurationError(f"expected 1 common name in the subject, got {len(attributes)}")
+    return str(attributes[0].value)
+
+
+def get_certificate_serial(certificate: x509.Certificate) -> str:
+    """Return the serial number as `Manifest.revoked_certificate_serials` lists it."""
+    return f"{certificate.serial_number:x}"

@@ -1,0 +1,84 @@
+"""Reads and writes TOML configuration files."""
+
+import os
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from parallax_walk.config.addresses import parse_address
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import ConfigurationError
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+# A string field of NodeConfig, at any depth, is a path if its name has one of these suffixes.
+_PATH_SUFFIXES = ("directory", "_file", "_socket", "_path")
+
+
+def read_text_file(path: Path) -> str:
+    """Return the contents of a UTF-8 file, without a byte-order mark."""
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError:
+        raise ConfigurationError(f"{path} is not UTF-8 text; save it as UTF-8") from None
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
+
+
+def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
+    text = read_text_file(path)
+    try:
+        return msgspec.toml.decode(text, type=struct_type)
+    except (msgspec.DecodeError, ConfigurationError, RecursionError) as error:
+        raise ConfigurationError(f"{path}: {error}") from None
+
+
+def load_node_config(path: Path | str) -> NodeConfig:
+    """Return the validated configuration, with every path resolved against the file."""
+    path = Path(path)
+    config = load_toml(path, NodeConfig)
+    try:
+        _validate_node_config(config)
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{path}: {error}") from None
+    return _resolve_paths(config, path.absolute().parent)
+
+
+def write_node_config(path: Path | str, config: NodeConfig) -> None:
+    Path(path).write_bytes(msgspec.toml.encode(_drop_none_values(msgspec.to_builtins(config))))
+
+
+def _validate_node_config(config: NodeConfig) -> None:
+    addresses = (
+        config.listen_address,
+        config.api.listen_address,
+        *config.neighbor_addresses.values(),
+    )
+    for address in addresses:
+        if address is not None:
+            parse_address(address)
+    if (config.notes.directory is None) == (config.notes.synthetic is None):
+        raise ConfigurationError("[notes] must set exactly one of `directory` and `synthetic`")
+    for name in ("ledger_retention_slots", "retained_version_count"):
+        if getattr(config, name) < 1:
+            raise ConfigurationError(f"{name} must be at least 1, got {getattr(config, name)}")
+
+
+def _resolve_paths(config: StructT, base_directory: Path) -> StructT:
+    changes: dict[str, Any] = {}
+    for name, value in msgspec.structs.asdict(config).items():
+        if isinstance(value, msgspec.Struct):
+            changes[name] = _resolve_paths(value, base_directory)
+        elif isinstance(value, str) and name.endswith(_PATH_SUFFIXES):
+            changes[name] = str(base_directory / os.path.expanduser(value))
+    return msgspec.structs.replace(config, **changes)
+
+
+def _drop_none_values(table: dict[str, Any]) -> dict[str, Any]:
+    """Return `table` without its None values, which TOML cannot represent."""
+    return {
+        name: _drop_none_values(value) if isinstance(value, dict) else value
+        for name, value in table.items()
+        if value is not None
+    }

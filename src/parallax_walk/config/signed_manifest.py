@@ -1,0 +1,111 @@
+"""The signed manifest file: a JSON envelope around the manifest and the authority's signature.
+
+The signature covers the manifest's JSON text without insignificant whitespace, never a
+re-encoding of the decoded value. A file therefore stays valid when its line endings change, and
+when a later release adds fields with defaults.
+"""
+
+import codecs
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from parallax_walk.config.keys import get_public_key
+from parallax_walk.config.manifest import MANIFEST_FORMAT_VERSION, Manifest
+from parallax_walk.config.manifest_validation import validate_manifest
+from parallax_walk.errors import ConfigurationError
+
+MAX_SIGNED_MANIFEST_BYTES = 16 * 2**20
+
+_SIGNATURE_CONTEXT = b"parallax-walk manifest\n"
+
+
+class _Envelope(msgspec.Struct, frozen=True):
+    format_version: int
+    signature: bytes
+    manifest: msgspec.Raw
+
+
+def sign_manifest(manifest: Manifest, ca_key: Ed25519PrivateKey) -> bytes:
+    """Return the contents of `manifest.json`. An invalid manifest raises ConfigurationError."""
+    validate_manifest(manifest)
+    body = msgspec.json.encode(manifest)
+    _decode_manifest(body)
+    signature = ca_key.sign(_SIGNATURE_CONTEXT + body)
+    envelope = _Envelope(manifest.format_version, signature, msgspec.Raw(body))
+    return msgspec.json.format(msgspec.json.encode(envelope), indent=1) + b"\n"
+
+
+def verify_manifest(signed: bytes, ca_certificate_pem: bytes) -> Manifest:
+    if len(signed) > MAX_SIGNED_MANIFEST_BYTES:
+        raise ConfigurationError(
+            f"the manifest has {len(signed)} bytes; the limit is {MAX_SIGNED_MANIFEST_BYTES}"
+        )
+    try:
+        ca_certificate = x509.load_pem_x509_certificate(ca_certificate_pem)
+    except ValueError:
+        raise ConfigurationError("the CA certificate is not a PEM certificate") from None
+    try:
+        envelope = msgspec.json.decode(signed.removeprefix(codecs.BOM_UTF8), type=_Envelope)
+        body = msgspec.json.format(bytes(envelope.manifest), indent=-1)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ConfigurationError(f"the file is not a signed manifest: {error}") from None
+    if envelope.format_version != MANIFEST_FORMAT_VERSION:
+        raise ConfigurationError(
+            f"the manifest has format version {envelope.format_version}; "
+            f"this release reads version {MANIFEST_FORMAT_VERSION}"
+        )
+    try:
+        get_public_key(ca_certificate).verify(envelope.signature, _SIGNATURE_CONTEXT + body)
+    except InvalidSignature:
+        raise ConfigurationError(
+            "the manifest's signature is invalid: the file was edited, or another CA signed it"
+        ) from None
+    return _decode_manifest(body)
+
+
+def check_successor(old: Manifest, new: Manifest) -> None:
+    """Raise ConfigurationError unless `new` may replace `old`. Serials may be skipped."""
+    if new.genesis != old.genesis:
+        raise ConfigurationError("the manifest has another genesis record")
+    if new.model != old.model:
+        raise ConfigurationError("the manifest changes the model, which is fixed at genesis")
+    if new.serial <= old.serial:
+        raise ConfigurationError(
+            f"manifest serial {new.serial} is not above the current serial {old.serial}"
+        )
+    if new.generation < old.generation:
+        raise ConfigurationError(
+            f"manifest generation {new.generation} is below the current generation {old.generation}"
+        )
+    if len(new.sites) < len(old.sites):
+        raise ConfigurationError(
+            f"the manifest lists {len(new.sites)} sites, fewer than the current {len(old.sites)}"
+        )
+    for index, (old_site, new_site) in enumerate(zip(old.sites, new.sites, strict=False)):
+        if new_site.site_id != old_site.site_id:
+            raise ConfigurationError(
+                f"site index {index} changes from {old_site.site_id} to {new_site.site_id}"
+            )
+        if new_site.public_keys[: len(old_site.public_keys)] != old_site.public_keys:
+            raise ConfigurationError(f"the manifest drops a public key of {old_site.site_id}")
+    if (
+        old.recovery is not None
+        and new.recovery != old.recovery
+        and (
+            new.recovery is None or new.recovery.record.generation <= old.recovery.record.generation
+        )
+    ):
+        raise ConfigurationError(
+            f"the manifest replaces the recovery record of generation "
+            f"{old.recovery.record.generation} without starting a later generation"
+        )
+
+
+def _decode_manifest(body: bytes) -> Manifest:
+    try:
+        return msgspec.json.decode(body, type=Manifest)
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"the manifest is invalid for this release: {error}") from None
