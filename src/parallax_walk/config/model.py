@@ -1,20 +1,132 @@
 """The base model, the adapter layout and the training settings that all sites share."""
 
+import math
+from typing import Literal
+
 import msgspec
+
+from parallax_walk.errors import ConfigurationError
+
+# The schedule is a staircase with this many levels per factor of two, because every change of
+# the learning rate moves the weights to another grid.
+_SCHEDULE_LEVELS_PER_OCTAVE = 4
 
 
 class TensorSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One LoRA factor, under the name that PEFT gives it in `adapter_model.safetensors`."""
+
     name: str
     shape: tuple[int, ...]
 
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def is_down_projection(self) -> bool:
+        """True for factor A, of shape (rank, width). Factor B has shape (width, rank)."""
+        return ".lora_A." in self.name
+
+
+class TinyArchitecture(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The dimensions of the built-in Llama, whose base weights follow from `ModelSpec.seed`."""
+
+    hidden_size: int
+    intermediate_size: int
+    layer_count: int
+    head_count: int
+
 
 class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The base model and the LoRA adapter on it. Fixed at genesis."""
+    """The base model and the LoRA adapter on it. Fixed at genesis.
+
+    `name` is a Hugging Face name or a directory, unless `tiny` is set. The flat weight array is
+    the concatenation of `tensors`, each in row-major order.
+    """
 
     name: str
     rank: int
     tensors: tuple[TensorSpec, ...]
+    alpha: float = 16.0
+    target_modules: tuple[str, ...] = ()
+    # True if the target modules store their weights transposed, as GPT-2 does.
+    fan_in_fan_out: bool = False
+    seed: int = 0
+    dtype: Literal["float32", "bfloat16"] = "float32"
+    revision: str | None = None
+    # BLAKE3 digests, in hexadecimal, of the weight, configuration and tokenizer files by name.
+    file_hashes: dict[str, str] = {}
+    tiny: TinyArchitecture | None = None
+
+    @property
+    def parameter_count(self) -> int:
+        return sum(tensor.size for tensor in self.tensors)
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a site does in one visit. The schedule runs on the shared step, which counts visits."""
+
     steps_per_visit: int = 4
+    batch_size: int = 4
+    sequence_length: int = 256
+    gradient_accumulation_steps: int = 1
+    # The root mean square change of a weight in one optimizer step.
+    learning_rate: float = 1e-3
+    # The grid step, in units of learning_rate * sqrt(steps_per_visit). A higher value gives
+    # smaller diffs and more rounding error: see journal/update-rounding.md.
+    grid_ratio: float = 1.5
+    warmup_steps: int = 0
+    # Cosine decay to final_learning_rate_ratio over this many steps after the warmup. 0 keeps
+    # the rate constant, which suits a walk with no planned end.
+    decay_steps: int = 0
+    final_learning_rate_ratio: float = 0.1
+    # Scales a site's steps by note_count / reference_note_count, within a factor of
+    # max_site_weight. It gives large corpora more influence, and is off because sites count
+    # equally by default. Set it when notes should count equally: see journal/optimizer.md.
+    reference_note_count: int | None = None
+    max_site_weight: float = 4.0
+
+    def __post_init__(self) -> None:
+        minimums = {
+            "steps_per_visit": 1,
+            "batch_size": 1,
+            "sequence_length": 2,
+            "gradient_accumulation_steps": 1,
+            "learning_rate": 1e-8,
+            "grid_ratio": 0.01,
+            "warmup_steps": 0,
+            "decay_steps": 0,
+            "final_learning_rate_ratio": 0.001,
+            "reference_note_count": 1,
+            "max_site_weight": 1,
+        }
+        for name, minimum in minimums.items():
+            value = getattr(self, name)
+            if value is not None and not minimum <= value < math.inf:
+                raise ConfigurationError(
+                    f"training.{name} must be finite and at least {minimum}, got {value}"
+                )
+
+    @property
+    def peak_grid_step(self) -> float:
+        return self.learning_rate * self.grid_ratio * math.sqrt(self.steps_per_visit)
+
+    def get_schedule_factor(self, step: int) -> float:
+        """Return the factor on the learning rate and the grid step for the visit after `step`."""
+        if step < self.warmup_steps:
+            factor = (step + 1) / self.warmup_steps
+        elif self.decay_steps:
+            progress = min(1.0, (step - self.warmup_steps) / self.decay_steps)
+            final = self.final_learning_rate_ratio
+            factor = final + (1 - final) * (1 + math.cos(math.pi * progress)) / 2
+        else:
+            return 1.0
+        level = round(math.log2(factor) * _SCHEDULE_LEVELS_PER_OCTAVE)
+        return 2.0 ** (level / _SCHEDULE_LEVELS_PER_OCTAVE)
+
+    def get_planned_step_count(self, note_count: int) -> int:
+        if self.reference_note_count is None:
+            return self.steps_per_visit
+        weight = note_count / self.reference_note_count
+        weight = min(self.max_site_weight, max(1 / self.max_site_weight, weight))
+        return max(1, round(self.steps_per_visit * weight))

@@ -1,0 +1,38 @@
+"""Writes weights in the directory layout that PEFT and vLLM load."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+from safetensors.numpy import save_file
+
+from parallax_walk.adapter.weights import Weights, split_tensors
+from parallax_walk.config.model import ModelSpec
+
+CONFIG_FILE_NAME = "adapter_config.json"
+WEIGHTS_FILE_NAME = "adapter_model.safetensors"
+
+
+def write_peft_adapter(directory: str | Path, weights: Weights, model: ModelSpec) -> None:
+    """Create `directory` if necessary, and write the float32 adapter and its configuration."""
+    tensors = {
+        tensor.name: view.astype(np.float32) * np.float32(weights.grid_step)
+        for tensor, view in split_tensors(weights.values, model)
+    }
+    config = {
+        "peft_type": "LORA",
+        "task_type": "CAUSAL_LM",
+        "base_model_name_or_path": model.name,
+        "revision": model.revision,
+        "r": model.rank,
+        "lora_alpha": model.alpha,
+        "lora_dropout": 0.0,
+        "target_modules": list(model.target_modules),
+        "fan_in_fan_out": model.fan_in_fan_out,
+        "bias": "none",
+        "inference_mode": True,
+    }
+    directory = Path(directory)
+    directory.mkdir(parents=True, exist_ok=True)
+    save_file(tensors, directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
+    (directory / CONFIG_FILE_NAME).write_text(json.dumps(config, indent=2) + "\n")
