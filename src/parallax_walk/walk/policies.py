@@ -1,0 +1,97 @@
+"""Maintains the route of upcoming holders under the selected transition policy."""
+
+from dataclasses import replace
+from random import Random
+
+from parallax_walk.config.manifest import Policy
+from parallax_walk.walk.state import ROUTE_LENGTH, WalkState
+from parallax_walk.walk.sweep import choose_sweep_site, create_site_mask
+from parallax_walk.walk.view import NetworkView
+
+
+def advance_walk(
+    state: WalkState, view: NetworkView, origin: int, policy: Policy, diff_bytes: int, seed: bytes
+) -> WalkState | None:
+    """Return the state after the visit of `origin`, which is `state.route[0]`.
+
+    None means that the walk must pause. It resumes with `repair_walk(..., drop_head=True)`.
+    """
+    return repair_walk(state, view, origin, policy, diff_bytes, seed, drop_head=True)
+
+
+def repair_walk(
+    state: WalkState,
+    view: NetworkView,
+    origin: int,
+    policy: Policy,
+    diff_bytes: int,
+    seed: bytes,
+    drop_head: bool,
+) -> WalkState | None:
+    """Return `state` with a full route of trainable sites, as seen from any site `origin`.
+
+    `drop_head` ends the turn of `state.route[0]` in its round. None means that no site is
+    trainable, or that the next visit would start a round without a reachable majority.
+    """
+    if not view.trainable:
+        return None
+    last_round = state.route_rounds[-1] if state.route else 0
+    planned = state.planned
+    route: list[int] = []
+    route_rounds: list[int] = []
+    for site, route_round in zip(
+        state.route[drop_head:], state.route_rounds[drop_head:], strict=True
+    ):
+        if site in view.trainable:
+            route.append(site)
+            route_rounds.append(route_round)
+        elif route_round == last_round:
+            # The site is pending again, and keeps its turn if it returns within the round.
+            planned &= ~(1 << site)
+
+    random = Random(b"%b %d %d %d" % (seed, state.round, origin, len(route)))
+    run_length = state.region_run_length
+    trainable_mask = create_site_mask(view.trainable)
+    while len(route) < ROUTE_LENGTH:
+        source = route[-1] if route else origin
+        # The baseline policies have no pending set: each of their visits is a round.
+        if policy != "sweep" or last_round == 0 or not trainable_mask & ~planned:
+            last_round += 1
+            planned = 0
+        if policy == "sweep":
+            pending = trainable_mask & ~planned
+            site = choose_sweep_site(view, source, pending, run_length, diff_bytes, random)
+        else:
+            site = _choose_neighbor(view, source, policy, random)
+        run_length = run_length + 1 if view.regions[site] == view.regions[source] else 1
+        planned |= 1 << site
+        route.append(site)
+        route_rounds.append(last_round)
+
+    if route_rounds[0] > state.round and 2 * len(view.reachable) <= len(view.members):
+        return None
+    return replace(
+        state,
+        route=tuple(route),
+        route_rounds=tuple(route_rounds),
+        planned=planned,
+        region_run_length=run_length,
+    )
+
+
+def _get_trainable_neighbors(view: NetworkView, site: int) -> list[int]:
+    return [edge.neighbor for edge in view.edges[site] if edge.neighbor in view.trainable]
+
+
+def _choose_neighbor(view: NetworkView, source: int, policy: Policy, random: Random) -> int:
+    """Take one `simple` or `metropolis` step. A rejected Metropolis step returns `source`."""
+    neighbors = _get_trainable_neighbors(view, source)
+    if not neighbors:
+        return random.choice(sorted(view.trainable))
+    site = random.choice(neighbors)
+    is_rejected = (
+        policy == "metropolis"
+        and source in view.trainable
+        and random.random() * len(_get_trainable_neighbors(view, site)) >= len(neighbors)
+    )
+    return source if is_rejected else site

@@ -1,0 +1,125 @@
+"""The part of the token that describes the walk: the route, the round and the data positions."""
+
+from dataclasses import dataclass, replace
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import zstandard
+
+from parallax_walk.errors import CorruptDataError
+
+ROUTE_LENGTH = 16
+MAX_SITE_COUNT = 1 << 16
+POSITION_SIZE = 8
+
+
+@dataclass(frozen=True, slots=True)
+class WalkState:
+    """`route[0]` holds the next slot, and `route_rounds[i]` is the round of `route[i]`.
+
+    Bit i of `planned` is set once site i has had its turn, or has one on the route, in the round
+    of `route[-1]`. All other sites are pending, including sites appended to the manifest later.
+    `region_run_length` counts the consecutive visits in the region of `route[-1]` that end there.
+    `data_positions` holds a little-endian uint64 per site; sites past its end are at position 0.
+    """
+
+    route: tuple[int, ...] = ()
+    route_rounds: tuple[int, ...] = ()
+    planned: int = 0
+    region_run_length: int = 0
+    data_positions: bytes = b""
+
+    @property
+    def round(self) -> int:
+        """The round of `route[0]`. The first round is 1, and the initial state has 0."""
+        return self.route_rounds[0] if self.route_rounds else 0
+
+
+_Count = Annotated[int, msgspec.Meta(ge=0)]
+_SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_SITE_COUNT)]
+
+
+class _EncodedState(msgspec.Struct, array_like=True):
+    round: _Count
+    route: Annotated[tuple[_SiteIndex, ...], msgspec.Meta(max_length=ROUTE_LENGTH)]
+    round_offsets: tuple[_Count, ...]
+    planned: Annotated[bytes, msgspec.Meta(max_length=MAX_SITE_COUNT // 8)]
+    region_run_length: _Count
+    compressed_positions: bytes
+
+
+_DECODER = msgspec.msgpack.Decoder(_EncodedState)
+_COMPRESSOR = zstandard.ZstdCompressor(level=1)
+_DECOMPRESSOR = zstandard.ZstdDecompressor()
+
+
+def get_data_position(state: WalkState, site: int) -> int:
+    """Return the number of training steps that `site` has contributed."""
+    offset = site * POSITION_SIZE
+    return int.from_bytes(state.data_positions[offset : offset + POSITION_SIZE], "little")
+
+
+def add_steps(state: WalkState, site: int, step_count: int) -> WalkState:
+    """Return `state` with the data position of `site` advanced by `step_count`."""
+    offset = site * POSITION_SIZE
+    position = (get_data_position(state, site) + step_count).to_bytes(POSITION_SIZE, "little")
+    prefix = state.data_positions[:offset].ljust(offset, b"\0")
+    suffix = state.data_positions[offset + POSITION_SIZE :]
+    return replace(state, data_positions=prefix + position + suffix)
+
+
+def encode_walk_state(state: WalkState) -> bytes:
+    """Return the wire form of `state`. Not thread-safe: the zstd contexts are shared."""
+    if state == WalkState():
+        return b""
+    planned = state.planned.to_bytes((state.planned.bit_length() + 7) // 8, "little")
+    positions = np.frombuffer(state.data_positions, "<u8")
+    order = _get_position_order(planned, state.route, len(positions))
+    first_round = state.round
+    return msgspec.msgpack.encode(
+        _EncodedState(
+            first_round,
+            state.route,
+            tuple([route_round - first_round for route_round in state.route_rounds]),
+            planned,
+            state.region_run_length,
+            _COMPRESSOR.compress(positions.take(order).tobytes()),
+        )
+    )
+
+
+def decode_walk_state(data: bytes) -> WalkState:
+    """Invert `encode_walk_state`. Empty `data` is the initial state."""
+    if not data:
+        return WalkState()
+    try:
+        encoded = _DECODER.decode(data)
+        if len(encoded.round_offsets) != len(encoded.route):
+            raise ValueError("route and round_offsets differ in length")
+        size = zstandard.frame_content_size(encoded.compressed_positions)
+        if not 0 <= size <= MAX_SITE_COUNT * POSITION_SIZE:
+            raise ValueError(f"data positions declare a size of {size} bytes")
+        ordered = np.frombuffer(_DECOMPRESSOR.decompress(encoded.compressed_positions), "<u8")
+    except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
+        raise CorruptDataError(f"walk state does not decode: {error}") from error
+    positions = np.empty_like(ordered)
+    positions[_get_position_order(encoded.planned, encoded.route, len(ordered))] = ordered
+    return WalkState(
+        encoded.route,
+        tuple([encoded.round + offset for offset in encoded.round_offsets]),
+        int.from_bytes(encoded.planned, "little"),
+        encoded.region_run_length,
+        positions.tobytes(),
+    )
+
+
+def _get_position_order(planned: bytes, route: tuple[int, ...], site_count: int) -> np.ndarray:
+    """Return the site indexes, with those that have trained in this round last.
+
+    Sites on the same side mostly have equal data positions, which compress to two runs.
+    """
+    padded = planned.ljust((site_count + 7) // 8, b"\0")
+    is_visited = np.unpackbits(np.frombuffer(padded, np.uint8), bitorder="little")[:site_count]
+    is_visited.put([site for site in route if site < site_count], 0)
+    return is_visited.argsort(kind="stable")

@@ -1,0 +1,138 @@
+"""One step of the sweep: selects the pending site that follows `source` on the route.
+
+A set of sites is an int with one bit per site index. journal/sweep-route.md derives the weights.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from heapq import heappop, heappush
+from math import inf
+from random import Random
+
+from parallax_walk.walk.view import NetworkView
+
+# Consecutive visits in one region. Longer runs make the adapter forget other regions' topics.
+MAX_REGION_RUN_LENGTH = 12
+# Sites expanded by the search after it has found its first candidate.
+SEARCH_EXPANSION_COUNT = 12
+# The share of a candidate's own minimum transfer time that its score omits: every route pays it.
+TRANSFER_DISCOUNT = 0.8
+# Score terms, as multiples of the mean cost of a link.
+RELAY_PENALTY = 0.3
+PENDING_NEIGHBOR_PENALTY = 0.1
+SCORE_NOISE = 0.1
+COST_SAMPLE_SIZE = 16
+MIN_LINK_COST_S = 1e-4
+
+
+@lru_cache(maxsize=16)
+def create_site_mask(sites: frozenset[int]) -> int:
+    return sum(1 << site for site in sites)
+
+
+@lru_cache(maxsize=4)
+def _create_region_masks(regions: tuple[str, ...]) -> dict[str, int]:
+    masks = dict.fromkeys(regions, 0)
+    for site, region in enumerate(regions):
+        masks[region] |= 1 << site
+    return masks
+
+
+def choose_sweep_site(
+    view: NetworkView, source: int, pending: int, run_length: int, diff_bytes: int, random: Random
+) -> int:
+    """Return a site of the non-empty set `pending`.
+
+    `run_length` counts the consecutive visits in the region of `source`, including its own.
+    """
+    targets = _select_targets(view, source, pending & ~(1 << source) or pending, run_length)
+    site = _search_best_target(view, source, targets, pending, diff_bytes, random)
+    if site is None:
+        # The only target is `source`, or the link state in `view` lags behind its site sets.
+        return targets.bit_length() - 1
+    return site
+
+
+def _select_targets(view: NetworkView, source: int, pending: int, run_length: int) -> int:
+    """Return the pending sites in the regions that may take the next visit."""
+    masks = _create_region_masks(tuple(view.regions))
+    counts = {region: (mask & pending).bit_count() for region, mask in masks.items()}
+    pending_count = pending.bit_count()
+    current = view.regions[source]
+    largest = max(counts, key=counts.__getitem__)
+    separator_count = pending_count - counts[largest]
+    if separator_count == 0:
+        return pending
+
+    # The other regions' sites split the largest region into runs. If they are scarce, they are
+    # visited one at a time, and if they are too few for the limit, at equal intervals.
+    run_limit = MAX_REGION_RUN_LENGTH
+    if counts[largest] > run_limit * (separator_count - 1):
+        if current != largest:
+            return pending & masks[largest]
+        run_limit = max(run_limit, (counts[largest] + run_length) // (separator_count + 1))
+        return pending & (masks[largest] if run_length < run_limit else ~masks[largest])
+
+    # Another region may be entered if its pending share is at least the mean of the others.
+    trainable = create_site_mask(view.trainable)
+    other_pending_count = pending_count - counts[current]
+    other_site_count = (trainable & ~masks[current]).bit_count()
+    targets = masks[current] if run_length < run_limit else 0
+    for region, mask in masks.items():
+        site_count = (mask & trainable).bit_count()
+        if region != current and counts[region] * other_site_count >= (
+            other_pending_count * site_count
+        ):
+            targets |= mask
+    return pending & targets
+
+
+def _estimate_link_cost_s(view: NetworkView, diff_bytes: int) -> float:
+    """Return the mean handoff time over the links of evenly spaced sites."""
+    sample: Sequence = view.edges[:: max(1, len(view.edges) // COST_SAMPLE_SIZE)]
+    costs = [delay_s + diff_bytes / rate for edges in sample for _, delay_s, rate in edges]
+    return max(MIN_LINK_COST_S, sum(costs) / max(1, len(costs)))
+
+
+def _search_best_target(
+    view: NetworkView, source: int, targets: int, pending: int, diff_bytes: int, random: Random
+) -> int | None:
+    """Return the target with the lowest score that a best-first search from `source` finds.
+
+    The score is the handoff time, less most of the transfer time that the target's own links
+    impose, so that a slow site prefers another slow site and both share one slow transfer.
+    Targets with few pending neighbors are preferred, because later they would need relays.
+    """
+    edges = view.edges
+    link_cost_s = _estimate_link_cost_s(view, diff_bytes)
+    relay_penalty_s = RELAY_PENALTY * link_cost_s
+    best_site, best_score = None, inf
+    remaining_expansions = SEARCH_EXPANSION_COUNT
+    path_costs = {source: -inf}
+    queue = [(-inf, 0.0, 0.0, source)]
+    while queue and remaining_expansions:
+        queued_cost_s, path_delay_s, path_transfer_s, site = heappop(queue)
+        if queued_cost_s > path_costs[site] or path_delay_s >= best_score:
+            continue
+        remaining_expansions -= best_site is not None
+        for neighbor, link_delay_s, bytes_per_s in edges[site]:
+            delay_s = path_delay_s + link_delay_s
+            transfer_s = diff_bytes / bytes_per_s
+            if transfer_s < path_transfer_s:
+                transfer_s = path_transfer_s
+            cost_s = delay_s + transfer_s
+            if cost_s >= path_costs.get(neighbor, inf):
+                continue
+            path_costs[neighbor] = cost_s
+            heappush(queue, (cost_s, delay_s + relay_penalty_s, transfer_s, neighbor))
+            if targets >> neighbor & 1 and cost_s - TRANSFER_DISCOUNT * transfer_s < best_score:
+                max_rate, pending_degree = bytes_per_s, 0
+                for other, _, rate in edges[neighbor]:
+                    pending_degree += pending >> other & 1
+                    if rate > max_rate:
+                        max_rate = rate
+                penalty = PENDING_NEIGHBOR_PENALTY * pending_degree + SCORE_NOISE * random.random()
+                score = cost_s - TRANSFER_DISCOUNT * diff_bytes / max_rate + penalty * link_cost_s
+                if score < best_score:
+                    best_site, best_score = neighbor, score
+    return best_site
