@@ -56,6 +56,7 @@ class Version(NamedTuple):
     step: int
     weights_hash: bytes
     walk_time_ms: int
+    held_out_loss: float | None = None
 
 
 class Visit(msgspec.Struct, frozen=True, array_like=True):
@@ -96,6 +97,11 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     staged: Version
     published: Version
     visit: Visit | None
+    # Serial of the newest rollback order that has been applied.
+    rollback_serial: int = 0
+    # Running estimates over recent visits.
+    typical_visit_ms: int = 0
+    recent_loss: float | None = None
 
     @cached_property
     def hash(self) -> bytes:

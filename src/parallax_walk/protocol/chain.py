@@ -1,0 +1,96 @@
+"""A committed record followed by uncommitted ones, and the proposals that carry them.
+
+Within a term the protocol is Multi-Paxos over a hash chain. The right to extend the chain in a
+ballot is the token: each record names the one process that may create its child, and that
+process creates at most one child per record. The records of one ballot therefore form a single
+line, and a vote for a record is also a vote for its ancestors.
+
+A record that closes its term must be committed before any later record gets a vote. Records
+created beyond it are speculative and belong to the initial ballot of the next term.
+"""
+
+import msgspec
+
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Entry, Record
+
+
+class Chain(msgspec.Struct, frozen=True, array_like=True):
+    """`certificate` commits `entries[0]`, the anchor. Each later entry is its predecessor's child."""
+
+    certificate: Certificate
+    entries: tuple[Entry, ...]
+
+    @property
+    def anchor(self) -> Record:
+        return self.entries[0].record
+
+    @property
+    def tail(self) -> Record:
+        return self.entries[-1].record
+
+    @property
+    def uncommitted_count(self) -> int:
+        return len(self.entries) - 1
+
+    def get_prefix(self, entry_count: int) -> "Chain":
+        return Chain(self.certificate, self.entries[:entry_count])
+
+    def append_entry(self, entry: Entry) -> "Chain":
+        return Chain(self.certificate, (*self.entries, entry))
+
+    def rebase(self, committed: "Chain") -> "Chain | None":
+        """Re-anchor at `committed.anchor` if it is newer. Return None if it is not in this chain."""
+        anchor = committed.anchor
+        if anchor.position <= self.anchor.position:
+            return self
+        index = anchor.slot - self.anchor.slot
+        if 0 < index < len(self.entries) and self.entries[index].record.hash == anchor.hash:
+            return Chain(committed.certificate, self.entries[index:])
+        return None
+
+    def get_open_term_length(self) -> int:
+        """Return the number of entries after the anchor that the anchor's successors vote on."""
+        term = self.anchor.child_term
+        return sum(entry.record.term == term for entry in self.entries[1:])
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    """A chain offered in `ballot` of the term that follows its anchor."""
+
+    ballot: Ballot
+    chain: Chain
+
+    @property
+    def rank(self) -> tuple[Ballot, int]:
+        """The order of proposals that share an anchor."""
+        return self.ballot, self.chain.tail.slot
+
+    def rebase(self, committed: Chain) -> "Proposal | None":
+        chain = self.chain.rebase(committed)
+        if chain is None:
+            return None
+        if chain is self.chain:
+            return self
+        is_same_term = chain.anchor.child_term == self.chain.anchor.child_term
+        return Proposal(self.ballot if is_same_term else INITIAL_BALLOT, chain)
+
+    def is_votable(self, record: Record) -> bool:
+        """Return whether an acceptor may accept the chain up to `record`, one of its entries.
+
+        A candidate appends a regenerate record to the chain that it adopts. Accepting less than
+        that in the new ballot could replace a longer chain that is already committed. The
+        exception is an adopted chain that closes the term, to which nothing can be appended.
+        """
+        return record.term == self.chain.anchor.child_term and (
+            record.ballot == self.ballot or record.closes_term
+        )
+
+
+def create_root_chain(entry: Entry) -> Chain:
+    """Return the chain of a genesis or recovery entry, which the manifest commits."""
+    return Chain(Certificate(INITIAL_BALLOT, ()), (entry,))
+
+
+def get_term_id(anchor: Record) -> tuple[int, int]:
+    """Return the generation and term that are open once `anchor` is committed."""
+    return anchor.generation, anchor.child_term

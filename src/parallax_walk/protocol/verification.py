@@ -1,0 +1,113 @@
+"""Checks of record links and certificates, shared by nodes and audits."""
+
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.records import (
+    Certificate,
+    Kind,
+    Record,
+    Signature,
+    compute_hash,
+    encode_vote,
+    get_quorum_size,
+)
+
+# Arguments: public key, signature, signed bytes.
+SignatureVerifier = Callable[[bytes, bytes, bytes], bool]
+# The public keys of every site, by site index.
+SiteKeys = Sequence[Sequence[bytes]]
+
+
+def verify_ed25519(public_key: bytes, signature: bytes, data: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, data)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def check_child(parent: Record, child: Record) -> None:
+    """Raise InvalidMessageError unless `child` may follow `parent`."""
+    is_recovery = child.kind is Kind.RECOVER
+    changes_weights = child.kind in (Kind.UPDATE, Kind.ROLLBACK)
+    starts_epoch = child.kind is Kind.REGENERATE or is_recovery
+    is_elected = starts_epoch or (parent.next_holder is None and child.kind is Kind.MEMBERSHIP)
+    rules = {
+        "parent_hash": child.parent_hash == parent.hash,
+        "slot": child.slot == parent.slot + 1,
+        "epoch": child.epoch == parent.epoch + starts_epoch,
+        "published": parent.published.step <= child.published.step <= child.step,
+    }
+    if is_recovery:
+        rules |= {
+            "generation": child.generation > parent.generation,
+            "step": child.step >= parent.step,
+        }
+    else:
+        rules |= {
+            "generation": child.generation == parent.generation,
+            "step": child.step == parent.step + changes_weights,
+            "weights_hash": changes_weights or child.weights_hash == parent.weights_hash,
+            "term": child.term == parent.child_term,
+            "acceptors": child.acceptors == parent.child_acceptors,
+            "ballot": child.ballot > parent.child_ballot
+            if is_elected
+            else child.ballot == parent.child_ballot,
+            "author": is_elected
+            or (parent.next_holder is not None and child.author == parent.next_holder.site),
+        }
+    for field, is_valid in rules.items():
+        if not is_valid:
+            raise InvalidMessageError(f"slot {child.slot}: {field} does not follow from its parent")
+
+
+def check_chain(chain: Chain, site_count: int) -> None:
+    """Raise InvalidMessageError unless `chain` is well formed. The certificate is not checked."""
+    if not chain.entries:
+        raise InvalidMessageError("a chain has no entries")
+    for entry in chain.entries:
+        record = entry.record
+        if compute_hash(entry.walk_state) != record.walk_state_hash:
+            raise InvalidMessageError(f"slot {record.slot}: the walk state does not match its hash")
+        sites = [record.author, *(voter.site for voter in record.child_acceptors)]
+        if record.next_holder is not None:
+            sites.append(record.next_holder.site)
+        if min(sites) < 0 or max(sites) >= site_count:
+            raise InvalidMessageError(f"slot {record.slot} names a site outside the manifest")
+    for parent, child in pairwise(chain.entries):
+        check_child(parent.record, child.record)
+
+
+def is_valid_vote(
+    record: Record, vote: Signature, data: bytes, keys: SiteKeys, verify: SignatureVerifier
+) -> bool:
+    return (
+        any(voter.site == vote.site for voter in record.acceptors)
+        and 0 <= vote.site < len(keys)
+        and any(verify(key, vote.value, data) for key in reversed(keys[vote.site]))
+    )
+
+
+def verify_certificate(
+    record: Record,
+    certificate: Certificate,
+    keys: SiteKeys,
+    verify: SignatureVerifier = verify_ed25519,
+) -> None:
+    """Raise InvalidMessageError unless a quorum of the record's acceptors signed it."""
+    data = encode_vote(record.hash, certificate.ballot)
+    signers = {
+        vote.site for vote in certificate.votes if is_valid_vote(record, vote, data, keys, verify)
+    }
+    quorum_size = max(1, get_quorum_size(len(record.acceptors)))
+    if len(signers) < quorum_size:
+        raise InvalidMessageError(
+            f"slot {record.slot}: the certificate has {len(signers)} valid votes "
+            f"and needs {quorum_size}"
+        )

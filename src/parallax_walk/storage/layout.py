@@ -1,0 +1,32 @@
+"""The keys of stored values and the names of weight files."""
+
+import msgspec
+
+from parallax_walk.protocol.records import Version
+
+ACCEPTOR_KEY = "acceptor"
+VERSIONS_KEY = "versions"
+MANIFEST_KEY = "manifest"
+MANIFEST_HISTORY_PREFIX = "manifest/"
+
+
+def get_manifest_key(serial: int) -> str:
+    return f"{MANIFEST_HISTORY_PREFIX}{serial:012d}"
+
+
+def decode_versions(value: bytes | None) -> list[Version]:
+    return msgspec.msgpack.decode(value, type=list[Version]) if value else []
+
+
+def get_blob_name(weights_hash: bytes, base_hash: bytes | None) -> str:
+    """Return the file name of complete weights, or of a diff from `base_hash`."""
+    return f"{weights_hash.hex()}.{base_hash.hex() if base_hash else 'full'}"
+
+
+def parse_blob_name(name: str) -> tuple[bytes, bytes | None] | None:
+    """Invert `get_blob_name`. Return None for a file that is not a weight file."""
+    weights_hash, _, base = name.partition(".")
+    try:
+        return bytes.fromhex(weights_hash), None if base == "full" else bytes.fromhex(base)
+    except ValueError:
+        return None

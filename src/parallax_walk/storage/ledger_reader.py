@@ -1,0 +1,62 @@
+"""Read-only access to a state directory, also while its node runs."""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.errors import CorruptDataError, StorageError
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage import layout
+from parallax_walk.storage.state_directory import (
+    BLOB_DIRECTORY_NAME,
+    DATABASE_NAME,
+    check_format_version,
+    decode_row,
+)
+
+
+def _run_query(state_directory: Path, query: str, *parameters: object) -> Iterator[Any]:
+    path = Path(state_directory).resolve() / DATABASE_NAME
+    try:
+        with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as database:
+            if check_format_version(database, path):
+                yield from database.execute(query, parameters)
+    except sqlite3.Error as error:
+        raise StorageError(f"cannot read {path}: {error}") from error
+
+
+def read_ledger(state_directory: Path) -> Iterator[LedgerRow]:
+    """Yield the stored rows in slot order, from slot 1 or the retention horizon."""
+    for row in _run_query(state_directory, "SELECT slot, hash, row FROM ledger ORDER BY slot"):
+        yield decode_row(*row)
+
+
+def read_ledger_hashes(state_directory: Path) -> dict[int, bytes]:
+    return dict(_run_query(state_directory, "SELECT slot, hash FROM ledger"))
+
+
+def read_manifests(state_directory: Path) -> list[bytes]:
+    """Return every signed manifest that the site has stored, oldest first."""
+    query = "SELECT value FROM state WHERE key LIKE ? ORDER BY key"
+    rows = _run_query(state_directory, query, f"{layout.MANIFEST_HISTORY_PREFIX}%")
+    return [value for (value,) in rows]
+
+
+def read_version_weights(state_directory: Path) -> tuple[int, Weights]:
+    """Return the step and weights of the newest stored version, published or staged."""
+    query = "SELECT value FROM state WHERE key = ?"
+    values = [value for (value,) in _run_query(state_directory, query, layout.VERSIONS_KEY)]
+    versions = layout.decode_versions(values[0] if values else None)
+    if not versions:
+        raise StorageError(f"state directory {state_directory} holds no version")
+    version = versions[-1]
+    name = layout.get_blob_name(version.weights_hash, None)
+    path = Path(state_directory) / BLOB_DIRECTORY_NAME / name
+    weights = decode_weights(path.read_bytes(), None)
+    if weights.weights_hash != version.weights_hash:
+        raise CorruptDataError(f"{path} does not match its hash")
+    return version.step, weights

@@ -1,0 +1,233 @@
+"""A site's state directory: SQLite for protocol state and the ledger, files for weights."""
+
+import fcntl
+import logging
+import os
+import secrets
+import sqlite3
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import msgspec
+
+from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
+from parallax_walk.protocol.records import LedgerRow, compute_hash
+
+logger = logging.getLogger(__name__)
+
+STATE_FORMAT_VERSION = 1
+DATABASE_NAME = "state.db"
+BLOB_DIRECTORY_NAME = "weights"
+
+_SCHEMA = """
+CREATE TABLE identity (store_id INTEGER NOT NULL, ledger_end INTEGER NOT NULL);
+CREATE TABLE state (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL);
+CREATE TABLE ledger (
+    slot INTEGER PRIMARY KEY, generation INTEGER NOT NULL, hash BLOB NOT NULL, row BLOB NOT NULL
+);
+"""
+_ROW_DECODER = msgspec.msgpack.Decoder(LedgerRow)
+
+
+def decode_row(slot: int, record_hash: bytes, data: bytes) -> LedgerRow:
+    try:
+        row = _ROW_DECODER.decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CorruptDataError(f"ledger slot {slot} does not decode: {error}") from error
+    if row.record.hash != record_hash:
+        raise CorruptDataError(f"ledger slot {slot} does not match its stored hash")
+    return row
+
+
+def check_format_version(database: sqlite3.Connection, path: Path) -> int:
+    """Return the database's format version, which is 0 before initialization."""
+    version: int = database.execute("PRAGMA user_version").fetchone()[0]
+    if version > STATE_FORMAT_VERSION:
+        raise ConfigurationError(
+            f"{path} has state format {version}, and this release reads up to "
+            f"{STATE_FORMAT_VERSION}; upgrade parallax-walk"
+        )
+    return version
+
+
+def ensure_store_id(state_directory: Path) -> int:
+    """Return the directory's store id, creating the directory if it does not exist."""
+    with closing(StateDirectory(state_directory)) as store:
+        return store.store_id
+
+
+class StateDirectory:
+    """Implements `Store`. One process opens it at a time, and one thread uses it at a time."""
+
+    def __init__(self, path: Path, ledger_retention_slots: int | None = None) -> None:
+        self._path = path
+        self._blob_directory = path / BLOB_DIRECTORY_NAME
+        self._retention_slots = ledger_retention_slots
+        with self._translate_errors():
+            self._blob_directory.mkdir(parents=True, exist_ok=True, mode=0o700)
+            path.chmod(0o700)
+            self._directory_descriptor = os.open(self._blob_directory, os.O_RDONLY)
+            try:
+                fcntl.flock(self._directory_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                os.close(self._directory_descriptor)
+                raise StorageError(f"state directory {path} is in use by another process") from None
+            for partial_file in self._blob_directory.glob("*.partial"):
+                partial_file.unlink()
+            try:
+                self._open_database()
+            except sqlite3.OperationalError:
+                raise
+            except (sqlite3.DatabaseError, CorruptDataError) as error:
+                self._quarantine_database(error)
+                self._open_database()
+
+    def close(self) -> None:
+        self._database.close()
+        os.close(self._directory_descriptor)
+
+    def read_value(self, key: str) -> bytes | None:
+        with self._translate_errors():
+            row = self._database.execute("SELECT value FROM state WHERE key = ?", (key,)).fetchone()
+        return row[0] if row else None
+
+    def write_batch(self, values: Mapping[str, bytes], rows: Sequence[LedgerRow]) -> int:
+        with self._update_ledger_end():
+            self._database.executemany(
+                "REPLACE INTO state VALUES (?, ?, ?)",
+                [(key, value, compute_hash(value)) for key, value in values.items()],
+            )
+            self._database.executemany(
+                "INSERT INTO ledger VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
+                "generation = excluded.generation, hash = excluded.hash, row = excluded.row "
+                "WHERE excluded.generation > generation",
+                [
+                    (
+                        row.record.slot,
+                        row.record.generation,
+                        row.record.hash,
+                        msgspec.msgpack.encode(row),
+                    )
+                    for row in rows
+                ],
+            )
+            if rows and self._retention_slots is not None:
+                horizon = self._ledger_end - self._retention_slots
+                self._database.execute("DELETE FROM ledger WHERE slot <= ?", (horizon,))
+        return self._ledger_end
+
+    def get_ledger_end(self) -> int:
+        return self._ledger_end
+
+    def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
+        with self._translate_errors():
+            stored_rows = self._database.execute(
+                "SELECT slot, hash, row FROM ledger WHERE slot >= ? ORDER BY slot LIMIT ?",
+                (first_slot, limit),
+            ).fetchall()
+        return [decode_row(*stored_row) for stored_row in stored_rows]
+
+    def skip_ledger_gap(self, slot: int) -> int:
+        with self._update_ledger_end():
+            self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
+        return self._ledger_end
+
+    def truncate_ledger(self, slot: int, generation: int) -> int:
+        with self._update_ledger_end():
+            cursor = self._database.execute(
+                "DELETE FROM ledger WHERE slot >= ? AND generation < ?", (slot, generation)
+            )
+            if cursor.rowcount:
+                self._database.execute(
+                    "UPDATE identity SET ledger_end = min(ledger_end, ?)", (slot - 1,)
+                )
+        return self._ledger_end
+
+    def write_blob(self, name: str, data: bytes) -> None:
+        with self._translate_errors():
+            descriptor, partial_path = tempfile.mkstemp(".partial", dir=self._blob_directory)
+            try:
+                with open(descriptor, "wb") as file:
+                    file.write(data)
+                    file.flush()
+                    os.fsync(descriptor)
+                os.replace(partial_path, self._blob_directory / name)
+            except OSError:
+                os.unlink(partial_path)
+                raise
+            os.fsync(self._directory_descriptor)
+
+    def read_blob(self, name: str) -> bytes:
+        with self._translate_errors():
+            return (self._blob_directory / name).read_bytes()
+
+    def delete_blobs(self, names: Sequence[str]) -> None:
+        with self._translate_errors():
+            for name in names:
+                (self._blob_directory / name).unlink(missing_ok=True)
+
+    def list_blobs(self) -> list[str]:
+        with self._translate_errors():
+            return sorted(os.listdir(self._blob_directory))
+
+    def _open_database(self) -> None:
+        path = self._path / DATABASE_NAME
+        if not path.exists():
+            path.touch(mode=0o600)
+        self._database = database = sqlite3.connect(path, check_same_thread=False)
+        version = check_format_version(database, path)
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = FULL")
+        database.execute("PRAGMA journal_size_limit = 8388608")
+        if version == 0:
+            database.executescript(
+                f"BEGIN; {_SCHEMA} INSERT INTO identity VALUES ({secrets.randbits(53)}, 0);"
+                f"PRAGMA user_version = {STATE_FORMAT_VERSION}; COMMIT;"
+            )
+        for key, value, checksum in database.execute("SELECT * FROM state").fetchall():
+            if not isinstance(value, bytes) or compute_hash(value) != checksum:
+                raise CorruptDataError(f"the checksum of value {key!r} does not match")
+        self.store_id: int = database.execute("SELECT store_id FROM identity").fetchone()[0]
+        self._ledger_end: int = database.execute("SELECT ledger_end FROM identity").fetchone()[0]
+        # A crash may have left renames, or the directories themselves, unsynced.
+        os.fsync(self._directory_descriptor)
+        for directory in (self._path, self._path.parent):
+            descriptor = os.open(directory, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+
+    def _quarantine_database(self, error: Exception) -> None:
+        """Move a damaged database aside. Its replacement votes under a new store id."""
+        self._database.close()
+        destination = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path))
+        for file in self._path.glob(f"{DATABASE_NAME}*"):
+            file.rename(destination / file.name)
+        fields = {"cause": str(error), "moved_to": str(destination)}
+        logger.error("state_database_corrupt", extra={"fields": fields})
+
+    @contextmanager
+    def _update_ledger_end(self) -> Iterator[None]:
+        """Run a transaction that ends by extending the ledger's gapless prefix."""
+        with self._translate_errors():
+            with self._database:
+                yield
+                stored_end = self._database.execute("SELECT ledger_end FROM identity").fetchone()[0]
+                end = stored_end
+                query = "SELECT slot FROM ledger WHERE slot > ? ORDER BY slot"
+                with closing(self._database.execute(query, (end,))) as slots:
+                    for (slot,) in slots:
+                        if slot != end + 1:
+                            break
+                        end = slot
+                if end != stored_end:
+                    self._database.execute("UPDATE identity SET ledger_end = ?", (end,))
+            self._ledger_end = end
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, sqlite3.Error) as error:
+            raise StorageError(f"state directory {self._path}: {error}") from error

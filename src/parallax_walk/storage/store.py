@@ -1,0 +1,40 @@
+"""The durable operations that the engine needs from a disk."""
+
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from parallax_walk.protocol.records import LedgerRow
+
+
+class Store(Protocol):
+    """Every write is durable when it returns. Failures raise StorageError.
+
+    Values are never returned damaged: a store that finds damage starts empty, with a new
+    `store_id`. Blobs may be damaged, and their readers check the hash.
+    """
+
+    store_id: int
+
+    def read_value(self, key: str) -> bytes | None: ...
+
+    def write_batch(self, values: Mapping[str, bytes], rows: Sequence[LedgerRow]) -> int:
+        """Write `values` and `rows` atomically and return `get_ledger_end()`."""
+
+    def get_ledger_end(self) -> int:
+        """Return the last slot of the ledger's gapless prefix."""
+
+    def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]: ...
+
+    def skip_ledger_gap(self, slot: int) -> int:
+        """Treat the slots up to `slot` as unobtainable and return `get_ledger_end()`."""
+
+    def truncate_ledger(self, slot: int, generation: int) -> int:
+        """Remove rows from `slot` on that precede `generation`; return `get_ledger_end()`."""
+
+    def write_blob(self, name: str, data: bytes) -> None: ...
+
+    def read_blob(self, name: str) -> bytes: ...
+
+    def delete_blobs(self, names: Sequence[str]) -> None: ...
+
+    def list_blobs(self) -> list[str]: ...
