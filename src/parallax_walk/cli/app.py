@@ -5,6 +5,7 @@ import sys
 
 import typer
 
+from parallax_walk.cli.data import data_app
 from parallax_walk.errors import ParallaxError
 
 app = typer.Typer(
@@ -13,6 +14,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.add_typer(data_app, name="data")
 
 
 def main() -> None:

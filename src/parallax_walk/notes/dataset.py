@@ -1,10 +1,12 @@
 """The interface through which training reads a site's notes, real or synthetic."""
 
+from pathlib import Path
 from typing import Literal, Protocol
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.shuffle import permute_index
+from parallax_walk.notes.store import NoteStore
 from parallax_walk.notes.synthetic import SyntheticCorpus
 
 Split = Literal["training", "held_out"]
@@ -49,4 +51,6 @@ def open_notes(config: NotesConfig) -> NoteDataset:
     """Open the corpus that `config` names, in time independent of its size."""
     if config.synthetic is not None and config.directory is None:
         return NoteDataset(SyntheticCorpus(config.synthetic))
+    if config.directory is not None and config.synthetic is None:
+        return NoteDataset(NoteStore(Path(config.directory)))
     raise ConfigurationError("[notes] must set exactly one of `directory` and `synthetic`")

@@ -1,0 +1,1 @@
+"""Readers for the source formats of `parallax data prepare`."""
