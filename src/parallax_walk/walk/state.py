@@ -76,6 +76,8 @@ def encode_walk_state(state: WalkState) -> bytes:
     planned = state.planned.to_bytes((state.planned.bit_length() + 7) // 8, "little")
     positions = np.frombuffer(state.data_positions, "<u8")
     order = _get_position_order(planned, state.route, len(positions))
+    # Byte planes compress better than whole integers, and faster.
+    planes = positions.take(order).view(np.uint8).reshape(-1, POSITION_SIZE).T
     first_round = state.round
     return msgspec.msgpack.encode(
         _EncodedState(
@@ -84,7 +86,7 @@ def encode_walk_state(state: WalkState) -> bytes:
             tuple([route_round - first_round for route_round in state.route_rounds]),
             planned,
             state.region_run_length,
-            _COMPRESSOR.compress(positions.take(order).tobytes()),
+            _COMPRESSOR.compress(planes.tobytes()),
         )
     )
 
@@ -100,7 +102,8 @@ def decode_walk_state(data: bytes) -> WalkState:
         size = zstandard.frame_content_size(encoded.compressed_positions)
         if not 0 <= size <= MAX_SITE_COUNT * POSITION_SIZE:
             raise ValueError(f"data positions declare a size of {size} bytes")
-        ordered = np.frombuffer(_DECOMPRESSOR.decompress(encoded.compressed_positions), "<u8")
+        planes = np.frombuffer(_DECOMPRESSOR.decompress(encoded.compressed_positions), np.uint8)
+        ordered = np.frombuffer(planes.reshape(POSITION_SIZE, -1).T.tobytes(), "<u8")
     except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
         raise CorruptDataError(f"walk state does not decode: {error}") from error
     positions = np.empty_like(ordered)

@@ -3,7 +3,6 @@
 A set of sites is an int with one bit per site index. journal/sweep-route.md derives the weights.
 """
 
-from collections.abc import Sequence
 from functools import lru_cache
 from heapq import heappop, heappush
 from math import inf
@@ -14,13 +13,13 @@ from parallax_walk.walk.view import NetworkView
 # Consecutive visits in one region. Longer runs make the adapter forget other regions' topics.
 MAX_REGION_RUN_LENGTH = 12
 # Sites expanded by the search after it has found its first candidate.
-SEARCH_EXPANSION_COUNT = 12
+SEARCH_EXPANSION_COUNT = 40
 # The share of a candidate's own minimum transfer time that its score omits: every route pays it.
 TRANSFER_DISCOUNT = 0.8
 # Score terms, as multiples of the mean cost of a link.
-RELAY_PENALTY = 0.3
-PENDING_NEIGHBOR_PENALTY = 0.1
-SCORE_NOISE = 0.1
+RELAY_PENALTY = 0.6
+PENDING_NEIGHBOR_PENALTY = 0.15
+SCORE_NOISE = 0.05
 COST_SAMPLE_SIZE = 16
 MIN_LINK_COST_S = 1e-4
 
@@ -89,7 +88,7 @@ def _select_targets(view: NetworkView, source: int, pending: int, run_length: in
 
 def _estimate_link_cost_s(view: NetworkView, diff_bytes: int) -> float:
     """Return the mean handoff time over the links of evenly spaced sites."""
-    sample: Sequence = view.edges[:: max(1, len(view.edges) // COST_SAMPLE_SIZE)]
+    sample = view.edges[:: max(1, len(view.edges) // COST_SAMPLE_SIZE)]
     costs = [delay_s + diff_bytes / rate for edges in sample for _, delay_s, rate in edges]
     return max(MIN_LINK_COST_S, sum(costs) / max(1, len(costs)))
 

@@ -1,0 +1,71 @@
+import pytest
+import zstandard
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec import msgpack
+
+from parallax_walk.errors import CorruptDataError
+from parallax_walk.walk.policies import advance_walk, repair_walk
+from parallax_walk.walk.state import (
+    WalkState,
+    add_steps,
+    decode_walk_state,
+    encode_walk_state,
+    get_data_position,
+)
+from tests.walk.views import create_view
+
+SITES = st.integers(0, 2500)
+
+
+def test_empty_bytes_are_the_initial_state():
+    assert decode_walk_state(b"") == WalkState()
+    assert encode_walk_state(WalkState()) == b""
+    assert get_data_position(WalkState(), 599) == 0
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    st.lists(SITES, max_size=16),
+    st.sets(SITES),
+    st.lists(st.tuples(SITES, st.integers(0, 2**40))),
+)
+def test_encoding_round_trips(route, planned, additions):
+    rounds = tuple(7 + index // 3 for index in range(len(route)))
+    state = WalkState(tuple(route), rounds, sum(1 << site for site in planned), 3)
+    for site, step_count in additions:
+        state = add_steps(state, site, step_count)
+    decoded = decode_walk_state(encode_walk_state(state))
+    assert decoded == state
+    for site, _ in additions:
+        expected = sum(step_count for other, step_count in additions if other == site)
+        assert get_data_position(decoded, site) == expected
+
+
+def test_encoding_stays_small_at_600_sites():
+    view = create_view([100] * 6)
+    state = repair_walk(WalkState(), view, 0, "sweep", 1000, b"", drop_head=False)
+    sizes = []
+    for _ in range(1500):
+        holder = state.route[0]
+        state = add_steps(advance_walk(state, view, holder, "sweep", 1000, b""), holder, 4)
+        sizes.append(len(encode_walk_state(state)))
+    assert max(sizes) <= 250
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        b"\xc1",
+        encode_walk_state(add_steps(WalkState(), 3, 4))[:-1],
+        msgpack.encode([1, [1, 2], [0], b"", 0, zstandard.compress(b"")]),
+        msgpack.encode([1, [-1], [0], b"", 0, zstandard.compress(b"")]),
+        msgpack.encode([1, [1], [0], b"", 0, b"not a frame"]),
+        msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(bytes(7))]),
+        msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(bytes(1 << 22))]),
+    ],
+    ids=["type", "truncated", "rounds", "site", "frame", "alignment", "oversized"],
+)
+def test_malformed_encoding_is_refused(data):
+    with pytest.raises(CorruptDataError, match="walk state does not decode"):
+        decode_walk_state(data)
