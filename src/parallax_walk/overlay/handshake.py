@@ -1,0 +1,124 @@
+"""The exchange that turns a new connection into a link, or answers a probe.
+
+After TLS the dialer sends a Hello and the listener replies with its own. The site with the lower
+index then decides alone whether the connection becomes the link, and says so with an Accept, so
+simultaneous dials cannot leave the two ends on different connections.
+"""
+
+import asyncio
+import time
+from collections import Counter
+from typing import Protocol
+
+from parallax_walk.config.addresses import parse_address
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.connection import Connection, ConnectionHandler, LinkLostError
+from parallax_walk.overlay.link_messages import Accept, Hello, LinkMessage, verify_hello
+from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity
+
+
+class HandshakeOwner(Protocol):
+    genesis_hash: bytes
+
+    def authorize_identity(self, identity: PeerIdentity) -> int:
+        """Return the peer's site index, or raise LinkRefusedError."""
+
+    def create_hello(self, peer: int) -> Hello: ...
+
+    def handle_hello(self, handshake: "Handshake") -> None:
+        """Both Hellos of a connection that is not an inbound probe have been exchanged."""
+
+    def handle_accept(self, handshake: "Handshake") -> None: ...
+
+
+class Handshake(ConnectionHandler):
+    """`outcome` becomes None when the handshake has served its purpose, else the error."""
+
+    identity: PeerIdentity
+    peer: int
+    peer_hello: Hello
+
+    def __init__(
+        self,
+        owner: HandshakeOwner,
+        credentials: Credentials,
+        counters: Counter[str],
+        timeout_s: float,
+        dialed_peer: int | None = None,
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        self.is_dialer = dialed_peer is not None
+        self.connection = Connection(credentials.create_session(not self.is_dialer), self, counters)
+        self.outcome: asyncio.Future[ParallaxError | None] = loop.create_future()
+        self.round_trip_s = 0.0
+        self._owner = owner
+        self._dialed_peer = dialed_peer
+        self._has_hello = False
+        self._hello_sent_at = 0.0
+        self._timer = loop.call_later(
+            timeout_s,
+            self.connection.abort_connection,
+            LinkLostError(f"no handshake within {timeout_s:.1f} s"),
+        )
+
+    async def dial_address(self, address: str) -> ParallaxError | None:
+        """Connect, and return the outcome. Cancellation closes an unfinished connection."""
+        connect_task = asyncio.create_task(self._connect_socket(address))
+        try:
+            return await asyncio.shield(self.outcome)
+        finally:
+            if not self.outcome.done():
+                self.connection.abort_connection(LinkLostError("dial canceled"))
+            if self.connection.is_closed:
+                connect_task.cancel()
+
+    def finish_handshake(self, error: ParallaxError | None = None) -> None:
+        self._timer.cancel()
+        if not self.outcome.done():
+            self.outcome.set_result(error)
+
+    def discard_connection(self) -> None:
+        """Close a connection that is valid but not needed."""
+        self.finish_handshake()
+        self.connection.close_connection(LinkLostError("connection is not needed"))
+
+    def handle_identity(self, identity: PeerIdentity) -> None:
+        self.identity = identity
+        self.peer = self._owner.authorize_identity(identity)
+        if self.is_dialer:
+            if self.peer != self._dialed_peer:
+                raise LinkRefusedError(f"the dialed address belongs to site {identity.site_id}")
+            self._send_hello()
+
+    def handle_link_message(self, message: LinkMessage) -> None:
+        # The manifest can change between two messages.
+        self._owner.authorize_identity(self.identity)
+        if isinstance(message, Hello) and not self._has_hello:
+            verify_hello(message, self._owner.genesis_hash)
+            self.peer_hello, self._has_hello = message, True
+            if self.is_dialer:
+                self.round_trip_s = time.monotonic() - self._hello_sent_at
+            else:
+                self._send_hello()
+            if message.is_probe:
+                self.discard_connection()
+            else:
+                self._owner.handle_hello(self)
+        elif isinstance(message, Accept) and self._has_hello:
+            self._owner.handle_accept(self)
+        else:
+            super().handle_link_message(message)
+
+    def handle_close(self, error: ParallaxError) -> None:
+        self.finish_handshake(error)
+
+    def _send_hello(self) -> None:
+        self._hello_sent_at = time.monotonic()
+        self.connection.send_link_message(self._owner.create_hello(self.peer))
+
+    async def _connect_socket(self, address: str) -> None:
+        try:
+            host, port = parse_address(address)
+            await asyncio.get_running_loop().create_connection(lambda: self.connection, host, port)
+        except (OSError, UnicodeError, ParallaxError) as error:
+            self.connection.abort_connection(LinkLostError(f"cannot connect to {address}: {error}"))

@@ -1,0 +1,138 @@
+"""Mutual TLS 1.3 under the consortium CA, and the manifest's checks on a peer's certificate."""
+
+import os
+import ssl
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import ConfigurationError, ParallaxError
+
+_MAX_RECORD_SIZE = 16384
+
+
+class LinkRefusedError(ParallaxError):
+    """One end of a connection did not admit the other."""
+
+
+class PeerIdentity(NamedTuple):
+    site_id: str
+    public_key: bytes
+    serial: str
+    expires_at: float
+
+
+def parse_identity(certificate_der: bytes) -> PeerIdentity:
+    certificate = x509.load_der_x509_certificate(certificate_der)
+    serial = f"{certificate.serial_number:x}"
+    names = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    public_key = certificate.public_key()
+    if len(names) != 1 or not isinstance(public_key, Ed25519PublicKey):
+        raise LinkRefusedError(f"certificate {serial} needs one common name and an Ed25519 key")
+    return PeerIdentity(
+        str(names[0].value),
+        public_key.public_bytes_raw(),
+        serial,
+        certificate.not_valid_after_utc.timestamp(),
+    )
+
+
+def authorize_peer(identity: PeerIdentity, manifest: Manifest, neighbors: dict[str, int]) -> int:
+    """Return the peer's site index. `neighbors` maps the admissible site ids to their indexes."""
+    if identity.serial in manifest.revoked_certificate_serials:
+        raise LinkRefusedError(f"certificate {identity.serial} of {identity.site_id} is revoked")
+    peer = neighbors.get(identity.site_id)
+    if peer is None:
+        raise LinkRefusedError(
+            f"site {identity.site_id} is not a neighbor in manifest {manifest.serial}"
+        )
+    if (identity.public_key,) != manifest.sites[peer].public_keys[-1:]:
+        raise LinkRefusedError(
+            f"certificate {identity.serial} does not hold the newest key of {identity.site_id} "
+            f"in manifest {manifest.serial}"
+        )
+    return peer
+
+
+class TlsSession:
+    """TLS over memory buffers.
+
+    Unlike asyncio's TLS transport it adds no write queue in which priority is lost, and it
+    exposes ciphertext sizes for pacing and handshake errors for the log.
+    """
+
+    def __init__(self, context: ssl.SSLContext, server_side: bool) -> None:
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server_side)
+        self.feed_ciphertext = self._incoming.write
+        self.drain_ciphertext = self._outgoing.read
+
+    def advance_handshake(self) -> PeerIdentity | None:
+        """Return the peer's identity once the handshake is complete, else None."""
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            return None
+        return parse_identity(self._tls.getpeercert(binary_form=True) or b"")
+
+    def encrypt_bytes(self, plaintext: bytes) -> bytes:
+        self._tls.write(plaintext)
+        return self._outgoing.read()
+
+    def decrypt_records(self) -> Iterator[bytes]:
+        while self._incoming.pending:
+            try:
+                plaintext = self._tls.read(_MAX_RECORD_SIZE)
+            except ssl.SSLWantReadError:
+                return
+            if not plaintext:
+                raise ssl.SSLZeroReturnError("peer closed the TLS session")
+            yield plaintext
+
+
+class Credentials:
+    """The site's TLS contexts, loaded from the key, certificate and CA files."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._paths = (config.certificate_file, config.key_file, config.ca_file)
+        self._file_versions: list[tuple[int, int, int]] = []
+        self._contexts: dict[bool, ssl.SSLContext] = {}
+        self.reload_files()
+
+    def reload_files(self) -> None:
+        """Load the files if they changed. On ConfigurationError the old contexts stay in use."""
+        try:
+            stats = [os.stat(path) for path in self._paths]
+            versions = [(stat.st_ino, stat.st_ctime_ns, stat.st_size) for stat in stats]
+            if versions != self._file_versions:
+                self._contexts = {side: self._create_context(side) for side in (False, True)}
+                self._file_versions = versions
+        except OSError as error:
+            raise ConfigurationError(
+                "cannot load certificate_file {}, key_file {} and ca_file {}: {}".format(
+                    *self._paths, error
+                )
+            ) from error
+
+    def create_session(self, server_side: bool) -> TlsSession:
+        return TlsSession(self._contexts[server_side], server_side)
+
+    def _create_context(self, server_side: bool) -> ssl.SSLContext:
+        certificate_file, key_file, ca_file = self._paths
+        context = ssl.SSLContext(
+            ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT
+        )
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # A site is identified by its key in the manifest, never by the address that was dialed.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        if server_side:
+            context.num_tickets = 0
+        context.load_verify_locations(ca_file)
+        context.load_cert_chain(certificate_file, key_file, password="")
+        return context
