@@ -5,7 +5,13 @@ import sys
 
 import typer
 
+from parallax_walk.cli.api_key import create_api_key
 from parallax_walk.cli.data import data_app
+from parallax_walk.cli.export import export_version
+from parallax_walk.cli.query import query_model
+from parallax_walk.cli.status import show_status
+from parallax_walk.cli.versions import list_versions
+from parallax_walk.cli.worker import run_worker
 from parallax_walk.errors import ParallaxError
 
 app = typer.Typer(
@@ -15,6 +21,12 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.add_typer(data_app, name="data")
+app.command("query")(query_model)
+app.command("status")(show_status)
+app.command("versions")(list_versions)
+app.command("export")(export_version)
+app.command("api-key")(create_api_key)
+app.command("worker")(run_worker)
 
 
 def main() -> None:

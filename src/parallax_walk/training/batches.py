@@ -1,0 +1,95 @@
+"""Turns notes into padded batches. A batch is a function of the notes and their positions."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import torch
+from blake3 import blake3
+
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.training.tokenizer import Tokenizer
+
+IGNORED_LABEL = -100
+# A long note is cut to this many characters per token of a sequence before it is tokenized.
+_MAX_CHARACTERS_PER_TOKEN = 32
+
+
+class Batch(NamedTuple):
+    """Rows are padded on the right, where causal attention needs no mask.
+
+    `labels[row, i]` is the token after `input_ids[row, i]`, and `token_count` counts the labels.
+    """
+
+    input_ids: torch.Tensor
+    labels: torch.Tensor
+    token_count: int
+
+
+def create_step_batches(
+    model: AdapterModel, notes: NoteDataset, settings: TrainingSettings, data_position: int
+) -> list[Batch]:
+    """Return the micro-batches of the optimizer step at `data_position`."""
+    count = settings.gradient_accumulation_steps
+    indices = range(data_position * count, (data_position + 1) * count)
+    return [_read_batch(model, notes.get_training_note, settings, index) for index in indices]
+
+
+def create_held_out_batches(
+    model: AdapterModel, notes: NoteDataset, settings: TrainingSettings, batch_count: int
+) -> list[Batch]:
+    """Return the first held-out batches, or none if the site has no held-out notes."""
+    indices = range(batch_count if notes.held_out_note_count else 0)
+    return [_read_batch(model, notes.get_held_out_note, settings, index) for index in indices]
+
+
+def _read_batch(
+    model: AdapterModel, get_note: Callable[[int], str], settings: TrainingSettings, index: int
+) -> Batch:
+    positions = range(index * settings.batch_size, (index + 1) * settings.batch_size)
+    texts = [get_note(position) for position in positions]
+    return create_batch(model, texts, settings.sequence_length, positions.start)
+
+
+def create_batch(
+    model: AdapterModel, texts: Sequence[str], sequence_length: int, first_position: int
+) -> Batch:
+    """Return one row per note. A note's position selects the window if the note is too long."""
+    if sequence_length > model.context_length:
+        raise ConfigurationError(
+            f"training.sequence_length is {sequence_length}, but the context of "
+            f"{model.spec.name} has {model.context_length} tokens"
+        )
+    rows = [
+        select_window(model.tokenizer, text, sequence_length, position)
+        for position, text in enumerate(texts, first_position)
+    ]
+    width = max(2, *map(len, rows))
+    tokens = torch.tensor([row + [IGNORED_LABEL] * (width - len(row)) for row in rows])
+    tokens = tokens.to(model.device)
+    token_count = sum(len(row[1:]) for row in rows)
+    return Batch(tokens[:, :-1].clamp(min=0), tokens[:, 1:].contiguous(), token_count)
+
+
+def select_window(
+    tokenizer: Tokenizer, text: str, sequence_length: int, position: int
+) -> list[int]:
+    """Return up to `sequence_length` + 1 tokens. Over the epochs, every part of `text` is drawn."""
+    draw = int.from_bytes(blake3(str(position).encode()).digest(length=16))
+    section_length = sequence_length * _MAX_CHARACTERS_PER_TOKEN
+    draw, start = _draw_tile(draw, len(text), section_length)
+    tokens = tokenizer.encode_text(text[start : start + section_length])
+    if start == 0:
+        tokens = tokenizer.start_tokens + tokens
+    if start + section_length >= len(text):
+        tokens = tokens + tokenizer.end_tokens
+    _, start = _draw_tile(draw, len(tokens) - 1, sequence_length)
+    return tokens[start : start + sequence_length + 1]
+
+
+def _draw_tile(draw: int, length: int, tile_length: int) -> tuple[int, int]:
+    """Return the rest of `draw`, and the start of a tile. The last tile overlaps its predecessor."""
+    draw, index = divmod(draw, max(1, -(-length // tile_length)))
+    return draw, max(0, min(index * tile_length, length - tile_length))

@@ -1,0 +1,60 @@
+"""Runs visits and evaluation in the calling process, on the CPU. This module imports torch."""
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.model import ModelSpec, TrainingSettings
+from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.errors import WorkerError
+from parallax_walk.notes.dataset import open_notes
+from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.training.batches import create_held_out_batches, create_step_batches
+from parallax_walk.training.visit import VisitState, compute_mean_loss
+
+_loaded_model: AdapterModel | None = None
+
+
+def load_model(spec: ModelSpec) -> AdapterModel:
+    """Return the model for `spec`. The most recent one is cached."""
+    global _loaded_model
+    if _loaded_model is None or _loaded_model.spec != spec:
+        _loaded_model = AdapterModel(spec, WorkerConfig(device="cpu"))
+    return _loaded_model
+
+
+def replay_visit(
+    weights: Weights,
+    model: ModelSpec,
+    settings: TrainingSettings,
+    notes_config: NotesConfig,
+    step: int,
+    data_position: int,
+    step_count: int,
+) -> Weights:
+    """Return the weights after the visit that follows `step`, the step of the parent record.
+
+    The result equals the author's bit for bit, given the same notes, CPU type, thread count and
+    library versions.
+    """
+    loaded, notes = load_model(model), open_notes(notes_config)
+    state = VisitState(loaded, weights.values, weights.grid_step, settings, step)
+    for position in range(data_position, data_position + step_count):
+        state.run_step(create_step_batches(loaded, notes, settings, position))
+    return Weights(state.round_weights(), state.grid_step)
+
+
+def evaluate_loss(
+    weights: Weights,
+    model: ModelSpec,
+    settings: TrainingSettings,
+    notes_config: NotesConfig,
+    note_count: int = 8,
+) -> float:
+    """Return the loss per token on at least `note_count` of a site's held-out notes."""
+    loaded = load_model(model)
+    loaded.load_values(weights.values, weights.grid_step)
+    batch_count = -(-note_count // settings.batch_size)
+    batches = create_held_out_batches(loaded, open_notes(notes_config), settings, batch_count)
+    loss = compute_mean_loss(loaded, batches)
+    if loss is None:
+        raise WorkerError("the site has no held-out notes, or their loss is not finite")
+    return loss

@@ -1,0 +1,153 @@
+"""The training worker's request loop: preparation, deadlines, padding and cancellation."""
+
+import contextlib
+import math
+import time
+
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import ConfigurationError, WorkerError
+from parallax_walk.notes.dataset import open_notes
+from parallax_walk.protocol.records import Visit
+from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.training.batches import Batch, create_held_out_batches, create_step_batches
+from parallax_walk.training.visit import VisitState, compute_mean_loss, warm_up_training
+from parallax_walk.training.worker_channel import WorkerChannel, describe_exception
+from parallax_walk.training.worker_messages import (
+    Cancel,
+    Failed,
+    HeldOutLoss,
+    Hello,
+    Message,
+    Prepare,
+    Train,
+    Trained,
+    WeightBuffer,
+)
+
+# Steps beyond this many are tokenized during the visit.
+_MAX_PREPARED_STEPS = 64
+_MAX_HELD_OUT_BATCHES = 8
+# The held-out loss is measured in the padding if the steps fill at most this share of it.
+_MAX_PADDING_UTILIZATION = 0.6
+
+
+class TrainerWorker:
+    def __init__(
+        self, channel: WorkerChannel, buffer: WeightBuffer, model: AdapterModel, hello: Hello
+    ) -> None:
+        self._channel = channel
+        self._buffer = buffer
+        self._model = model
+        self._min_visit_s = hello.worker.min_visit_s
+        self._notes = open_notes(hello.notes)
+        if self._notes.training_note_count == 0:
+            raise ConfigurationError("the site has no training notes; run `parallax data prepare`")
+        self._requested: Prepare | None = None
+        self._prepared: Prepare | None = None
+        self._step_batches: list[list[Batch]] = []
+        self._warm_settings: TrainingSettings | None = None
+        self._step_s = math.inf
+
+    def serve_requests(self) -> None:
+        while True:
+            # A preparation runs only while no other message is waiting.
+            message = self._channel.receive(None if self._requested is None else 0.0)
+            if isinstance(message, Train):
+                self._requested = None
+                self._handle_train(message)
+            elif isinstance(message, Prepare):
+                self._requested = message
+            elif message is None and self._requested is not None:
+                # The visit meets the same error again, and reports it.
+                with contextlib.suppress(Exception):
+                    self._prepare_visit(self._requested)
+                self._requested = None
+
+    def _prepare_visit(self, request: Prepare) -> None:
+        settings = request.settings
+        self._prepared = None
+        self._notes.refresh_counts()
+        step_count = settings.get_planned_step_count(self._notes.training_note_count)
+        self._step_batches = [
+            create_step_batches(self._model, self._notes, settings, request.data_position + index)
+            for index in range(min(step_count, _MAX_PREPARED_STEPS))
+        ]
+        self._prepared = request
+        if settings != self._warm_settings:
+            self._buffer.prefault_pages()
+            self._step_s = warm_up_training(self._model, settings)
+            self._warm_settings = settings
+
+    def _handle_train(self, request: Train) -> None:
+        start = time.monotonic()
+        try:
+            # The result overwrites the shared memory, and the held-out loss may be measured later.
+            parent = self._buffer.get_values(request.weights.item_size).copy()
+            state = VisitState(
+                self._model, parent, request.weights.grid_step, request.settings, request.step
+            )
+            reply = self._run_visit(request, state, start)
+        except Exception as error:
+            self._model.clear_gradients()
+            self._channel.send(Failed(describe_exception(error)))
+            return
+        finally:
+            self._prepared, self._step_batches = None, []
+        self._channel.send(reply)
+        if reply.visit.held_out_loss is None:
+            self._model.load_values(parent, request.weights.grid_step)
+            self._channel.send(HeldOutLoss(self._measure_held_out_loss(request.settings)))
+
+    def _run_visit(self, request: Train, state: VisitState, start: float) -> Trained:
+        settings = request.settings
+        if self._prepared != Prepare(settings, request.data_position):
+            self._step_batches = []
+            self._notes.refresh_counts()
+        planned_count = settings.get_planned_step_count(self._notes.training_note_count)
+        padded_step_s = self._min_visit_s / planned_count
+        if start + padded_step_s > request.deadline:
+            self._wait_until(request.deadline)
+            raise WorkerError("the visit deadline passed before the first step was complete")
+        held_out_loss = None
+        if self._step_s <= padded_step_s * _MAX_PADDING_UTILIZATION:
+            held_out_loss = self._measure_held_out_loss(settings)
+        while True:
+            step_start = time.monotonic()
+            state.run_step(self._get_step_batches(request, state.step_count))
+            self._step_s = time.monotonic() - step_start
+            step_end = max(time.monotonic(), start + state.step_count * padded_step_s)
+            next_step_end = step_end + max(self._step_s, padded_step_s)
+            if state.step_count == planned_count or next_step_end > request.deadline:
+                break
+            self._wait_until(step_end)
+        self._warm_settings = settings
+        values = state.round_weights()
+        self._wait_until(step_end)
+        visit = Visit(
+            data_position=request.data_position,
+            step_count=state.step_count,
+            planned_step_count=planned_count,
+            train_s=time.monotonic() - start,
+            loss=state.mean_loss,
+            held_out_loss=held_out_loss,
+        )
+        return Trained(self._buffer.write_values(values, state.grid_step), visit)
+
+    def _get_step_batches(self, request: Train, index: int) -> list[Batch]:
+        if index < len(self._step_batches):
+            return self._step_batches[index]
+        position = request.data_position + index
+        return create_step_batches(self._model, self._notes, request.settings, position)
+
+    def _measure_held_out_loss(self, settings: TrainingSettings) -> float | None:
+        batch_count = min(settings.steps_per_visit, _MAX_HELD_OUT_BATCHES)
+        batches = create_held_out_batches(self._model, self._notes, settings, batch_count)
+        return compute_mean_loss(self._model, batches)
+
+    def _wait_until(self, deadline: float) -> None:
+        message: Message | None
+        while (message := self._channel.receive(deadline)) is not None:
+            if isinstance(message, Cancel):
+                raise WorkerError("the visit was cancelled")
+            if isinstance(message, Prepare):
+                self._requested = message

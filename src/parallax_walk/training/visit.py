@@ -1,0 +1,127 @@
+"""One visit: optimizer steps from the parent's weights, then rounding to the grid."""
+
+import math
+import time
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+
+from parallax_walk.adapter.weights import IntegerArray, change_grid
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import WorkerError
+from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
+from parallax_walk.training.optimizer import GramOptimizer
+
+# Rounding works on slices of this length, which stay in the CPU cache.
+_CPU_SLICE_LENGTH = 1 << 17
+_GPU_SLICE_LENGTH = 1 << 24
+_INT16_LIMIT = 2**15 - 1
+# float32 represents every grid point below this value.
+_VALUE_LIMIT = 2**24
+
+
+def compute_loss_sum(model: AdapterModel, batch: Batch) -> torch.Tensor:
+    logits = model.module(input_ids=batch.input_ids, use_cache=False).logits
+    return torch.nn.functional.cross_entropy(
+        logits.flatten(0, 1).float(),
+        batch.labels.flatten(),
+        ignore_index=IGNORED_LABEL,
+        reduction="sum",
+    )
+
+
+def compute_gradients(model: AdapterModel, batches: Sequence[Batch]) -> float:
+    """Set each factor's `grad` from the micro-batches of one step. Return the loss per token."""
+    model.clear_gradients()
+    token_count = max(1, sum(batch.token_count for batch in batches))
+    total = torch.zeros((), device=model.device)
+    for batch in batches:
+        loss = compute_loss_sum(model, batch) / token_count
+        loss.backward()
+        total += loss.detach()
+    return total.item()
+
+
+@torch.no_grad()
+def compute_mean_loss(model: AdapterModel, batches: Sequence[Batch]) -> float | None:
+    """Return the loss per token, or None if there are no tokens or the loss is not finite."""
+    token_count = sum(batch.token_count for batch in batches)
+    loss_sum = sum(compute_loss_sum(model, batch).item() for batch in batches)
+    return loss_sum / token_count if token_count and math.isfinite(loss_sum) else None
+
+
+class VisitState:
+    """A visit in progress. It owns the model's weights, and reads `values` until it finishes."""
+
+    def __init__(
+        self,
+        model: AdapterModel,
+        values: IntegerArray,
+        grid_step: float,
+        settings: TrainingSettings,
+        step: int,
+    ) -> None:
+        factor = settings.get_schedule_factor(step)
+        self.grid_step = settings.peak_grid_step * factor
+        self.step_count = 0
+        self._model = model
+        self._learning_rate = settings.learning_rate * factor
+        self._optimizer = GramOptimizer(model, self._learning_rate)
+        self._losses: list[float] = []
+        values = change_grid(values, grid_step, self.grid_step)
+        self._parent = model.load_values(values, self.grid_step)
+
+    @property
+    def mean_loss(self) -> float | None:
+        return sum(self._losses) / len(self._losses) if self._losses else None
+
+    def run_step(self, batches: Sequence[Batch]) -> None:
+        loss = compute_gradients(self._model, batches)
+        self.step_count += 1
+        if not math.isfinite(loss):
+            raise WorkerError(f"the loss of step {self.step_count} is {loss}")
+        self._losses.append(loss)
+        self._optimizer.apply_gradients()
+
+    def round_weights(self) -> IntegerArray:
+        """Return the new grid values. Raise WorkerError for a non-finite or oversized update."""
+        self._model.clear_gradients()
+        weights = self._model.flat_weights
+        slice_length = _CPU_SLICE_LENGTH if weights.device.type == "cpu" else _GPU_SLICE_LENGTH
+        squared_norm = torch.zeros((), device=weights.device)
+        for points, parent in zip(
+            weights.split(slice_length), self._parent.split(slice_length), strict=True
+        ):
+            update = points.div_(self.grid_step) - parent
+            squared_norm += update.dot(update)
+            points.round_()
+        update_size = math.sqrt(squared_norm.item() / len(weights)) * self.grid_step
+        # Step t of the optimizer has a root mean square of at most sqrt(t) * learning_rate.
+        limit = 2 * self._learning_rate * self.step_count**1.5
+        if not update_size <= limit:
+            raise WorkerError(
+                f"the update is refused: its root mean square is {update_size:.3g}, "
+                f"and the limit is {limit:.3g}"
+            )
+        magnitude = max(bound.abs().item() for bound in weights.aminmax())
+        if magnitude >= _VALUE_LIMIT:
+            raise WorkerError(
+                f"a weight is {magnitude:.3g} grid steps from zero, and the limit is "
+                f"{_VALUE_LIMIT}; raise training.learning_rate"
+            )
+        return weights.to(torch.int16 if magnitude <= _INT16_LIMIT else torch.int32).cpu().numpy()
+
+
+def warm_up_training(model: AdapterModel, settings: TrainingSettings) -> float:
+    """Run a one-step visit without notes, to initialize kernels and memory. Return its seconds."""
+    text = "warm up " * settings.sequence_length
+    batch = create_batch(model, [text] * settings.batch_size, settings.sequence_length, 0)
+    values = np.zeros(model.spec.parameter_count, np.int16)
+    state = VisitState(model, values, settings.peak_grid_step, settings, settings.warmup_steps)
+    start = time.monotonic()
+    state.run_step([batch])
+    duration_s = time.monotonic() - start
+    state.round_weights()
+    return duration_s * settings.gradient_accumulation_steps
