@@ -6,8 +6,12 @@ import sys
 import typer
 
 from parallax_walk.cli.api_key import create_api_key
+from parallax_walk.cli.bench import run_bench_command
+from parallax_walk.cli.cluster import cluster_app
 from parallax_walk.cli.data import data_app
+from parallax_walk.cli.demo import run_demo_command
 from parallax_walk.cli.export import export_version
+from parallax_walk.cli.multihost import multihost_app
 from parallax_walk.cli.query import query_model
 from parallax_walk.cli.status import show_status
 from parallax_walk.cli.versions import list_versions
@@ -27,6 +31,10 @@ app.command("versions")(list_versions)
 app.command("export")(export_version)
 app.command("api-key")(create_api_key)
 app.command("worker")(run_worker)
+app.command("demo")(run_demo_command)
+app.command("bench")(run_bench_command)
+app.add_typer(cluster_app, name="cluster")
+app.add_typer(multihost_app, name="multihost")
 
 
 def main() -> None:

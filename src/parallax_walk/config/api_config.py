@@ -1,7 +1,32 @@
 """The `[api]` table of `node.toml`."""
 
+from typing import Annotated, Literal
+
 import msgspec
+
+Role = Literal["analyst", "operator"]
+PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+
+
+class ApiKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An entry printed by `parallax api-key`. The node stores only the key's SHA-256 digest."""
+
+    name: str
+    sha256: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+    role: Role = "analyst"
 
 
 class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     listen_address: str = "127.0.0.1:8400"
+    # Without keys, `listen_address` must be a loopback address.
+    keys: tuple[ApiKey, ...] = ()
+    tls_certificate_file: str | None = None
+    tls_key_file: str | None = None
+    max_request_bytes: PositiveInt = 256 * 1024
+    max_completion_tokens: PositiveInt = 2048
+    # Both limits apply to each key. A request counts once per completion that it asks for.
+    max_requests_per_s: PositiveFloat = 2000.0
+    max_concurrent_completions: PositiveInt = 256
+    # Longest wait for the next token. It includes loading the base model.
+    inference_timeout_s: PositiveFloat = 600.0

@@ -4,6 +4,7 @@ from typing import Protocol
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.recovery import RecoveryPlan
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.protocol.records import Record, Version
 
@@ -41,3 +42,6 @@ class NodeBackend(Protocol):
 
     async def install_manifest(self, signed_manifest: bytes) -> None:
         """Verify, store and spread a newer manifest, or raise ConfigurationError."""
+
+    async def plan_recovery(self) -> RecoveryPlan:
+        """Return the newest surviving state to resume from, or raise a ParallaxError."""

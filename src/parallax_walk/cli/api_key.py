@@ -1,0 +1,31 @@
+"""`parallax api-key`: create a key for a node's HTTP API."""
+
+import secrets
+from typing import Annotated
+
+import msgspec
+import typer
+
+from parallax_walk.cli import api_options as options
+from parallax_walk.config.api_config import ApiKey
+from parallax_walk.serving.wire import hash_api_key
+
+
+def create_api_key(
+    name: Annotated[str, typer.Argument(help="A label for the key's holder.")],
+    is_operator: Annotated[
+        bool, typer.Option("--operator", help="Also allow the ledger, manifest and recovery calls.")
+    ] = False,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Print a new API key, and the entry for node.toml that holds its digest."""
+    api_key = f"pw-{secrets.token_urlsafe(32)}"
+    entry = ApiKey(name, hash_api_key(api_key), "operator" if is_operator else "analyst")
+    if as_json:
+        options.print_json({"key": api_key, **msgspec.structs.asdict(entry)})
+        return
+    options.print_text(
+        f"Key (not stored anywhere; give it to its holder):\n\n{api_key}\n\n"
+        "Append this to node.toml on each site that accepts the key, and restart the node:\n\n"
+        f"[[api.keys]]\n{msgspec.toml.encode(entry).decode()}"
+    )

@@ -1,0 +1,38 @@
+"""`parallax export`: download a version as a PEFT adapter."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from parallax_walk.cli import api_options as options
+from parallax_walk.errors import ConfigurationError
+
+
+def export_version(
+    output_directory: Annotated[
+        Path, typer.Option("--output", "-o", help="The parent of the new adapter directory.")
+    ] = Path(),
+    step: options.StepOption = None,
+    selects_best: Annotated[
+        bool, typer.Option("--best", help="Export the version with the lowest held-out loss.")
+    ] = False,
+    urls: options.UrlOption = None,
+    api_key: options.ApiKeyOption = None,
+    ca_file: options.CaFileOption = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Write the newest version to a directory, named by step, that PEFT and vLLM load."""
+    if selects_best and step is not None:
+        raise ConfigurationError("--best and --step exclude each other")
+    with options.create_client(urls, api_key, ca_file) as client:
+        if selects_best:
+            step = next((v.step for v in client.list_versions() if v.is_best), None)
+            if step is None:
+                raise ConfigurationError("--best: no stored version has a held-out loss yet")
+        directory = client.export_version(output_directory, step)
+    if as_json:
+        exported_step = int(directory.name.rpartition("-")[2])
+        options.print_json({"directory": str(directory), "step": exported_step})
+    else:
+        options.print_text(str(directory))

@@ -1,0 +1,50 @@
+"""`parallax status`: the walk as one node sees it."""
+
+from parallax_walk.cli import api_options as options
+from parallax_walk.engine.status import NodeStatus
+
+MAX_LISTED_SITE_COUNT = 12
+
+
+def show_status(
+    urls: options.UrlOption = None,
+    api_key: options.ApiKeyOption = None,
+    ca_file: options.CaFileOption = None,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Show the state of the walk, why it is paused, and which sites it needs."""
+    with options.create_client(urls, api_key, ca_file) as client:
+        status = client.get_status()
+    if as_json:
+        options.print_json(status)
+    else:
+        options.print_text(format_status(status))
+
+
+def format_sites(site_ids: list[str]) -> str:
+    text = ", ".join(site_ids[:MAX_LISTED_SITE_COUNT])
+    omitted_count = len(site_ids) - MAX_LISTED_SITE_COUNT
+    return f"{text} and {omitted_count} more (see --json)" if omitted_count > 0 else text
+
+
+def format_status(status: NodeStatus) -> str:
+    trainer_state = "ready" if status.is_trainer_ready else "not ready"
+    neighbor_count = len(status.live_neighbors) + len(status.down_neighbors)
+    rows = {
+        "site": f"{status.site_id}, {'caught up' if status.is_caught_up else 'catching up'}",
+        "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
+        "required sites": format_sites(status.required_sites),
+        "step": f"{status.step} (published: {status.published_step})",
+        "ledger": f"slot {status.slot}, epoch {status.epoch}, generation {status.generation}",
+        "last commit": f"learned {status.commit_age_s:.1f} s ago",
+        "holder": status.holder or "none",
+        "next sites": ", ".join(status.route[:5]),
+        "acceptors": format_sites(status.acceptors),
+        "reachable": f"{status.reachable_count} of {status.member_count} sites",
+        "neighbors": f"{len(status.live_neighbors)} of {neighbor_count} connected",
+        "neighbors down": format_sites(status.down_neighbors),
+        "trainer": status.trainer_error or trainer_state,
+        "storage": status.storage_error or "ok",
+        "manifest": f"serial {status.manifest_serial}",
+    }
+    return "\n".join(f"{label:<16}{value}" for label, value in rows.items() if value)

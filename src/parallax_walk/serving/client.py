@@ -1,0 +1,232 @@
+"""A synchronous client that never returns an older version than it has returned before.
+
+with Client(["https://a.example:8400", "https://b.example:8400"], api_key=key) as client:
+    answer = client.complete("Chief complaint:", max_tokens=32)
+    print(answer.step, answer.text)
+"""
+
+import filecmp
+import shutil
+import tempfile
+import zipfile
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any, Generic, Self, TypeVar
+
+import msgspec
+
+from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import Record
+from parallax_walk.serving.step_store import StepStore, get_default_state_directory
+from parallax_walk.serving.transport import SiteError, Transport, decode_json
+from parallax_walk.serving.wire import (
+    DEFAULT_URL,
+    GENESIS_HEADER,
+    MAX_LEDGER_PAGE_SIZE,
+    MIN_STEP_HEADER,
+    MODEL_NAME,
+    STEP_HEADER,
+    LedgerItem,
+    format_adapter_name,
+    format_model_name,
+)
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True)
+class Answer:
+    text: str
+    step: int
+    weights_hash: str
+    finish_reason: str
+    url: str
+
+
+class ListBody(msgspec.Struct, Generic[Result]):
+    data: list[Result]
+
+
+class ModelBody(msgspec.Struct):
+    genesis_hash: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+
+
+class MessageBody(msgspec.Struct):
+    content: str
+
+
+class ChoiceBody(msgspec.Struct):
+    finish_reason: str
+    text: str = ""
+    message: MessageBody | None = None
+
+
+class AnswerBody(msgspec.Struct):
+    step: int
+    weights_hash: str
+    choices: tuple[ChoiceBody]
+
+
+class Client:
+    """Talks to the first of `urls` that answers. One instance can serve several threads.
+
+    The highest step seen is stored under `state_directory` and sent as `min_step`. `timeout_s`
+    limits the wait for one site, and `retry_timeout_s` the retries after temporary refusals.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] = DEFAULT_URL,
+        api_key: str | None = None,
+        ca_file: str | Path | None = None,
+        state_directory: str | Path | None = None,
+        timeout_s: float = 120.0,
+        retry_timeout_s: float = 10.0,
+    ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(urls, api_key, ca_file, timeout_s, retry_timeout_s)
+        self._state_directory = Path(state_directory or get_default_state_directory())
+        self._genesis_hash: str | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def complete(self, prompt: str, *, step: int | None = None, **parameters: Any) -> Answer:
+        """Continue `prompt`. `step` pins a version; `parameters` are those of the HTTP API."""
+        return self._request_answer("/v1/completions", {**parameters, "prompt": prompt}, step)
+
+    def chat(
+        self, messages: Sequence[Mapping[str, str]], *, step: int | None = None, **parameters: Any
+    ) -> Answer:
+        """Answer `messages`, each with a `role` and a `content`. See `complete`."""
+        body = {**parameters, "messages": messages}
+        return self._request_answer("/v1/chat/completions", body, step)
+
+    def export_version(self, output_directory: str | Path, step: int | None = None) -> Path:
+        """Download a PEFT adapter into a new subdirectory named by its step, and return it."""
+        parent = Path(output_directory)
+        parent.mkdir(parents=True, exist_ok=True)
+        route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip"
+        with tempfile.TemporaryDirectory(dir=parent, prefix=".parallax-export-") as staging:
+
+            def download_adapter(url: str, headers: Mapping[str, str]) -> tuple[int, str]:
+                response = self._transport.send_request(url + route, None, headers, False)
+                with response, tempfile.TemporaryFile(dir=staging) as archive:
+                    shutil.copyfileobj(response, archive)
+                    try:
+                        zipfile.ZipFile(archive).extractall(staging)
+                    except zipfile.BadZipFile as error:
+                        raise SiteError(f"the download is corrupt: {error}") from None
+                served_step = int(response.headers[STEP_HEADER])
+                return served_step, format_adapter_name(served_step)
+
+            name = self._read_version(download_adapter, is_pinned=step is not None)
+            return move_new_directory(Path(staging, name), parent / name)
+
+    def list_versions(self) -> list[VersionStatus]:
+        return self._get_json("/v1/versions", ListBody[VersionStatus]).data
+
+    def get_status(self) -> NodeStatus:
+        return self._get_json("/admin/status", NodeStatus)
+
+    def list_sites(self) -> list[SiteStatus]:
+        return self._get_json("/admin/sites", list[SiteStatus])
+
+    def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
+        """Return up to `limit` stored records from `first_slot` on. Slots may be missing."""
+        records: list[Record] = []
+        while len(records) < limit:
+            page_size = min(limit - len(records), MAX_LEDGER_PAGE_SIZE)
+            route = f"/admin/ledger?first_slot={first_slot}&limit={page_size}"
+            page = self._get_json(route, list[LedgerItem])
+            if not page:
+                break
+            records += [item.record for item in page]
+            first_slot = page[-1].slot + 1
+        return records
+
+    def get_signed_manifest(self) -> bytes:
+        return self._request_bytes("/admin/manifest")
+
+    def install_manifest(self, signed_manifest: bytes) -> None:
+        self._request_bytes("/admin/manifest", signed_manifest)
+
+    def plan_recovery(self) -> RecoveryPlan:
+        return self._get_json("/admin/recovery", RecoveryPlan)
+
+    def _request_bytes(self, route: str, body: bytes | None = None) -> bytes:
+        return self._transport.call_with_failover(
+            lambda url: self._transport.send_request(url + route, body).data
+        )
+
+    def _get_json(self, route: str, body_type: type[Result]) -> Result:
+        return self._transport.call_with_failover(
+            lambda url: decode_json(self._transport.send_request(url + route).data, body_type)
+        )
+
+    def _request_answer(self, route: str, fields: dict[str, Any], step: int | None) -> Answer:
+        for name in ("model", "n", "stream"):
+            if name in fields:
+                raise ConfigurationError(f"Client does not take the parameter {name!r}")
+        fields["model"] = MODEL_NAME if step is None else format_model_name(step)
+        try:
+            body = msgspec.json.encode(fields)
+        except UnicodeEncodeError:
+            raise ConfigurationError("the prompt is not valid UTF-8 text") from None
+
+        def post_prompt(url: str, headers: Mapping[str, str]) -> tuple[int, Answer]:
+            headers = {**headers, "Content-Type": "application/json"}
+            response = self._transport.send_request(url + route, body, headers)
+            parsed = decode_json(response.data, AnswerBody)
+            (choice,) = parsed.choices
+            text = choice.message.content if choice.message else choice.text
+            answer = Answer(text, parsed.step, parsed.weights_hash, choice.finish_reason, url)
+            return parsed.step, answer
+
+        return self._read_version(post_prompt, is_pinned=step is not None)
+
+    def _read_version(
+        self, read: Callable[[str, Mapping[str, str]], tuple[int, Result]], is_pinned: bool
+    ) -> Result:
+        """Call `read`, which returns a step and a result, and store the step before returning."""
+        if self._genesis_hash is None:
+            self._genesis_hash = self._get_json(f"/v1/models/{MODEL_NAME}", ModelBody).genesis_hash
+        genesis_hash = self._genesis_hash
+        store = StepStore(self._state_directory, genesis_hash)
+
+        def read_from_site(url: str) -> Result:
+            while True:
+                min_step = 0 if is_pinned else store.read_step()
+                step, result = read(
+                    url, {GENESIS_HEADER: genesis_hash, MIN_STEP_HEADER: str(min_step)}
+                )
+                if step < min_step:
+                    raise SiteError(f"the site returned step {step} for min_step {min_step}")
+                # Another thread or process may have seen a newer version during the request.
+                if store.record_step(step) == step or is_pinned:
+                    return result
+
+        return self._transport.call_with_failover(read_from_site)
+
+
+def move_new_directory(source: Path, destination: Path) -> Path:
+    """Rename `source`. An existing `destination` is kept, and must hold the same files."""
+    if not destination.exists():
+        return source.rename(destination)
+    names = [path.name for path in source.iterdir()]
+    _, different, missing = filecmp.cmpfiles(source, destination, names, shallow=False)
+    if different or missing:
+        raise ConfigurationError(
+            f"{destination} exists and differs in {', '.join(sorted(different + missing))}; "
+            "remove it or choose another output directory"
+        )
+    return destination

@@ -1,0 +1,187 @@
+"""Validates the bodies of `/v1/completions` and `/v1/chat/completions`."""
+
+from dataclasses import dataclass
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from parallax_walk.serving.responses import ApiError, parse_natural_number
+from parallax_walk.serving.wire import MODEL_NAME
+from parallax_walk.training.generation_types import ChatMessage, GenerationRequest
+
+MAX_CHOICE_COUNT = 32
+DEFAULT_COMPLETION_TOKENS = 16
+DEFAULT_CHAT_TOKENS = 256
+SEED_MODULUS = 2**63
+
+# Unimplemented parameters, each with the values besides null that leave the answer unchanged.
+NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
+    "best_of": (1,),
+    "echo": (False,),
+    "frequency_penalty": (0,),
+    "function_call": ("none",),
+    "functions": ([],),
+    "logit_bias": ({},),
+    "modalities": (["text"],),
+    "presence_penalty": (0,),
+    "response_format": ({"type": "text"},),
+    "store": (False,),
+    "suffix": ("",),
+    "tool_choice": ("none", "auto"),
+    "tools": ([],),
+    "top_logprobs": (0,),
+}
+IGNORED_PARAMETERS = frozenset(
+    [
+        "metadata",
+        "parallel_tool_calls",
+        "prompt_cache_key",
+        "safety_identifier",
+        "service_tier",
+        "user",
+    ]
+)
+
+StopText = Annotated[str, Meta(min_length=1, max_length=256)]
+TokenCount = Annotated[int, Meta(ge=1)]
+
+
+class StreamOptions(msgspec.Struct):
+    include_usage: bool = False
+
+
+class CommonBody(msgspec.Struct, kw_only=True):
+    model: str = MODEL_NAME
+    min_step: Annotated[int, Meta(ge=0, lt=10**18)] | None = None
+    max_tokens: TokenCount | None = None
+    temperature: Annotated[float, Meta(ge=0, le=2)] = 1.0
+    top_p: Annotated[float, Meta(ge=0, le=1)] = 1.0
+    stop: StopText | Annotated[list[StopText], Meta(max_length=16)] = []
+    seed: int | None = None
+    n: Annotated[int, Meta(ge=1, le=MAX_CHOICE_COUNT)] = 1
+    stream: bool = False
+    stream_options: StreamOptions | None = None
+
+
+class CompletionBody(CommonBody):
+    prompt: str | Annotated[list[str], Meta(min_length=1, max_length=MAX_CHOICE_COUNT)]
+
+
+class TextPart(msgspec.Struct):
+    type: Literal["text"]
+    text: str
+
+
+class MessageBody(msgspec.Struct):
+    role: Literal["system", "developer", "user", "assistant"]
+    content: str | list[TextPart]
+    tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
+
+
+class ChatBody(CommonBody):
+    messages: Annotated[list[MessageBody], Meta(min_length=1, max_length=1024)]
+    max_completion_tokens: TokenCount | None = None
+
+
+@dataclass(frozen=True)
+class CompletionRequest:
+    """`generations` has one item per choice: `choices_per_prompt` for each prompt in turn."""
+
+    generations: list[GenerationRequest]
+    choices_per_prompt: int
+    min_step: int | None
+    pinned_step: int | None
+    is_stream: bool
+    includes_usage: bool
+
+
+def parse_model_name(model: str) -> int | None:
+    """Return the step that `model` pins, or None for the newest version."""
+    name, separator, step = model.partition("@")
+    if name != MODEL_NAME:
+        message = (
+            f"unknown model {model[:80]!r}; use {MODEL_NAME!r} for the newest version, "
+            f"or '{MODEL_NAME}@STEP' to pin one"
+        )
+        raise ApiError(404, "model_not_found", message, "model")
+    return parse_natural_number(step, "the step in model") if separator else None
+
+
+def parse_completion_request(
+    body: bytes, is_chat: bool, header_min_step: int | None, token_limit: int
+) -> CompletionRequest:
+    parsed = _decode_body(body, ChatBody if is_chat else CompletionBody)
+    min_step = max((s for s in (parsed.min_step, header_min_step) if s is not None), default=None)
+    pinned_step = parse_model_name(parsed.model)
+    if pinned_step is not None and pinned_step < (min_step or 0):
+        message = f"model pins step {pinned_step}, which is below min_step {min_step}"
+        raise ApiError(400, "invalid_request", message, "min_step")
+    return CompletionRequest(
+        generations=_build_generations(parsed, token_limit),
+        choices_per_prompt=parsed.n,
+        min_step=min_step,
+        pinned_step=pinned_step,
+        is_stream=parsed.stream,
+        includes_usage=parsed.stream_options is not None and parsed.stream_options.include_usage,
+    )
+
+
+def _decode_body(
+    body: bytes, body_type: type[CompletionBody | ChatBody]
+) -> CompletionBody | ChatBody:
+    try:
+        fields = msgspec.json.decode(body, type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ApiError(400, "invalid_json", f"the body is not a JSON object: {error}") from None
+    except RecursionError:
+        raise ApiError(400, "invalid_json", "the body is nested too deeply") from None
+    fields = {name: value for name, value in fields.items() if value is not None}
+    for name, value in fields.items():
+        # `logprobs: 0` equals False in Python, but requests the sampled tokens' probabilities.
+        is_neutral = value is False if name == "logprobs" else value in NEUTRAL_VALUES.get(name, ())
+        if not (is_neutral or name in body_type.__struct_fields__ or name in IGNORED_PARAMETERS):
+            message = f"parameter {name[:80]!r} is not supported; remove it"
+            raise ApiError(400, "unsupported_parameter", message, name[:80])
+    try:
+        return msgspec.convert(fields, body_type)
+    except msgspec.ValidationError as error:
+        raise ApiError(400, "invalid_request", str(error)[:300]) from None
+
+
+def _convert_message(message: MessageBody) -> ChatMessage:
+    content = message.content
+    text = content if isinstance(content, str) else "\n".join(part.text for part in content)
+    return ChatMessage("system" if message.role == "developer" else message.role, text)
+
+
+def _build_generations(
+    body: CompletionBody | ChatBody, token_limit: int
+) -> list[GenerationRequest]:
+    inputs: list[dict[str, Any]]
+    if isinstance(body, ChatBody):
+        inputs = [{"messages": [_convert_message(message) for message in body.messages]}]
+        max_tokens = body.max_completion_tokens or body.max_tokens
+        max_tokens = max_tokens or min(DEFAULT_CHAT_TOKENS, token_limit)
+    else:
+        prompts = [body.prompt] if isinstance(body.prompt, str) else body.prompt
+        inputs = [{"prompt": prompt} for prompt in prompts]
+        max_tokens = body.max_tokens or min(DEFAULT_COMPLETION_TOKENS, token_limit)
+    if max_tokens > token_limit:
+        message = f"max_tokens is {max_tokens}, above api.max_completion_tokens = {token_limit}"
+        raise ApiError(400, "invalid_request", message, "max_tokens")
+    if len(inputs) * body.n > MAX_CHOICE_COUNT:
+        message = f"{len(inputs)} prompts with n = {body.n} exceed {MAX_CHOICE_COUNT} choices"
+        raise ApiError(400, "invalid_request", message, "n")
+    return [
+        GenerationRequest(
+            **model_input,
+            max_tokens=max_tokens,
+            temperature=body.temperature,
+            top_p=body.top_p,
+            stop=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
+            seed=None if body.seed is None else (body.seed + index) % SEED_MODULUS,
+        )
+        for model_input in inputs
+        for index in range(body.n)
+    ]

@@ -1,0 +1,86 @@
+"""Prometheus metrics. Node state is read at scrape time, so an idle node does no work."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from aiohttp import web
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    ProcessCollector,
+    generate_latest,
+)
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from parallax_walk.config.keys import load_certificate
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.serving.backend import NodeBackend
+
+
+class NodeCollector(Collector):
+    def __init__(self, backend: NodeBackend, certificate_path: Path) -> None:
+        self._backend = backend
+        self._certificate_path = certificate_path
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._backend.get_status()
+        gauges: dict[str, tuple[float, str]] = {
+            "step": (status.step, "Updates in the committed ledger."),
+            "published_step": (status.published_step, "Step of the newest published version."),
+            "slot": (status.slot, "Slot of the newest committed record."),
+            "epoch": (status.epoch, "Regenerations of the token."),
+            "generation": (status.generation, "Recovery generation."),
+            "manifest_serial": (status.manifest_serial, "Serial of the installed manifest."),
+            "commit_age_seconds": (status.commit_age_s, "Time since a new record was learned."),
+            "walk_paused": (status.pause_reason is not None, "1 while the walk is paused."),
+            "caught_up": (status.is_caught_up, "1 once the node has caught up."),
+            "trainer_ready": (status.is_trainer_ready, "1 while the trainer can take a visit."),
+            "trainer_failed": (status.trainer_error is not None, "1 after a trainer error."),
+            "storage_failed": (status.storage_error is not None, "1 while disk writes fail."),
+            "member_sites": (status.member_count, "Sites in the manifest."),
+            "reachable_sites": (status.reachable_count, "Members reachable from this site."),
+            "live_neighbors": (len(status.live_neighbors), "Neighbors with a live link."),
+            "down_neighbors": (len(status.down_neighbors), "Neighbors without a live link."),
+        }
+        if version := self._backend.get_version():
+            gauges["served_step"] = (version.step, "Step of the newest version on this site.")
+        # An unreadable certificate omits one metric instead of failing the scrape.
+        with suppress(ConfigurationError):
+            certificate = load_certificate(self._certificate_path)
+            gauges["certificate_expiry_timestamp_seconds"] = (
+                certificate.not_valid_after_utc.timestamp(),
+                "Unix time at which the site certificate expires.",
+            )
+        for name, (value, description) in gauges.items():
+            yield GaugeMetricFamily(f"parallax_{name}", description, value)
+        events = CounterMetricFamily("parallax_events", "Protocol counters.", labels=["event"])
+        for name, count in sorted(status.counters.items()):
+            events.add_metric([name], count)
+        yield events
+
+
+class Metrics:
+    def __init__(self, backend: NodeBackend, certificate_path: Path) -> None:
+        self._registry = CollectorRegistry()
+        self._registry.register(NodeCollector(backend, certificate_path))
+        ProcessCollector(registry=self._registry)
+        self._requests = Counter(
+            "parallax_api_requests", "API requests.", ["route", "status"], registry=self._registry
+        )
+        self._durations = Histogram(
+            "parallax_api_request_duration_seconds",
+            "Time from an API request to the end of its response.",
+            ["route"],
+            registry=self._registry,
+        )
+
+    def record_request(self, route: str, status: int, duration_s: float) -> None:
+        self._requests.labels(route, str(status)).inc()
+        self._durations.labels(route).observe(duration_s)
+
+    async def export_metrics(self, request: web.Request) -> web.Response:
+        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=generate_latest(self._registry), headers=headers)

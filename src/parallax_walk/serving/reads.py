@@ -1,0 +1,118 @@
+"""Selects the version for a read, and generates the whole answer from that version."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import aclosing, asynccontextmanager
+from functools import partial
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.errors import WorkerError
+from parallax_walk.protocol.records import Version
+from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.completion_request import CompletionRequest
+from parallax_walk.serving.responses import ApiError
+from parallax_walk.training.generation_types import GenerationChunk, GenerationRequest
+from parallax_walk.training.inference_client import InferenceClient
+
+WEIGHTS_CACHE_S = 10.0
+
+
+class RunningAnswer:
+    """The choices of one request. Chunks accumulate until `iterate_chunks` consumes them."""
+
+    def __init__(
+        self, reader: "Reader", version: Version, generations: Sequence[GenerationRequest]
+    ) -> None:
+        self.version = version
+        self._reader = reader
+        self._queue: asyncio.Queue[tuple[int, GenerationChunk] | Exception] = asyncio.Queue()
+        self._tasks = [
+            asyncio.create_task(self._generate_choice(index, generation))
+            for index, generation in enumerate(generations)
+        ]
+
+    async def iterate_chunks(self) -> AsyncIterator[tuple[int, GenerationChunk]]:
+        """Yield each chunk with the index of its choice, until all choices have finished."""
+        running_count = len(self._tasks)
+        timeout_s = self._reader.inference_timeout_s
+        while running_count:
+            try:
+                async with asyncio.timeout(timeout_s):
+                    item = await self._queue.get()
+            except TimeoutError:
+                message = f"no token was generated within api.inference_timeout_s = {timeout_s:g}"
+                raise WorkerError(message) from None
+            if isinstance(item, Exception):
+                raise item
+            running_count -= item[1].finish_reason is not None
+            yield item
+
+    def cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    async def _generate_choice(self, index: int, generation: GenerationRequest) -> None:
+        try:
+            weights = await self._reader.load_weights(self.version)
+            async with aclosing(self._reader.inference.generate(weights, generation)) as chunks:
+                async for chunk in chunks:
+                    self._queue.put_nowait((index, chunk))
+        except Exception as error:
+            self._queue.put_nowait(error)
+
+
+class Reader:
+    def __init__(
+        self, backend: NodeBackend, inference: InferenceClient, inference_timeout_s: float
+    ) -> None:
+        self.inference = inference
+        self.inference_timeout_s = inference_timeout_s
+        self._backend = backend
+        self._loads: dict[Version, asyncio.Task[Weights]] = {}
+
+    async def resolve_version(self, min_step: int | None, pinned_step: int | None) -> Version:
+        if pinned_step is None:
+            return await self._backend.resolve_version(min_step)
+        # Waits for the node to catch up, and for a version that is still on its way.
+        await self._backend.resolve_version(pinned_step)
+        version = self._backend.get_version(pinned_step)
+        if version is None:
+            steps = [stored.step for stored in self._backend.list_versions()]
+            message = f"this site stores no version at step {pinned_step}; it stores {steps}"
+            raise ApiError(404, "version_not_found", message, "model")
+        return version
+
+    @asynccontextmanager
+    async def start_answer(self, request: CompletionRequest) -> AsyncIterator[RunningAnswer]:
+        """Return an answer whose version is safe to show to the reader.
+
+        A read without `min_step` needs a quorum's confirmation. Inference starts on the newest
+        local version meanwhile, and starts again if another version is confirmed.
+        """
+        answer = None
+        try:
+            needs_quorum = request.min_step is None and request.pinned_step is None
+            if needs_quorum and (local_version := self._backend.get_version()):
+                answer = RunningAnswer(self, local_version, request.generations)
+            version = await self.resolve_version(request.min_step, request.pinned_step)
+            if answer is None or answer.version != version:
+                if answer is not None:
+                    answer.cancel_tasks()
+                answer = RunningAnswer(self, version, request.generations)
+            yield answer
+        finally:
+            if answer is not None:
+                answer.cancel_tasks()
+
+    async def load_weights(self, version: Version) -> Weights:
+        """Share one load among concurrent reads. An idle node keeps no copy."""
+        if version not in self._loads:
+            self._loads[version] = asyncio.create_task(self._backend.load_weights(version))
+            self._loads[version].add_done_callback(partial(self._schedule_eviction, version))
+        return await asyncio.shield(self._loads[version])
+
+    def _schedule_eviction(self, version: Version, load: asyncio.Task[Weights]) -> None:
+        if load.cancelled() or load.exception():
+            del self._loads[version]
+        else:
+            asyncio.get_running_loop().call_later(WEIGHTS_CACHE_S, self._loads.pop, version)

@@ -1,0 +1,181 @@
+"""The node's HTTP server: routes, access control and lifecycle."""
+
+import logging
+import ssl
+import time
+from pathlib import Path
+from typing import Literal
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from parallax_walk.config.addresses import parse_address
+from parallax_walk.config.api_config import ApiConfig
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator, is_loopback_host
+from parallax_walk.serving.admin_routes import AdminRoutes
+from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.completion_routes import CompletionRoutes
+from parallax_walk.serving.metrics import Metrics
+from parallax_walk.serving.reads import Reader
+from parallax_walk.serving.responses import ApiError, convert_exception
+from parallax_walk.serving.version_routes import VersionRoutes
+from parallax_walk.serving.wire import GENESIS_HEADER
+from parallax_walk.training.inference_client import InferenceClient
+
+logger = logging.getLogger(__name__)
+
+Access = Literal["public", "analyst", "operator"]
+
+SHUTDOWN_TIMEOUT_S = 2.0
+KEEPALIVE_TIMEOUT_S = 75.0
+LISTEN_BACKLOG = 1024
+CLIENT_CLOSED_STATUS = 499
+SECURITY_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": (
+        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    ),
+    "Referrer-Policy": "same-origin",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+class ApiServer:
+    """Runs in the node's event loop. `port` is the bound port once `start` has returned."""
+
+    def __init__(self, config: NodeConfig, backend: NodeBackend) -> None:
+        self._config = config.api
+        self._backend = backend
+        self._host, self.port = parse_listen_address(config.api)
+        self._authenticator = Authenticator(config.api)
+        self._inference = InferenceClient(config, backend.get_manifest().model)
+        self._metrics = Metrics(backend, Path(config.certificate_file))
+        self._access_by_handler: dict[Handler, Access] = {}
+        # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
+        protocol_logger = logging.Logger("parallax_walk.serving.http", logging.CRITICAL)
+        self._runner = web.AppRunner(
+            self._build_application(),
+            access_log=None,
+            logger=protocol_logger,
+            auto_decompress=False,
+            handler_cancellation=True,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        )
+
+    async def start(self) -> None:
+        tls_context = create_tls_context(self._config)
+        if tls_context is None and not is_loopback_host(self._host):
+            fields = {"listen_address": self._config.listen_address}
+            logger.warning("api_listens_without_tls", extra={"fields": fields})
+        await self._runner.setup()
+        listener = web.TCPSite(
+            self._runner, self._host, self.port, ssl_context=tls_context, backlog=LISTEN_BACKLOG
+        )
+        try:
+            await listener.start()
+        except OSError as error:
+            address = self._config.listen_address
+            message = f"cannot listen on api.listen_address {address}: {error.strerror}"
+            raise ConfigurationError(message) from None
+        self.port = self._runner.addresses[0][1]
+
+    async def close(self) -> None:
+        await self._runner.cleanup()
+        await self._inference.close()
+
+    def _build_application(self) -> web.Application:
+        reader = Reader(self._backend, self._inference, self._config.inference_timeout_s)
+        completions = CompletionRoutes(self._config, self._backend, reader)
+        versions = VersionRoutes(self._backend, reader)
+        admin = AdminRoutes(self._backend)
+        routes: list[tuple[str, str, Access, Handler]] = [
+            ("GET", "/healthz", "public", admin.check_health),
+            ("GET", "/readyz", "public", admin.check_readiness),
+            ("GET", "/v1/models", "analyst", completions.list_models),
+            ("GET", "/v1/models/{model}", "analyst", completions.get_model),
+            ("POST", "/v1/completions", "analyst", completions.create_completion),
+            ("POST", "/v1/chat/completions", "analyst", completions.create_chat_completion),
+            ("GET", "/v1/versions", "analyst", versions.list_versions),
+            ("GET", "/v1/versions/{step}/adapter.zip", "analyst", versions.download_adapter),
+            ("GET", "/metrics", "analyst", self._metrics.export_metrics),
+            ("GET", "/admin/status", "analyst", admin.get_status),
+            ("GET", "/admin/sites", "analyst", admin.list_sites),
+            ("GET", "/admin/ledger", "operator", admin.read_ledger),
+            ("GET", "/admin/manifest", "operator", admin.get_manifest),
+            ("POST", "/admin/manifest", "operator", admin.install_manifest),
+            ("GET", "/admin/recovery", "operator", admin.plan_recovery),
+        ]
+        application = web.Application(middlewares=[self._handle_request])
+        application.on_response_prepare.append(add_security_headers)
+        for method, path, access, handler in routes:
+            application.router.add_route(method, path, handler)
+            self._access_by_handler[handler] = access
+        return application
+
+    @web.middleware
+    async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        start_time = time.monotonic()
+        status = CLIENT_CLOSED_STATUS
+        try:
+            self._authorize_request(request)
+            response = await handler(request)
+            status = response.status
+            return response
+        except Exception as error:
+            # Once headers are out, only closing the connection can signal the failure.
+            if isinstance(error, ConnectionError) or request.writer.output_size:
+                raise
+            api_error = convert_exception(error)
+            status = api_error.status
+            return api_error.build_response()
+        finally:
+            resource = request.match_info.route.resource
+            route = resource.canonical if resource else "unmatched"
+            self._metrics.record_request(route, status, time.monotonic() - start_time)
+
+    def _authorize_request(self, request: web.Request) -> None:
+        access = self._access_by_handler.get(request.match_info.handler, "analyst")
+        if access == "public":
+            return
+        principal = request[PRINCIPAL_KEY] = self._authenticator.authenticate_request(request)
+        principal.count_request()
+        if access == "operator" and principal.role != "operator":
+            raise ApiError(403, "role_required", f"{request.path} needs a key with role operator")
+        genesis_hash = self._backend.get_manifest().genesis.hash.hex()
+        if request.headers.get(GENESIS_HEADER, genesis_hash) != genesis_hash:
+            message = f"this site belongs to another consortium, with genesis {genesis_hash}"
+            raise ApiError(421, "wrong_consortium", message)
+
+
+async def add_security_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(SECURITY_HEADERS)
+
+
+def parse_listen_address(config: ApiConfig) -> tuple[str, int]:
+    host, port = parse_address(config.listen_address)
+    if not config.keys and not is_loopback_host(host):
+        raise ConfigurationError(
+            f"api.listen_address {config.listen_address} is not a loopback address, so api.keys "
+            "is required; create a key with `parallax api-key NAME`"
+        )
+    return host, port
+
+
+def create_tls_context(config: ApiConfig) -> ssl.SSLContext | None:
+    if config.tls_certificate_file is None and config.tls_key_file is None:
+        return None
+    if config.tls_certificate_file is None or config.tls_key_file is None:
+        raise ConfigurationError("set both api.tls_certificate_file and api.tls_key_file, or none")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        # The empty password makes an encrypted key fail instead of prompting on the terminal.
+        context.load_cert_chain(config.tls_certificate_file, config.tls_key_file, password="")
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load api.tls_certificate_file {config.tls_certificate_file} with "
+            f"api.tls_key_file {config.tls_key_file}: {error}"
+        ) from None
+    return context

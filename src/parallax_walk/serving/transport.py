@@ -1,0 +1,138 @@
+"""Sends the client's HTTP requests, and fails over between sites."""
+
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import urllib3
+
+from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError
+
+Result = TypeVar("Result")
+
+CONNECT_TIMEOUT_S = 3.0
+RETRY_INTERVAL_S = 1.0
+# The request itself is at fault, so every site would refuse it.
+INVALID_REQUEST_STATUSES = (400, 413)
+RETRYABLE_STATUSES = (429, 503)
+
+
+class SiteError(ParallaxError):
+    """One site failed a request. `status` is None if no valid HTTP response arrived."""
+
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class ErrorFields(msgspec.Struct):
+    message: str
+
+
+class ErrorBody(msgspec.Struct):
+    error: ErrorFields
+
+
+def normalize_url(url: str) -> str:
+    """Accept HOST:PORT, and the base URL of an OpenAI client, which ends in /v1."""
+    full_url = url if "://" in url else f"http://{url}"
+    try:
+        parts = urllib3.util.parse_url(full_url)
+    except urllib3.exceptions.LocationParseError:
+        parts = urllib3.util.Url()
+    if parts.scheme not in ("http", "https") or not parts.host:
+        raise ConfigurationError(f"invalid URL {url!r}; expected http://HOST:PORT or https://...")
+    return full_url.rstrip("/").removesuffix("/v1")
+
+
+def decode_json(data: bytes, body_type: type[Result]) -> Result:
+    try:
+        return msgspec.json.decode(data, type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise SiteError(f"the response is not from a Parallax Walk node: {error}") from None
+
+
+class Transport:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        api_key: str | None,
+        ca_file: str | Path | None,
+        timeout_s: float,
+        retry_timeout_s: float,
+    ) -> None:
+        if not urls:
+            raise ConfigurationError("urls is empty; name at least one site")
+        api_key = (api_key or "").strip()
+        if not (api_key.isascii() and api_key.isprintable()):
+            raise ConfigurationError("the API key holds characters other than printable ASCII")
+        self._urls = [normalize_url(url) for url in urls]
+        self._preferred_index = 0
+        self._retry_timeout_s = retry_timeout_s
+        self._headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
+        self._pool = urllib3.PoolManager(
+            num_pools=len(urls),
+            maxsize=8,
+            retries=False,
+            timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=timeout_s),
+            ca_certs=ca_file and str(ca_file),
+        )
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def send_request(
+        self,
+        url: str,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+        preload_content: bool = True,
+    ) -> urllib3.BaseHTTPResponse:
+        """POST `body`, or GET if it is None. Raise SiteError unless the status is 200."""
+        response = self._pool.request(
+            "GET" if body is None else "POST",
+            url,
+            body=body,
+            headers={**self._headers, **(headers or {})},
+            preload_content=preload_content,
+        )
+        if response.status == 200:
+            return response
+        try:
+            message = decode_json(response.data, ErrorBody).error.message
+        except SiteError:
+            message = f"HTTP status {response.status}"
+        raise SiteError(message, response.status)
+
+    def call_with_failover(self, attempt: Callable[[str], Result]) -> Result:
+        """Call `attempt` with each site's URL, starting at the last site that succeeded.
+
+        While any site reports a temporary refusal, the sites are tried again until
+        `retry_timeout_s` has passed.
+        """
+        deadline = time.monotonic() + self._retry_timeout_s
+        while True:
+            failures: dict[str, SiteError] = {}
+            first_index = self._preferred_index
+            for offset in range(len(self._urls)):
+                index = (first_index + offset) % len(self._urls)
+                url = self._urls[index]
+                try:
+                    result = attempt(url)
+                except urllib3.exceptions.HTTPError as error:
+                    failures[url] = SiteError(f"no response: {error.__cause__ or error}")
+                except SiteError as error:
+                    if error.status in INVALID_REQUEST_STATUSES:
+                        raise ConfigurationError(str(error)) from None
+                    failures[url] = error
+                else:
+                    self._preferred_index = index
+                    return result
+            summary = "; ".join(f"{url}: {error}" for url, error in failures.items())
+            if not any(error.status in RETRYABLE_STATUSES for error in failures.values()):
+                raise SiteError(summary, failures[url].status)
+            if time.monotonic() + RETRY_INTERVAL_S > deadline:
+                raise ReadRefusedError(summary)
+            time.sleep(RETRY_INTERVAL_S)

@@ -1,0 +1,81 @@
+"""Lists the stored versions and serves each as a zipped PEFT adapter."""
+
+import asyncio
+import os
+import tempfile
+import zipfile
+from pathlib import Path
+from typing import IO
+
+from aiohttp import web
+
+from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.model import ModelSpec
+from parallax_walk.errors import StorageError
+from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.completion_routes import read_min_step_header
+from parallax_walk.serving.reads import Reader
+from parallax_walk.serving.responses import ApiError, build_json_response, parse_natural_number
+from parallax_walk.serving.wire import STEP_HEADER, format_adapter_name
+
+MAX_DOWNLOAD_COUNT = 4
+DOWNLOAD_CHUNK_BYTES = 256 * 1024
+WRITE_TIMEOUT_S = 60.0
+
+
+class VersionRoutes:
+    def __init__(self, backend: NodeBackend, reader: Reader) -> None:
+        self._backend = backend
+        self._reader = reader
+        self._download_slots = asyncio.Semaphore(MAX_DOWNLOAD_COUNT)
+        self._archive_lock = asyncio.Lock()
+
+    async def list_versions(self, request: web.Request) -> web.Response:
+        return build_json_response({"object": "list", "data": self._backend.list_versions()})
+
+    async def download_adapter(self, request: web.Request) -> web.StreamResponse:
+        selector = request.match_info["step"]
+        pinned_step = None if selector == "latest" else parse_natural_number(selector, "step")
+        version = await self._reader.resolve_version(read_min_step_header(request), pinned_step)
+        if self._download_slots.locked():
+            message = f"this site is already sending {MAX_DOWNLOAD_COUNT} downloads"
+            raise ApiError(429, "rate_limit_exceeded", message)
+        name = format_adapter_name(version.step)
+        async with self._download_slots:
+            weights = await self._reader.load_weights(version)
+            # Shielded, so that the lock covers the thread even if the client disconnects.
+            with await asyncio.shield(self._create_archive(name, weights)) as archive:
+                response = web.StreamResponse(
+                    headers={
+                        "Content-Type": "application/zip",
+                        "Content-Length": str(os.fstat(archive.fileno()).st_size),
+                        "Content-Disposition": f'attachment; filename="{name}.zip"',
+                        STEP_HEADER: str(version.step),
+                    }
+                )
+                await response.prepare(request)
+                while chunk := await asyncio.to_thread(archive.read, DOWNLOAD_CHUNK_BYTES):
+                    await asyncio.wait_for(response.write(chunk), WRITE_TIMEOUT_S)
+        return response
+
+    async def _create_archive(self, name: str, weights: Weights) -> IO[bytes]:
+        """Run one conversion at a time: each holds a float32 copy of the adapter in memory."""
+        model = self._backend.get_manifest().model
+        try:
+            async with self._archive_lock:
+                return await asyncio.to_thread(write_archive, name, weights, model)
+        except OSError as error:
+            raise StorageError(f"cannot write the temporary archive: {error.strerror}") from None
+
+
+def write_archive(name: str, weights: Weights, model: ModelSpec) -> IO[bytes]:
+    """Return an unlinked zip file that holds the directory `name`, positioned at its start."""
+    archive = tempfile.TemporaryFile()  # noqa: SIM115
+    with tempfile.TemporaryDirectory() as staging, zipfile.ZipFile(archive, "w") as writer:
+        directory = Path(staging, name)
+        write_peft_adapter(directory, weights, model)
+        for path in sorted(directory.iterdir()):
+            writer.write(path, f"{name}/{path.name}")
+    archive.seek(0)
+    return archive
