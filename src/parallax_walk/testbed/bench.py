@@ -1,0 +1,133 @@
+"""Runs a scenario under load and faults, checks the promises and writes the output files."""
+
+import asyncio
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.testbed import report
+from parallax_walk.testbed.checker import find_violations
+from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+from parallax_walk.testbed.evaluation import measure_losses
+from parallax_walk.testbed.events import encode_lines
+from parallax_walk.testbed.faults import FaultInjector
+from parallax_walk.testbed.history import FiredFault, History, Read, Saved, create_history
+from parallax_walk.testbed.ledger import MergedLedger, merge_ledgers
+from parallax_walk.testbed.readers import run_readers
+from parallax_walk.testbed.scenario import Scenario
+from parallax_walk.testbed.usage import Usage, UsageMeter
+
+PROGRESS_INTERVAL_S = 10.0
+
+
+async def run_bench(
+    scenario: Scenario,
+    output_directory: Path,
+    options: ClusterOptions | None = None,
+    keep_state: bool = False,
+    show_progress: Callable[[str], None] = lambda message: None,
+) -> dict[str, Any]:
+    """Return the report. State directories are inside `output_directory`, on the same disk."""
+    output_directory.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=output_directory))
+    try:
+        cluster = LocalCluster(scenario, directory, options)
+        for name in ("report.json", "history.jsonl", "ledger.jsonl", "events.jsonl"):
+            (output_directory / name).unlink(missing_ok=True)
+        show_progress(f"starting {len(scenario.sites)} nodes in {directory}")
+        launch_time = time.time()
+        with cluster.log.append_to_file(output_directory / "events.jsonl"):
+            async with cluster:
+                start_time = cluster.log.start_time
+                assert start_time is not None
+                reads, faults, usage = await apply_load(cluster, start_time, show_progress)
+        show_progress("checking the history and evaluating the model")
+        history = create_history(cluster.events, start_time, reads, faults)
+        ledger = merge_ledgers(map(cluster.get_state_directory, cluster.site_ids))
+        figures = measure_losses(cluster)
+        figures["startup_s"] = start_time - launch_time
+        return write_results(
+            output_directory, scenario, cluster.manifest, history, ledger, [usage], figures
+        )
+    finally:
+        if not keep_state:
+            shutil.rmtree(directory)
+
+
+async def apply_load(
+    cluster: LocalCluster, start_time: float, show_progress: Callable[[str], None]
+) -> tuple[list[Read], list[FiredFault], Usage]:
+    scenario = cluster.scenario
+    reads: list[Read] = []
+    injector = FaultInjector(cluster, start_time)
+    api_urls = {site_id: cluster.get_api_url(site_id) for site_id in cluster.site_ids}
+    background = asyncio.gather(
+        injector.run_schedule(),
+        run_readers(scenario.readers, scenario.seed, api_urls, start_time, reads.append),
+    )
+    try:
+        meter = await asyncio.to_thread(UsageMeter, cluster)
+        event_count = save_count = 0
+        while (remaining_s := start_time + scenario.duration_s - time.time()) > 0:
+            await asyncio.sleep(min(remaining_s, PROGRESS_INTERVAL_S))
+            cluster.check_services()
+            if background.done():
+                background.result()
+            save_count += sum(event["event"] == "saved" for event in cluster.events[event_count:])
+            event_count = len(cluster.events)
+            show_progress(f"{time.time() - start_time:5.0f} s: {save_count} updates saved")
+    finally:
+        background.cancel()
+        await asyncio.gather(background, return_exceptions=True)
+    return reads, injector.fired_faults, await asyncio.to_thread(meter.measure_usage)
+
+
+def write_results(
+    output_directory: Path,
+    scenario: Scenario,
+    manifest: Manifest,
+    history: History,
+    ledger: MergedLedger,
+    usages: Sequence[Usage],
+    figures: dict[str, Any],
+) -> dict[str, Any]:
+    records = [row.record for row in ledger.rows]
+    entries: list[Saved | Read | FiredFault] = [*history.saves, *history.reads, *history.faults]
+    entries.sort(key=lambda entry: entry.t)
+    (output_directory / "history.jsonl").write_bytes(encode_lines(entries))
+    (output_directory / "events.jsonl").write_bytes(encode_lines(history.events))
+    ledger_lines = (
+        {
+            "slot": record.slot,
+            "kind": record.kind,
+            "epoch": record.epoch,
+            "step": record.step,
+            "author": manifest.sites[record.author].site_id,
+            "hash": record.hash.hex(),
+            "parent_hash": record.parent_hash.hex(),
+            "weights_hash": record.weights_hash.hex(),
+        }
+        for record in records
+    )
+    (output_directory / "ledger.jsonl").write_bytes(encode_lines(ledger_lines))
+    walk = report.summarize_walk(scenario, history, records)
+    result = {
+        "scenario": scenario.name,
+        "site_count": len(scenario.sites),
+        "duration_s": scenario.duration_s,
+        "violations": find_violations(scenario, manifest, history, ledger),
+        **walk,
+        **report.summarize_publication(history),
+        **report.summarize_reads(history),
+        **figures,
+        **report.summarize_usage(usages, walk["saved_updates"]),
+    }
+    encoded = msgspec.json.format(msgspec.json.encode(result), indent=2)
+    (output_directory / "report.json").write_bytes(encoded + b"\n")
+    return result

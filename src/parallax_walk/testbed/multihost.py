@@ -1,0 +1,149 @@
+"""Runs one scenario over several machines, which share a prepared directory and a stop time.
+
+The hosts exchange only the nodes' and readers' traffic. Faults come from outside, and a host that
+has crashed continues when the same command runs again.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from parallax_walk.admin.authority import Authority
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.testbed.bench import write_results
+from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+from parallax_walk.testbed.consortium import SCENARIO_FILE_NAME
+from parallax_walk.testbed.evaluation import measure_losses
+from parallax_walk.testbed.events import Event
+from parallax_walk.testbed.history import FiredFault, Read, create_history
+from parallax_walk.testbed.ledger import MergedLedger, combine_ledgers, merge_ledgers
+from parallax_walk.testbed.network import HostGroup
+from parallax_walk.testbed.readers import run_readers
+from parallax_walk.testbed.scenario import load_scenario
+from parallax_walk.testbed.usage import Usage, UsageMeter
+
+RESULT_FILE_NAME = "result.msgpack"
+
+
+class HostResult(msgspec.Struct):
+    """The times of `reads` are Unix times."""
+
+    index: int
+    host_count: int
+    stop_time: float
+    ledger: MergedLedger
+    reads: list[Read]
+    usage: Usage | None
+    losses: dict[str, Any]
+
+
+async def run_host(
+    directory: Path, hosts: HostGroup, stop_time: float, output_directory: Path
+) -> None:
+    scenario = load_scenario(directory / SCENARIO_FILE_NAME)
+    if not 2 <= len(hosts.addresses) <= len(scenario.sites) + 1:
+        raise ConfigurationError(
+            f"expected 2 to {len(scenario.sites) + 1} hosts, got {len(hosts.addresses)}"
+        )
+    if hosts.index >= len(hosts.addresses):
+        raise ConfigurationError(f"host index {hosts.index} is outside the list of hosts")
+    if stop_time <= time.time():
+        raise ConfigurationError(f"the stop time {stop_time} has passed")
+    output_directory.mkdir(parents=True, exist_ok=True)
+    cluster = LocalCluster(scenario, directory, ClusterOptions(hosts=hosts, is_enrolled=True))
+    reads: list[Read] = []
+    usage = None
+    with cluster.log.append_to_file(output_directory / "events.jsonl"):
+        try:
+            await cluster.start_nodes()
+            if hosts.index == 0:
+                await read_until(cluster, stop_time, reads)
+            else:
+                usage = await measure_until(cluster, stop_time)
+        finally:
+            await cluster.stop_nodes()
+    ledger = merge_ledgers(map(cluster.get_state_directory, cluster.network.local_site_ids))
+    ledger.rows = [LedgerRow(row.record, None) for row in ledger.rows]
+    losses = measure_losses(cluster) if hosts.index == 1 else {}
+    result = HostResult(hosts.index, len(hosts.addresses), stop_time, ledger, reads, usage, losses)
+    (output_directory / RESULT_FILE_NAME).write_bytes(msgspec.msgpack.encode(result))
+
+
+async def read_until(cluster: LocalCluster, stop_time: float, reads: list[Read]) -> None:
+    scenario = cluster.scenario
+    api_urls = {site_id: cluster.get_api_url(site_id) for site_id in cluster.site_ids}
+    readers = asyncio.create_task(
+        run_readers(scenario.readers, scenario.seed, api_urls, 0.0, reads.append)
+    )
+    await asyncio.wait([readers], timeout=stop_time - time.time())
+    if not readers.cancel():
+        readers.result()
+
+
+async def measure_until(cluster: LocalCluster, stop_time: float) -> Usage:
+    def is_running() -> bool:
+        return time.time() < stop_time
+
+    def has_caught_up() -> bool:
+        site_ids = {event["site"] for event in cluster.events if event["event"] == "caught_up"}
+        return len(site_ids) == len(cluster.nodes)
+
+    timeout_s = stop_time - time.time() + 1
+    await cluster.wait_until(lambda: has_caught_up() or not is_running(), "catch-up", timeout_s)
+    meter = UsageMeter(cluster)
+    await cluster.wait_until(lambda: not is_running(), "the stop time", timeout_s)
+    return await asyncio.to_thread(meter.measure_usage)
+
+
+def merge_hosts(
+    directory: Path,
+    host_directories: Sequence[Path],
+    faults_path: Path | None,
+    output_directory: Path,
+) -> dict[str, Any]:
+    """Check the hosts' results as one run. `faults_path` has history lines with Unix times."""
+    results = [
+        msgspec.msgpack.decode((path / RESULT_FILE_NAME).read_bytes(), type=HostResult)
+        for path in host_directories
+    ]
+    indexes = sorted(result.index for result in results)
+    if indexes != list(range(results[0].host_count)):
+        raise ConfigurationError(f"expected {results[0].host_count} hosts, got indexes {indexes}")
+    events = [
+        event for path in host_directories for event in decode_lines(path / "events.jsonl", Event)
+    ]
+    start_time = min((e["time"] for e in events if e["event"] == "walk_started"), default=None)
+    if start_time is None:
+        raise ConfigurationError("the walk did not start before the stop time")
+    reads = [
+        msgspec.structs.replace(read, start=read.start - start_time, t=read.t - start_time)
+        for result in results
+        for read in result.reads
+        if read.start >= start_time
+    ]
+    faults = [
+        msgspec.structs.replace(fault, t=fault.t - start_time)
+        for fault in (decode_lines(faults_path, FiredFault) if faults_path else ())
+    ]
+    output_directory.mkdir(parents=True, exist_ok=True)
+    return write_results(
+        output_directory,
+        load_scenario(directory / SCENARIO_FILE_NAME, results[0].stop_time - start_time),
+        Authority(directory / "authority").load_manifest(),
+        create_history(events, start_time, reads, faults),
+        combine_ledgers(result.ledger for result in results),
+        [result.usage for result in results if result.usage],
+        {name: value for result in results for name, value in result.losses.items()},
+    )
+
+
+def decode_lines(path: Path, line_type: Any) -> list[Any]:
+    try:
+        return msgspec.json.Decoder(line_type).decode_lines(path.read_bytes())
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"{path}: {error}") from error

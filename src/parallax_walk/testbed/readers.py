@@ -1,0 +1,74 @@
+"""The analysts of a scenario: HTTP clients that request short completions."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Callable, Mapping
+
+import aiohttp
+
+from parallax_walk.testbed.history import Read
+from parallax_walk.testbed.scenario import Readers
+
+PROMPT = "Assessment and plan:"
+MAX_TOKENS = 8
+REQUEST_TIMEOUT_S = 10.0
+
+
+async def run_readers(
+    readers: Readers,
+    seed: int,
+    api_urls: Mapping[str, str],
+    start_time: float,
+    record_read: Callable[[Read], None],
+) -> None:
+    """Run until cancelled. Each reader has one request outstanding; odd ones send `min_step`."""
+    if not readers.count or not readers.requests_per_s:
+        return
+    site_ids = random.Random(seed).sample(list(api_urls), len(api_urls))
+    weights = list(itertools.accumulate((i + 1) ** -readers.zipf_s for i in range(len(site_ids))))
+
+    async def run_reader(reader: int) -> None:
+        generator = random.Random(f"{seed} {reader}")
+        site_id = generator.choices(site_ids, cum_weights=weights)[0]
+        min_step = 0 if reader % 2 else None
+        request_time = time.time()
+        while True:
+            request_time += generator.expovariate(readers.requests_per_s / readers.count)
+            await asyncio.sleep(request_time - time.time())
+            start = time.time() - start_time
+            status, step, weights_hash = await send_read(session, api_urls[site_id], min_step)
+            end = time.time() - start_time
+            record_read(Read(start, end, reader, site_id, step, weights_hash, min_step, status))
+            if min_step is not None and step is not None:
+                min_step = max(min_step, step)
+            if generator.random() < readers.switch_probability:
+                site_id = generator.choices(site_ids, cum_weights=weights)[0]
+
+    async with (
+        aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
+        ) as session,
+        asyncio.TaskGroup() as tasks,
+    ):
+        for reader in range(readers.count):
+            tasks.create_task(run_reader(reader))
+
+
+async def send_read(
+    session: aiohttp.ClientSession, api_url: str, min_step: int | None
+) -> tuple[int | None, int | None, str | None]:
+    """Return the HTTP status, and the step and weights hash of the answer."""
+    request: dict[str, object] = {"prompt": PROMPT, "max_tokens": MAX_TOKENS}
+    if min_step is not None:
+        request["min_step"] = min_step
+    try:
+        async with session.post(f"{api_url}/v1/completions", json=request) as response:
+            if not response.ok:
+                return response.status, None, None
+            body = await response.json()
+            return response.status, body["step"], body["weights_hash"]
+    except (aiohttp.ClientError, TimeoutError):
+        return None, None, None

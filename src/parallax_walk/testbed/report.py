@@ -1,0 +1,156 @@
+"""Computes the figures of `report.json` from a run's history."""
+
+import bisect
+import itertools
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+
+from parallax_walk.protocol.records import Record
+from parallax_walk.testbed.history import History, Read, Saved
+from parallax_walk.testbed.scenario import NETWORK_FAULT_KINDS, Scenario
+from parallax_walk.testbed.usage import Usage
+from parallax_walk.testbed.visit_gaps import measure_gaps
+
+# The walk counts as running if its last save is at most this old, plus two of the longest visits.
+RUNNING_ALLOWANCE_S = 5.0
+
+
+def compute_percentile(values: Iterable[float], percent: float) -> float | None:
+    samples = list(values)
+    return float(np.percentile(samples, percent)) if samples else None
+
+
+def compute_ratio(numerator: float, denominator: float) -> float | None:
+    return numerator / denominator if denominator else None
+
+
+def summarize_walk(
+    scenario: Scenario, history: History, records: Sequence[Record]
+) -> dict[str, Any]:
+    duration_s = scenario.duration_s
+    saves = [save for save in history.saves if save.t <= duration_s]
+    visit_s = {site.id: scenario.get_visit_s(site) for site in scenario.sites}
+
+    def sum_visit_time(selected: Iterable[Saved]) -> float:
+        return sum(visit_s[s.author] * s.step_count / s.planned_step_count for s in selected)
+
+    last_round = max((save.round for save in saves), default=0)
+    complete = [save for save in saves if save.round < last_round]
+    overheads_ms = [
+        (save.t - parent.t - save.train_s) * 1000
+        for parent, save in itertools.pairwise(sorted(saves, key=lambda save: save.step))
+        if save.step == parent.step + 1
+    ]
+    gaps = measure_gaps(scenario, history, records)
+    running_since = duration_s - RUNNING_ALLOWANCE_S - 2 * max(visit_s.values())
+    return {
+        "saved_updates": len(saves),
+        "updates_per_hour": len(saves) * 3600 / duration_s,
+        "ceiling_share": sum_visit_time(saves) / duration_s,
+        "complete_rounds": len({save.round for save in complete}),
+        "ceiling_share_complete_rounds": compute_ratio(
+            sum_visit_time(complete), complete[-1].t if complete else 0
+        ),
+        "overhead_ms_mean": compute_ratio(sum(overheads_ms), len(overheads_ms)),
+        "overhead_ms_p50": compute_percentile(overheads_ms, 50),
+        "overhead_ms_p99": compute_percentile(overheads_ms, 99),
+        "train_overrun_ms_mean": compute_ratio(
+            1000 * (sum(save.train_s for save in saves) - sum_visit_time(saves)), len(saves)
+        ),
+        "hops_per_update": compute_ratio(sum(save.hops for save in saves), len(saves)),
+        "max_visit_gap_hops": max(gap.hops for gap in gaps),
+        "max_visit_gap_updates": max(gap.updates for gap in gaps),
+        "stalls_s": measure_stalls(history, saves, duration_s),
+        "epochs": len({record.epoch for record in records}),
+        "regeneration_attempts": sum(
+            event["t"] > 0 for event in history.select_events("regeneration_started")
+        ),
+        "walk_running_at_end": bool(saves) and saves[-1].t >= running_since,
+    }
+
+
+def measure_stalls(history: History, saves: Sequence[Saved], duration_s: float) -> list[float]:
+    """Return, per fault, the longest wait for a save, less its visit, until the next fault.
+
+    The first save after a fault would understate the stall: its commit may have been in flight.
+    """
+    stalls = []
+    for fault in history.faults:
+        window_end = min((f.t for f in history.faults if f.t > fault.t + 1), default=duration_s)
+        start, stall = fault.t, 0.0
+        for save in saves[bisect.bisect_right(saves, start, key=lambda save: save.t) :]:
+            stall = max(stall, save.t - start - save.train_s)
+            start = save.t
+            if start >= window_end:
+                break
+        else:
+            stall = max(stall, duration_s - start)
+        stalls.append(stall)
+    return stalls
+
+
+def summarize_publication(history: History) -> dict[str, Any]:
+    """The delay of a version runs from its staging until the last site has stored it."""
+    staged_t: dict[int, float] = {}
+    for event in history.select_events("version_staged"):
+        staged_t.setdefault(event["step"], event["t"])
+    stored_t: dict[tuple[int, str], float] = {}
+    for event in history.select_events("version_stored"):
+        stored_t.setdefault((event["step"], event["site"]), event["t"])
+    delays = (t - staged_t[step] for (step, _), t in stored_t.items() if step in staged_t)
+    published = {event["step"] for event in history.select_events("version_published")}
+    return {
+        "publication_delay_s_max": max(delays, default=None),
+        "published_versions": len(published),
+    }
+
+
+def summarize_reads(history: History) -> dict[str, Any]:
+    def is_site_live(read: Read) -> bool:
+        return not any(
+            fault.t <= read.t and read.start <= fault.end_t and read.site in fault.sites
+            for fault in history.faults
+            if fault.kind not in (*NETWORK_FAULT_KINDS, "disk_full")
+        )
+
+    def summarize_group(reads: list[Read]) -> dict[str, Any]:
+        latencies_ms = [(read.t - read.start) * 1000 for read in reads if read.step is not None]
+        return {
+            "read_count": len(reads),
+            "read_success_share": compute_ratio(len(latencies_ms), len(reads)),
+            "read_ms_p50": compute_percentile(latencies_ms, 50),
+            "read_ms_p99": compute_percentile(latencies_ms, 99),
+        }
+
+    reads = history.reads
+    return summarize_group(reads) | {
+        "reads_by_kind": {
+            "stock": summarize_group([read for read in reads if read.min_step is None]),
+            "min_step": summarize_group([read for read in reads if read.min_step is not None]),
+            "live_sites": summarize_group(list(filter(is_site_live, reads))),
+        }
+    }
+
+
+def summarize_usage(hosts: Sequence[Usage], update_count: int) -> dict[str, Any]:
+    """The median node is idle in a large cluster: it only relays and stores versions."""
+    byte_counts = [host.byte_count for host in hosts if host.byte_count is not None]
+    core_shares = [share for host in hosts for share in host.node_core_shares]
+    pss_mb = [size for host in hosts for size in host.node_pss_mb]
+    rss_mb = [size for host in hosts for size in host.node_rss_mb]
+    return {
+        "bytes_per_update": compute_ratio(sum(byte_counts), update_count) if byte_counts else None,
+        "host_count": len(hosts),
+        "host_core_count": sum(host.core_count for host in hosts),
+        "host_cpu_share": compute_ratio(sum(host.host_cpu_share for host in hosts), len(hosts)),
+        "host_cpu_share_max": max((host.host_cpu_share for host in hosts), default=None),
+        "cluster_cpu_cores": sum(host.cluster_core_count for host in hosts),
+        "total_memory_mb": sum(host.total_memory_mb for host in hosts),
+        "node_memory_mb": compute_ratio(sum(pss_mb), len(pss_mb)),
+        "node_memory_mb_max": max(pss_mb, default=None),
+        "idle_node_cpu_share": compute_percentile(core_shares, 50),
+        "idle_node_memory_mb": compute_percentile(pss_mb, 50),
+        "idle_node_rss_mb": compute_percentile(rss_mb, 50),
+    }

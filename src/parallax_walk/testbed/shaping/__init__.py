@@ -1,0 +1,1 @@
+"""TCP proxies that impose a scenario's rate caps, delays and cuts on peer traffic."""
