@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from typing import NamedTuple
 
 from parallax_walk.adapter.weights import Weights
@@ -114,7 +114,7 @@ class InferenceClient:
 
     async def generate(
         self, weights: Weights, request: GenerationRequest
-    ) -> AsyncIterator[GenerationChunk]:
+    ) -> AsyncGenerator[GenerationChunk, None]:
         """Yield a completion computed wholly from `weights`. Closing the iterator cancels it.
 
         Raises ConfigurationError for an invalid request, and WorkerError if the worker fails.
