@@ -90,6 +90,6 @@ def select_window(
 
 
 def _draw_tile(draw: int, length: int, tile_length: int) -> tuple[int, int]:
-    """Return the rest of `draw`, and the start of a tile. The last tile overlaps its predecessor."""
+    """Return the rest of `draw` and the start of a tile. The last two tiles may overlap."""
     draw, index = divmod(draw, max(1, -(-length // tile_length)))
     return draw, max(0, min(index * tile_length, length - tile_length))

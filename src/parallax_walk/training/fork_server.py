@@ -81,7 +81,7 @@ def _create_listener(path: Path) -> socket.socket:
 
 
 def _fork_worker() -> bool:
-    """Return True in the child. If the fork fails, the node sees a closed connection and retries."""
+    """Return True in the child. If the fork fails, the node sees end of file and retries."""
     try:
         return os.fork() == 0
     except OSError as error:

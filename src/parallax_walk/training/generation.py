@@ -21,6 +21,8 @@ class GenerationBatch:
         self._model = model
         self._argument_names = inspect.signature(model.module.forward).parameters.keys()
         self._cache: Any = None
+        # Releases of transformers differ in the name of the key-value cache.
+        self._cache_name = "cache" if "cache" in self._argument_names else "past_key_values"
         prompts = [completion.prompt_tokens for completion in completions]
         width = max(map(len, prompts))
         tokens = torch.tensor([[-1] * (width - len(row)) + row for row in prompts])
@@ -38,7 +40,7 @@ class GenerationBatch:
         start = 0 if self._cache is None else -1
         optional = {
             "position_ids": (self._mask.cumsum(1) - 1).clamp(min=0)[:, start:],
-            "past_key_values": self._cache,
+            self._cache_name: self._cache,
             "logits_to_keep": 1,
         }
         output = self._model.module(
@@ -48,7 +50,7 @@ class GenerationBatch:
             **{name: value for name, value in optional.items() if name in self._argument_names},
         )
         # A model without a key-value cache reads the whole sequence at each step.
-        self._cache = output.get("past_key_values")
+        self._cache = output.get(self._cache_name)
         tokens = _sample_tokens(output.logits[:, -1].float(), self.completions)
         self._tokens = torch.cat([self._tokens, tokens[:, None]], 1)
         self._mask = torch.nn.functional.pad(self._mask, (0, 1), value=1)

@@ -13,22 +13,23 @@ MAX_TINY_ADAPTER_MB = 2048
 
 # (largest adapter_mb, rank, hidden_size, layer_count). The MLP width then sets the exact size.
 _TINY_SHAPES = (
-    (0.1, 4, 32, 2),
-    (0.4, 8, 64, 2),
-    (0.7, 16, 96, 2),
+    (0.04, 4, 32, 2),
+    (0.15, 8, 32, 2),
+    (0.35, 16, 64, 2),
+    (0.7, 32, 96, 2),
     (2, 32, 128, 2),
-    (6, 32, 128, 3),
+    (6, 64, 128, 3),
     (24, 64, 128, 4),
     (96, 64, 256, 8),
     (384, 128, 512, 12),
     (MAX_TINY_ADAPTER_MB, 256, 768, 24),
 )
 _HEAD_SIZE = 32
-# The cost model of one optimizer step, measured on one core (journal/tiny-model.md).
-_LAYER_OVERHEAD_S = 2e-3
-_FLOPS = 70e9
+# The cost model of one optimizer step, on one core that has just woken up (journal/tiny-model.md).
+_LAYER_OVERHEAD_S = 5e-3
+_FLOPS = 30e9
 # The share of the visit that the estimated work may fill, which leaves room for a busy host.
-_VISIT_UTILIZATION = 0.5
+_VISIT_UTILIZATION = 0.7
 # (steps_per_visit, batch_size, sequence_length), in descending order of cost.
 _TINY_WORKLOADS = (
     (4, 2, 128),

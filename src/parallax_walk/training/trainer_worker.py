@@ -27,6 +27,7 @@ from parallax_walk.training.worker_messages import (
 # Steps beyond this many are tokenized during the visit.
 _MAX_PREPARED_STEPS = 64
 _MAX_HELD_OUT_BATCHES = 8
+_HANDOFF_DELAY_S = 0.01
 # The held-out loss is measured in the padding if the steps fill at most this share of it.
 _MAX_PADDING_UTILIZATION = 0.6
 
@@ -95,6 +96,8 @@ class TrainerWorker:
             self._prepared, self._step_batches = None, []
         self._channel.send(reply)
         if reply.visit.held_out_loss is None:
+            # The kernel tends to wake the node on this CPU, so the node's handoff goes first.
+            time.sleep(_HANDOFF_DELAY_S)
             self._model.load_values(parent, request.weights.grid_step)
             self._channel.send(HeldOutLoss(self._measure_held_out_loss(request.settings)))
 

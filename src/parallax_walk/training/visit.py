@@ -79,10 +79,14 @@ class VisitState:
 
     def run_step(self, batches: Sequence[Batch]) -> None:
         loss = compute_gradients(self._model, batches)
-        self.step_count += 1
         if not math.isfinite(loss):
-            raise WorkerError(f"the loss of step {self.step_count} is {loss}")
+            raise WorkerError(f"the loss of step {self.step_count + 1} is {loss}")
         self._losses.append(loss)
+        self.apply_gradients()
+
+    def apply_gradients(self) -> None:
+        """Take one optimizer step from the factors' `grad`."""
+        self.step_count += 1
         self._optimizer.apply_gradients()
 
     def round_weights(self) -> IntegerArray:
