@@ -67,7 +67,7 @@ class Connection(asyncio.Protocol):
             self._transport.abort()
             return
         self.remote_host = (transport.get_extra_info("peername") or ("",))[0]
-        # With a high-water mark of 0, uvloop writes at once instead of after this iteration.
+        # Any byte that the kernel does not take pauses the writer.
         self._transport.set_write_buffer_limits(high=0)
         self._guard_call(self._start_session)
 

@@ -1,6 +1,7 @@
 """The messages that two neighbors exchange on the link channel."""
 
 import time
+from typing import Any
 
 import msgspec
 
@@ -14,7 +15,8 @@ class Hello(msgspec.Struct, frozen=True, tag="hello"):
     """The first message of the dialer, and the listener's reply.
 
     `boot_id` identifies the sender's process, and `link_count` is the number of connections to
-    the receiver that this process has established. `time` is the sender's Unix time.
+    the receiver that this process has established, the last of which is still up if `has_link`.
+    `time` is the sender's Unix time.
     """
 
     version: int
@@ -22,6 +24,7 @@ class Hello(msgspec.Struct, frozen=True, tag="hello"):
     time: float
     boot_id: int = 0
     link_count: int = 0
+    has_link: bool = False
     is_probe: bool = False
 
 
@@ -45,10 +48,8 @@ def decode_link_message(data: bytes) -> LinkMessage:
         raise InvalidMessageError(f"link message of {len(data)} bytes is malformed") from error
 
 
-def create_hello(
-    genesis_hash: bytes, boot_id: int = 0, link_count: int = 0, is_probe: bool = False
-) -> Hello:
-    return Hello(WIRE_PROTOCOL_VERSION, genesis_hash, time.time(), boot_id, link_count, is_probe)
+def create_hello(genesis_hash: bytes, **fields: Any) -> Hello:
+    return Hello(WIRE_PROTOCOL_VERSION, genesis_hash, time.time(), **fields)
 
 
 def verify_hello(hello: Hello, genesis_hash: bytes) -> None:

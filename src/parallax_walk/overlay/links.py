@@ -136,7 +136,7 @@ class LinkLayer:
         self._manifest = manifest
         specs = {spec.site: spec for spec in list_neighbors(self._config, manifest, self._site)}
         self._neighbor_indexes = {spec.site_id: site for site, spec in specs.items()}
-        adapter_size = 4 * sum(math.prod(tensor.shape) for tensor in manifest.model.tensors)
+        adapter_size = 4 * manifest.model.parameter_count
         self._scheduler.bulk_limit = max(MIN_BULK_LIMIT, adapter_size * 3 // 2)
         self._scheduler.uplink.set_rate(manifest.sites[self._site].uplink_mbit_s)
         previous = self._neighbors
@@ -165,7 +165,8 @@ class LinkLayer:
         if self._tick_timer is not None:
             self._tick_timer.cancel()
         for handshake in self._inbound_handshakes:
-            handshake.connection.abort_connection(error)
+            if not handshake.outcome.done():
+                handshake.connection.abort_connection(error)
         for neighbor in self._neighbors.values():
             self._stop_dialing(neighbor)
         links = [neighbor.link for neighbor in self._neighbors.values() if neighbor.link]
@@ -179,7 +180,13 @@ class LinkLayer:
         return authorize_peer(identity, self._manifest, self._neighbor_indexes)
 
     def create_hello(self, peer: int) -> Hello:
-        return create_hello(self.genesis_hash, self._boot_id, self._neighbors[peer].link_count)
+        neighbor = self._neighbors[peer]
+        return create_hello(
+            self.genesis_hash,
+            boot_id=self._boot_id,
+            link_count=neighbor.link_count,
+            has_link=neighbor.link is not None,
+        )
 
     def handle_hello(self, handshake: Handshake) -> None:
         if handshake.peer < self._site:
@@ -190,7 +197,7 @@ class LinkLayer:
         if neighbor.link is not None and neighbor.last_hello is not None:
             is_concurrent = handshake.is_dialer or (
                 hello.boot_id == neighbor.last_hello.boot_id
-                and hello.link_count <= neighbor.last_hello.link_count
+                and (hello.has_link or hello.link_count <= neighbor.last_hello.link_count)
             )
             if is_concurrent:
                 handshake.discard_connection()

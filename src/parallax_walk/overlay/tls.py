@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from parallax_walk.config.keys import get_certificate_serial, get_common_name, get_public_key
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError, ParallaxError
@@ -28,15 +28,10 @@ class PeerIdentity(NamedTuple):
 
 def parse_identity(certificate_der: bytes) -> PeerIdentity:
     certificate = x509.load_der_x509_certificate(certificate_der)
-    serial = f"{certificate.serial_number:x}"
-    names = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
-    public_key = certificate.public_key()
-    if len(names) != 1 or not isinstance(public_key, Ed25519PublicKey):
-        raise LinkRefusedError(f"certificate {serial} needs one common name and an Ed25519 key")
     return PeerIdentity(
-        str(names[0].value),
-        public_key.public_bytes_raw(),
-        serial,
+        get_common_name(certificate),
+        get_public_key(certificate).public_bytes_raw(),
+        get_certificate_serial(certificate),
         certificate.not_valid_after_utc.timestamp(),
     )
 

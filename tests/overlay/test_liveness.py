@@ -1,0 +1,44 @@
+import pytest
+
+from parallax_walk.overlay.liveness import BASE_TIMEOUT_S, TICK_INTERVAL_S, FailureDetector
+
+
+def measure_timeout(detector):
+    tick_count = 1
+    while not detector.record_tick(TICK_INTERVAL_S, has_received=False):
+        tick_count += 1
+    return tick_count * TICK_INTERVAL_S
+
+
+def test_timeout_grows_with_the_round_trip():
+    near, far = FailureDetector(), FailureDetector()
+    near.record_connection(0, 0.05, False)
+    far.record_connection(0, 0.6, False)
+    assert measure_timeout(near) == pytest.approx(2.45)
+    assert measure_timeout(far) > 3.3
+
+
+def test_pause_of_this_process_is_not_silence():
+    assert not FailureDetector().record_tick(3600, has_received=False)
+
+
+def test_long_gap_raises_the_timeout_until_it_decays():
+    detector = FailureDetector()
+    for has_received in [False] * 6 + [True]:
+        assert not detector.record_tick(TICK_INTERVAL_S, has_received)
+    assert detector.timeout_s > 4
+    for tick_index in range(200):
+        detector.record_tick(TICK_INTERVAL_S, tick_index % 2 == 0)
+    assert detector.timeout_s == BASE_TIMEOUT_S
+
+
+@pytest.mark.parametrize(
+    ("outage_s", "is_same_process", "is_false_alarm"),
+    [(0.5, True, True), (0.5, False, False), (20, True, False)],
+)
+def test_only_a_false_alarm_raises_the_timeout(outage_s, is_same_process, is_false_alarm):
+    detector = FailureDetector()
+    measure_timeout(detector)
+    detector.record_timeout(100)
+    detector.record_connection(100 + outage_s, 0, is_same_process)
+    assert (measure_timeout(detector) > 4) == is_false_alarm
