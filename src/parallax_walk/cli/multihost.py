@@ -51,12 +51,14 @@ def run_host_command(
 
     import uvloop
 
-    from parallax_walk.testbed.multihost import run_host
+    from parallax_walk.testbed.multihost import run_host_until
     from parallax_walk.testbed.network import HostGroup
 
     addresses = tuple(socket.gethostbyname(host.strip()) for host in hosts.split(","))
     uvloop.run(
-        run_host(directory, HostGroup(addresses, index, first_port), stop_time, output_directory)
+        run_host_until(
+            directory, HostGroup(addresses, index, first_port), stop_time, output_directory
+        )
     )
 
 

@@ -5,6 +5,7 @@ has crashed continues when the same command runs again.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -42,9 +43,19 @@ class HostResult(msgspec.Struct):
     losses: dict[str, Any]
 
 
-async def run_host(
+async def run_host_until(
     directory: Path, hosts: HostGroup, stop_time: float, output_directory: Path
 ) -> None:
+    if stop_time <= time.time():
+        raise ConfigurationError(f"the stop time {stop_time} has passed")
+    stop = asyncio.create_task(asyncio.sleep(stop_time - time.time(), stop_time))
+    await run_host(directory, hosts, stop, output_directory)
+
+
+async def run_host(
+    directory: Path, hosts: HostGroup, stop: asyncio.Future[float], output_directory: Path
+) -> None:
+    """Run until `stop` completes. Its result is the Unix time that ends the measurement."""
     scenario = load_scenario(directory / SCENARIO_FILE_NAME)
     if not 2 <= len(hosts.addresses) <= len(scenario.sites) + 1:
         raise ConfigurationError(
@@ -52,8 +63,6 @@ async def run_host(
         )
     if hosts.index >= len(hosts.addresses):
         raise ConfigurationError(f"host index {hosts.index} is outside the list of hosts")
-    if stop_time <= time.time():
-        raise ConfigurationError(f"the stop time {stop_time} has passed")
     output_directory.mkdir(parents=True, exist_ok=True)
     cluster = LocalCluster(scenario, directory, ClusterOptions(hosts=hosts, is_enrolled=True))
     reads: list[Read] = []
@@ -62,41 +71,37 @@ async def run_host(
         try:
             await cluster.start_nodes()
             if hosts.index == 0:
-                await read_until(cluster, stop_time, reads)
+                await read_until(cluster, stop, reads)
             else:
-                usage = await measure_until(cluster, stop_time)
+                usage = await measure_until(cluster, stop)
         finally:
             await cluster.stop_nodes()
     ledger = merge_ledgers(map(cluster.get_state_directory, cluster.network.local_site_ids))
     ledger.rows = [LedgerRow(row.record, None) for row in ledger.rows]
     losses = measure_losses(cluster) if hosts.index == 1 else {}
-    result = HostResult(hosts.index, len(hosts.addresses), stop_time, ledger, reads, usage, losses)
+    result = HostResult(hosts.index, len(hosts.addresses), await stop, ledger, reads, usage, losses)
     (output_directory / RESULT_FILE_NAME).write_bytes(msgspec.msgpack.encode(result))
 
 
-async def read_until(cluster: LocalCluster, stop_time: float, reads: list[Read]) -> None:
+async def read_until(cluster: LocalCluster, stop: asyncio.Future[float], reads: list[Read]) -> None:
     scenario = cluster.scenario
     api_urls = {site_id: cluster.get_api_url(site_id) for site_id in cluster.site_ids}
-    readers = asyncio.create_task(
-        run_readers(scenario.readers, scenario.seed, api_urls, 0.0, reads.append)
-    )
-    await asyncio.wait([readers], timeout=stop_time - time.time())
-    if not readers.cancel():
-        readers.result()
+    async with asyncio.TaskGroup() as tasks:
+        readers = tasks.create_task(
+            run_readers(scenario.readers, scenario.seed, api_urls, 0.0, reads.append)
+        )
+        await stop
+        readers.cancel()
 
 
-async def measure_until(cluster: LocalCluster, stop_time: float) -> Usage:
-    def is_running() -> bool:
-        return time.time() < stop_time
-
+async def measure_until(cluster: LocalCluster, stop: asyncio.Future[float]) -> Usage:
     def has_caught_up() -> bool:
         site_ids = {event["site"] for event in cluster.events if event["event"] == "caught_up"}
         return len(site_ids) == len(cluster.nodes)
 
-    timeout_s = stop_time - time.time() + 1
-    await cluster.wait_until(lambda: has_caught_up() or not is_running(), "catch-up", timeout_s)
+    await cluster.wait_until(lambda: has_caught_up() or stop.done(), "catch-up", math.inf)
     meter = UsageMeter(cluster)
-    await cluster.wait_until(lambda: not is_running(), "the stop time", timeout_s)
+    await cluster.wait_until(stop.done, "the stop time", math.inf)
     return await asyncio.to_thread(meter.measure_usage)
 
 
