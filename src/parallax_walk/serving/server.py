@@ -17,6 +17,7 @@ from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator, is_loopba
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import CompletionRoutes
+from parallax_walk.serving.dashboard_routes import DashboardRoutes
 from parallax_walk.serving.metrics import Metrics
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import ApiError, convert_exception
@@ -91,6 +92,7 @@ class ApiServer:
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader)
         admin = AdminRoutes(self._backend)
+        dashboard = DashboardRoutes(self._backend, self._authenticator)
         routes: list[tuple[str, str, Access, Handler]] = [
             ("GET", "/healthz", "public", admin.check_health),
             ("GET", "/readyz", "public", admin.check_readiness),
@@ -107,6 +109,15 @@ class ApiServer:
             ("GET", "/admin/manifest", "operator", admin.get_manifest),
             ("POST", "/admin/manifest", "operator", admin.install_manifest),
             ("GET", "/admin/recovery", "operator", admin.plan_recovery),
+            ("GET", "/", "public", dashboard.get_page),
+            (
+                "GET",
+                "/static/{name:[a-z]{1,32}}.{suffix:css|js|svg}",
+                "public",
+                dashboard.get_asset,
+            ),
+            ("GET", "/dashboard/topology", "analyst", dashboard.get_topology),
+            ("GET", "/dashboard/history", "analyst", dashboard.get_history),
         ]
         application = web.Application(middlewares=[self._handle_request])
         application.on_response_prepare.append(add_security_headers)

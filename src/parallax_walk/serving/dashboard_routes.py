@@ -1,0 +1,64 @@
+"""The dashboard's page, its assets and the data that it polls."""
+
+from importlib.resources import files
+
+from aiohttp import web
+
+from parallax_walk.serving.access import Authenticator
+from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.ledger_summary import LedgerSummarizer
+from parallax_walk.serving.responses import ApiError, build_json_response
+
+STATIC_DIRECTORY = files(__package__) / "static"
+CONTENT_TYPES = {"css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+
+
+class DashboardRoutes:
+    def __init__(self, backend: NodeBackend, authenticator: Authenticator) -> None:
+        self._backend = backend
+        self._authenticator = authenticator
+        self._summarizer = LedgerSummarizer(backend)
+
+    async def get_page(self, request: web.Request) -> web.Response:
+        """The page holds no data. It is also the body of the 401 response, and asks for a key."""
+        page = (STATIC_DIRECTORY / "index.html").read_bytes()
+        response = web.Response(body=page, content_type="text/html", charset="utf-8")
+        try:
+            self._authenticator.authenticate_request(request)
+        except ApiError as error:
+            if error.status != 401:
+                raise
+            response.set_status(401)
+            response.headers["WWW-Authenticate"] = "Bearer"
+        return response
+
+    async def get_asset(self, request: web.Request) -> web.Response:
+        name, suffix = request.match_info["name"], request.match_info["suffix"]
+        asset = STATIC_DIRECTORY / f"{name}.{suffix}"
+        if not asset.is_file():
+            raise web.HTTPNotFound
+        return web.Response(body=asset.read_bytes(), content_type=CONTENT_TYPES[suffix])
+
+    async def get_topology(self, request: web.Request) -> web.Response:
+        manifest = self._backend.get_manifest()
+        return build_json_response(
+            {
+                "name": manifest.name,
+                "serial": manifest.serial,
+                "base_model": manifest.model.name,
+                "sites": [(site.site_id, site.region, site.removed) for site in manifest.sites],
+                "links": [(link.a, link.b) for link in manifest.links],
+            }
+        )
+
+    async def get_history(self, request: web.Request) -> web.Response:
+        summary = await self._summarizer.get_summary()
+        sites = self._backend.list_sites()
+        return build_json_response(
+            {
+                "ledger": summary,
+                "versions": self._backend.list_versions(),
+                "unreachable": [site.site_id for site in sites if not site.is_reachable],
+                "untrainable": [site.site_id for site in sites if not site.is_trainable],
+            }
+        )

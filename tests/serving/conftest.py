@@ -1,0 +1,25 @@
+import pytest
+
+from tests.serving.fakes import FakeBackend, FakeInference, ServerThread
+
+
+@pytest.fixture(autouse=True)
+def isolate_client_state(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "client-state"))
+    for name in ("PARALLAX_URL", "PARALLAX_API_KEY", "PARALLAX_CA_FILE"):
+        monkeypatch.delenv(name, raising=False)
+
+
+@pytest.fixture
+def start_server(monkeypatch):
+    servers = []
+
+    def start_server_thread(backend=None, uses_worker=False, **api_options):
+        if not uses_worker:
+            monkeypatch.setattr("parallax_walk.serving.server.InferenceClient", FakeInference)
+        servers.append(ServerThread(backend or FakeBackend(), **api_options))
+        return servers[-1]
+
+    yield start_server_thread
+    for server in servers:
+        server.close()

@@ -1,0 +1,180 @@
+"""The Python client and the commands built on it."""
+
+import json
+import subprocess
+import sys
+import tomllib
+
+import msgspec
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from typer.testing import CliRunner
+
+from parallax_walk.cli.app import app
+from parallax_walk.config.api_config import ApiKey
+from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
+from parallax_walk.protocol.records import Entry
+from parallax_walk.serving.client import Client
+from parallax_walk.serving.step_store import StepStore
+from tests.serving.fakes import FakeBackend, create_weights
+
+
+def run_command(server, *arguments, **options):
+    command = [*arguments, "--url", server.url]
+    return CliRunner().invoke(app, command, catch_exceptions=False, **options).stdout
+
+
+def test_min_step_is_carried_across_sites_and_runs(start_server):
+    current, stale = start_server(FakeBackend([20])), start_server(FakeBackend([10]))
+    assert Client(stale.url).complete("a").step == 10
+    assert Client(current.url).complete("a").step == 20
+    with pytest.raises(ReadRefusedError, match="min_step 20"):
+        Client(stale.url, retry_timeout_s=0).complete("a")
+    answer = Client([stale.url, current.url]).chat([{"role": "user", "content": "a"}])
+    assert (answer.text, answer.url) == ("20:a", current.url)
+    assert stale.backend.min_steps == [0, 20, 20]
+
+
+def test_consortia_do_not_share_steps_or_answers(start_server):
+    first = start_server(FakeBackend([20]))
+    second = start_server(FakeBackend([10], nonce=b"other"))
+    client = Client([first.url, second.url])
+    assert client.complete("a").step == 20
+    assert Client(second.url).complete("a").step == 10
+    first.close()
+    with pytest.raises(ParallaxError, match="another consortium"):
+        client.complete("a")
+
+
+def test_pinned_read_fails_over_and_does_not_lower_min_step(start_server):
+    first, second = start_server(FakeBackend([20])), start_server(FakeBackend([10, 20]))
+    client = Client([first.url, second.url])
+    assert client.complete("a").step == 20
+    assert client.complete("a", step=10).text == "10:a"
+    client.complete("a")
+    assert second.backend.min_steps[-1] == 20
+
+
+def test_client_fails_over_from_a_stopped_site(start_server):
+    first, second = start_server(), start_server()
+    client = Client([f"{first.url}/v1/", second.url.removeprefix("http://")])
+    assert client.complete("a").url == first.url
+    first.close()
+    assert client.complete("a").url == second.url
+
+
+def test_answer_overtaken_by_another_reader_is_requested_again(start_server, tmp_path):
+    backend = FakeBackend([10])
+    resolve_version = backend.resolve_version
+
+    async def publish_during_read(min_step):
+        version = await resolve_version(min_step)
+        backend.weights[20] = create_weights(20)
+        StepStore(tmp_path, backend.manifest.genesis.hash.hex()).record_step(20)
+        return version
+
+    backend.resolve_version = publish_during_read
+    assert Client(start_server(backend).url, state_directory=tmp_path).complete("a").step == 20
+
+
+def test_concurrent_processes_never_lower_the_stored_step(tmp_path):
+    code = (
+        "import pathlib, sys\n"
+        "from parallax_walk.serving.step_store import StepStore\n"
+        "store = StepStore(pathlib.Path(sys.argv[1]), 'genesis')\n"
+        "for step in range(int(sys.argv[2]), 200, 4):\n"
+        "    assert store.record_step(step) <= store.read_step() >= step\n"
+    )
+    processes = [subprocess.Popen([sys.executable, "-c", code, tmp_path, str(i)]) for i in range(4)]
+    assert [process.wait() for process in processes] == [0] * 4
+    assert StepStore(tmp_path, "genesis").read_step() == 199
+
+
+def test_corrupt_state_file_is_named(start_server, tmp_path):
+    (tmp_path / "min-step.db").write_bytes(b"not a database" * 20)
+    with pytest.raises(StorageError, match=r"min-step\.db"):
+        Client(start_server().url, state_directory=tmp_path).complete("a")
+
+
+def test_admin_calls_round_trip(start_server):
+    backend = FakeBackend(newest_slot=450)
+    plan = RecoveryPlan(Entry(backend.create_record(9), b"\xff"), True, "explanation")
+
+    async def plan_recovery():
+        return plan
+
+    backend.plan_recovery = plan_recovery
+    client = Client(start_server(backend).url)
+    assert client.get_status() == backend.get_status()
+    assert client.list_sites() == backend.list_sites()
+    assert client.plan_recovery() == plan
+    expected_hashes = [backend.create_record(slot).hash for slot in range(5, 451)]
+    assert [record.hash for record in client.read_ledger(5, 1000)] == expected_hashes
+    large_manifest = b"signed" + bytes(range(256)) * 8000
+    client.install_manifest(large_manifest)
+    assert client.get_signed_manifest() == large_manifest
+    with pytest.raises(ConfigurationError, match="signature"):
+        client.install_manifest(b"other")
+
+
+def test_metrics_have_bounded_labels(start_server):
+    server = start_server()
+    server.post_completion()
+    assert server.send_request("GET", "/private-text").json()["error"]["code"] == "not_found"
+    text = server.send_request("GET", "/metrics").data.decode()
+    samples = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+    assert samples["parallax_step",] == 40
+    assert samples["parallax_events_total", "saved"] == 3
+    assert samples["parallax_api_requests_total", "/v1/completions", "200"] == 1
+    assert "private-text" not in text
+
+
+def test_query_command(start_server):
+    server = start_server()
+    assert json.loads(run_command(server, "query", "a", "--json"))["step"] == 10
+    assert run_command(server, "query", "[b]\x1b[2J") == "10:[b]\\x1b[2J\n"
+    run_command(server, "query", "-", input=b"\xef\xbb\xbfa\r\nb\r\n")
+    assert server.inference.requests[-1].prompt == "a\nb"
+
+
+def test_status_command_explains_a_pause(start_server):
+    server = start_server()
+    server.backend.status_changes = {"pause_reason": "no quorum", "required_sites": ["s1", "s2"]}
+    output = run_command(server, "status")
+    assert "paused: no quorum" in output
+    assert "required sites  s1, s2" in output
+    assert json.loads(run_command(server, "status", "--json"))["required_sites"] == ["s1", "s2"]
+
+
+def test_versions_and_export_commands(start_server, tmp_path):
+    server = start_server(FakeBackend([10, 20]))
+    assert [v["step"] for v in json.loads(run_command(server, "versions", "--json"))] == [10, 20]
+    labels = [line.split()[-1] for line in run_command(server, "versions").splitlines()[1:]]
+    assert labels == ["best", "newest"]
+    parent = tmp_path / "adapters"
+    for arguments, expected_step in (([], 20), (["--best"], 10), (["--step", "20"], 20)):
+        output = run_command(server, "export", "-o", str(parent), "--json", *arguments)
+        assert json.loads(output)["step"] == expected_step
+    names = ["parallax-step-000000010", "parallax-step-000000020"]
+    assert sorted(path.name for path in parent.iterdir()) == names
+
+    edited_path = parent / names[1] / "adapter_config.json"
+    edited_path.write_text("edited")
+    with pytest.raises(ConfigurationError, match=r"differs in adapter_config\.json"):
+        run_command(server, "export", "-o", str(parent))
+    assert edited_path.read_text() == "edited"
+
+
+def test_created_key_is_accepted(start_server):
+    output = CliRunner().invoke(app, ["api-key", 'team "a"']).stdout
+    api_key = next(line for line in output.splitlines() if line.startswith("pw-"))
+    entries = tomllib.loads(output[output.index("[[api.keys]]") :])["api"]["keys"]
+    server = start_server(keys=msgspec.convert(entries, tuple[ApiKey, ...]))
+    assert run_command(server, "query", "a", env={"PARALLAX_API_KEY": api_key + "\r\n"}) == "10:a\n"
+    with pytest.raises(ParallaxError, match="API key"):
+        run_command(server, "query", "a")
