@@ -3,7 +3,7 @@
 ca.key, ca.crt                   the root, never replaced
 manifests/SERIAL.json            every signed manifest, each written once
 manifest.json                    a copy of the newest one, to hand to sites
-certificates/SITE_ID/SERIAL.crt  every issued certificate
+issued/SITE_ID/SERIAL.crt        every issued certificate
 certificates/SITE_ID.crt         a copy of the site's newest one, to hand to the site
 """
 
@@ -15,16 +15,15 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from parallax_walk.admin import certificates
+from parallax_walk.admin import DEFAULT_VALIDITY_DAYS, certificates
 from parallax_walk.admin.files import write_file
 from parallax_walk.config.keys import (
     get_certificate_serial,
-    get_common_name,
     get_public_key,
     load_certificate,
     load_private_key,
 )
-from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest import Manifest, Site
 from parallax_walk.config.signed_manifest import check_successor, sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
 
@@ -63,9 +62,6 @@ class Authority:
             raise ConfigurationError(f"ca.key in {self.directory} is not the key of ca.crt")
         return key
 
-    def has_manifest(self) -> bool:
-        return bool(self._list_manifest_files())
-
     def read_signed_manifest(self) -> bytes:
         """Return the newest signed manifest."""
         paths = self._list_manifest_files()
@@ -81,11 +77,14 @@ class Authority:
     def verify_manifest(self, signed: bytes) -> Manifest:
         return verify_manifest(signed, certificates.encode_certificate(self.ca_certificate))
 
-    def sign_genesis(self, manifest: Manifest) -> None:
-        if self.has_manifest():
+    def check_genesis_unsigned(self) -> None:
+        if self._list_manifest_files() or self.manifest_file.exists():
             raise ConfigurationError(
                 f"{self.directory} already has a manifest; genesis is signed only once"
             )
+
+    def sign_genesis(self, manifest: Manifest) -> None:
+        self.check_genesis_unsigned()
         self._store_manifest(manifest.serial, sign_manifest(manifest, self.ca_key))
 
     def sign_successor(self, changed: Manifest) -> Manifest:
@@ -99,14 +98,14 @@ class Authority:
         self,
         site_id: str,
         public_key: Ed25519PublicKey,
-        validity: timedelta = certificates.DEFAULT_SITE_VALIDITY,
+        validity: timedelta = timedelta(days=DEFAULT_VALIDITY_DAYS),
     ) -> Path:
         """Issue and archive a certificate, and return the file to hand to the site."""
         certificate = certificates.create_site_certificate(
             site_id, public_key, self.ca_key, self.ca_certificate, validity
         )
         pem = certificates.encode_certificate(certificate)
-        archive_directory = self.directory / "certificates" / site_id
+        archive_directory = self.directory / "issued" / site_id
         write_file(archive_directory / f"{get_certificate_serial(certificate)}.crt", pem)
         write_file(self.get_certificate_file(site_id), pem)
         return self.get_certificate_file(site_id)
@@ -116,9 +115,17 @@ class Authority:
 
     def list_certificates(self, site_id: str) -> list[x509.Certificate]:
         """Return every certificate issued to `site_id`."""
-        paths = sorted((self.directory / "certificates" / site_id).glob("*.crt"))
-        issued = map(load_certificate, paths)
-        return [certificate for certificate in issued if get_common_name(certificate) == site_id]
+        paths = sorted((self.directory / "issued" / site_id).glob("*.crt"))
+        return [load_certificate(path) for path in paths]
+
+    def is_key_revoked(self, manifest: Manifest, site: Site) -> bool:
+        """Return True if the newest key of `site` has certificates, all revoked in `manifest`."""
+        serials = {
+            get_certificate_serial(certificate)
+            for certificate in self.list_certificates(site.site_id)
+            if get_public_key(certificate).public_bytes_raw() == site.public_keys[-1]
+        }
+        return bool(serials) and serials.issubset(manifest.revoked_certificate_serials)
 
     def _list_manifest_files(self) -> list[Path]:
         """Return the archived manifests, oldest first."""

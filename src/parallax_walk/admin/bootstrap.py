@@ -13,7 +13,7 @@ from parallax_walk.admin.genesis import create_first_manifest
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.config.manifest_validation import validate_sites
 from parallax_walk.config.model import ModelSpec, TrainingSettings
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.storage.state_directory import ensure_store_id
 
 # Enrolment waits mostly for fsync, which overlaps across threads.
 _THREAD_COUNT = 8
@@ -33,15 +33,13 @@ def create_local_consortium(
     """
     validate_sites(sites)
     authority = Authority.create(directory / "authority")
-    if authority.has_manifest():
-        raise ConfigurationError(f"{directory} already holds a consortium")
+    authority.check_genesis_unsigned()
     site_directories = [directory / "sites" / site.site_id for site in sites]
 
     def enrol_site(site: Site, site_directory: Path) -> EnrolmentRequest:
         request_file = site_directory / f"{site.site_id}.csr"
-        create_site_request(
-            site.site_id, site_directory / "site.key", site_directory / "state", request_file
-        )
+        store_id = ensure_store_id(site_directory / "state")
+        create_site_request(site.site_id, store_id, site_directory / "site.key", request_file)
         request = load_signing_request(request_file)
         certificate_file = authority.create_certificate(site.site_id, request.public_key)
         shutil.copyfile(certificate_file, site_directory / "site.crt")

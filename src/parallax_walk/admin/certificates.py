@@ -1,6 +1,8 @@
 """Creates the CA certificate, signing requests and site certificates. All keys are Ed25519."""
 
+import hashlib
 import secrets
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
@@ -10,13 +12,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from parallax_walk.admin import DEFAULT_VALIDITY_DAYS
 from parallax_walk.config.keys import get_common_name, get_public_key
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.config.manifest_validation import validate_site_id
 from parallax_walk.errors import ConfigurationError
 
 CA_VALIDITY = timedelta(days=30 * 365)
-DEFAULT_SITE_VALIDITY = timedelta(days=2 * 365)
 # Certificates are backdated so that a peer whose clock is behind accepts a new one.
 _BACKDATING = timedelta(days=1)
 
@@ -71,12 +73,38 @@ def load_signing_request(path: Path) -> EnrolmentRequest:
     return EnrolmentRequest(site_id, store_id, get_public_key(request))
 
 
+def load_signing_requests(directory: Path, site_ids: Sequence[str]) -> list[EnrolmentRequest]:
+    """Return the request of each of `site_ids` from the `*.csr` files under `directory`."""
+    requests: dict[str, EnrolmentRequest] = {}
+    for path in sorted(directory.rglob("[!.]*.csr")):
+        request = load_signing_request(path)
+        if requests.setdefault(request.site_id, request) != request:
+            raise ConfigurationError(
+                f"{directory} holds different signing requests for {request.site_id}; keep only "
+                "the newest"
+            )
+    if missing_ids := [site_id for site_id in site_ids if site_id not in requests]:
+        raise ConfigurationError(f"{directory} has no signing request for {', '.join(missing_ids)}")
+    if unlisted_ids := sorted(set(requests).difference(site_ids)):
+        raise ConfigurationError(
+            f"{directory} has signing requests from sites that are not in the site list: "
+            + ", ".join(unlisted_ids)
+        )
+    return [requests[site_id] for site_id in site_ids]
+
+
+def get_key_fingerprint(public_key: Ed25519PublicKey) -> str:
+    """Return a digest that a site and the authority compare to authenticate a request."""
+    digest = hashlib.sha256(public_key.public_bytes_raw()).digest()
+    return digest[:16].hex("-", 2)
+
+
 def create_site_certificate(
     site_id: str,
     public_key: Ed25519PublicKey,
     ca_key: Ed25519PrivateKey,
     ca_certificate: x509.Certificate,
-    validity: timedelta = DEFAULT_SITE_VALIDITY,
+    validity: timedelta = timedelta(days=DEFAULT_VALIDITY_DAYS),
 ) -> x509.Certificate:
     """Return a certificate for a TLS client and server whose common name is `site_id`."""
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]

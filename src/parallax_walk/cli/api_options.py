@@ -57,5 +57,5 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.format(msgspec.json.encode(value)))
 
 
-def print_text(text: str) -> None:
-    typer.echo(text.replace("\r\n", "\n").translate(_CONTROL_ESCAPES))
+def print_text(text: str, err: bool = False) -> None:
+    typer.echo(text.replace("\r\n", "\n").translate(_CONTROL_ESCAPES), err=err)

@@ -6,13 +6,19 @@ import sys
 import typer
 
 from parallax_walk.cli.api_key import create_api_key
+from parallax_walk.cli.audit import audit_ledger
 from parallax_walk.cli.bench import run_bench_command
 from parallax_walk.cli.cluster import cluster_app
+from parallax_walk.cli.consortium import consortium_app
 from parallax_walk.cli.data import data_app
 from parallax_walk.cli.demo import run_demo_command
+from parallax_walk.cli.doctor import diagnose_site
 from parallax_walk.cli.export import export_version
 from parallax_walk.cli.multihost import multihost_app
+from parallax_walk.cli.node import start_node
 from parallax_walk.cli.query import query_model
+from parallax_walk.cli.recover import recover_walk
+from parallax_walk.cli.site import site_app
 from parallax_walk.cli.status import show_status
 from parallax_walk.cli.versions import list_versions
 from parallax_walk.cli.worker import run_worker
@@ -24,6 +30,12 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("node")(start_node)
+app.command("doctor")(diagnose_site)
+app.command("audit")(audit_ledger)
+app.command("recover")(recover_walk)
+app.add_typer(site_app, name="site")
+app.add_typer(consortium_app, name="consortium")
 app.add_typer(data_app, name="data")
 app.command("query")(query_model)
 app.command("status")(show_status)

@@ -6,7 +6,7 @@ import re
 from parallax_walk.errors import ConfigurationError
 
 _ADDRESS_PATTERN = re.compile(
-    r"(?:\[(?P<ipv6>[^\]]+)\]|(?P<host>[A-Za-z0-9_][A-Za-z0-9_.-]{0,252})):(?P<port>[0-9]{1,5})"
+    r"(?:\[(?P<ipv6>[\w:.%-]+)\]|(?P<host>\w[\w.-]{0,252})):(?P<port>\d{1,5})", re.ASCII
 )
 
 

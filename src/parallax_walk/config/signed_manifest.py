@@ -39,31 +39,23 @@ def sign_manifest(manifest: Manifest, ca_key: Ed25519PrivateKey) -> bytes:
 
 
 def verify_manifest(signed: bytes, ca_certificate_pem: bytes) -> Manifest:
-    if len(signed) > MAX_SIGNED_MANIFEST_BYTES:
-        raise ConfigurationError(
-            f"the manifest has {len(signed)} bytes; the limit is {MAX_SIGNED_MANIFEST_BYTES}"
-        )
     try:
         ca_certificate = x509.load_pem_x509_certificate(ca_certificate_pem)
     except ValueError:
         raise ConfigurationError("the CA certificate is not a PEM certificate") from None
+    signature, body = _decode_envelope(signed)
     try:
-        envelope = msgspec.json.decode(signed.removeprefix(codecs.BOM_UTF8), type=_Envelope)
-        body = msgspec.json.format(bytes(envelope.manifest), indent=-1)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ConfigurationError(f"the file is not a signed manifest: {error}") from None
-    if envelope.format_version != MANIFEST_FORMAT_VERSION:
-        raise ConfigurationError(
-            f"the manifest has format version {envelope.format_version}; "
-            f"this release reads version {MANIFEST_FORMAT_VERSION}"
-        )
-    try:
-        get_public_key(ca_certificate).verify(envelope.signature, _SIGNATURE_CONTEXT + body)
+        get_public_key(ca_certificate).verify(signature, _SIGNATURE_CONTEXT + body)
     except InvalidSignature:
         raise ConfigurationError(
             "the manifest's signature is invalid: the file was edited, or another CA signed it"
         ) from None
     return _decode_manifest(body)
+
+
+def decode_unverified_manifest(signed: bytes) -> Manifest:
+    """Decode without checking the signature, for tools that leave that check to a node."""
+    return _decode_manifest(_decode_envelope(signed)[1])
 
 
 def check_successor(old: Manifest, new: Manifest) -> None:
@@ -91,6 +83,10 @@ def check_successor(old: Manifest, new: Manifest) -> None:
             )
         if new_site.public_keys[: len(old_site.public_keys)] != old_site.public_keys:
             raise ConfigurationError(f"the manifest drops a public key of {old_site.site_id}")
+        if old_site.removed and not new_site.removed:
+            raise ConfigurationError(f"the manifest restores the removed site {old_site.site_id}")
+    if dropped := set(old.revoked_certificate_serials) - set(new.revoked_certificate_serials):
+        raise ConfigurationError(f"the manifest drops the revocation of certificate {min(dropped)}")
     if (
         old.recovery is not None
         and new.recovery != old.recovery
@@ -102,6 +98,25 @@ def check_successor(old: Manifest, new: Manifest) -> None:
             f"the manifest replaces the recovery record of generation "
             f"{old.recovery.record.generation} without starting a later generation"
         )
+
+
+def _decode_envelope(signed: bytes) -> tuple[bytes, bytes]:
+    """Return the signature and the JSON text that it covers."""
+    if len(signed) > MAX_SIGNED_MANIFEST_BYTES:
+        raise ConfigurationError(
+            f"the manifest has {len(signed)} bytes; the limit is {MAX_SIGNED_MANIFEST_BYTES}"
+        )
+    try:
+        envelope = msgspec.json.decode(signed.removeprefix(codecs.BOM_UTF8), type=_Envelope)
+        body = msgspec.json.format(bytes(envelope.manifest), indent=-1)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ConfigurationError(f"the file is not a signed manifest: {error}") from None
+    if envelope.format_version != MANIFEST_FORMAT_VERSION:
+        raise ConfigurationError(
+            f"the manifest has format version {envelope.format_version}; "
+            f"this release reads version {MANIFEST_FORMAT_VERSION}"
+        )
+    return envelope.signature, body
 
 
 def _decode_manifest(body: bytes) -> Manifest:

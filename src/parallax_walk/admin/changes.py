@@ -1,0 +1,141 @@
+"""Edits of a manifest. Each function returns an unsigned copy with the same serial."""
+
+import difflib
+import tomllib
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from parallax_walk.admin.topology import propose_neighbors
+from parallax_walk.config.manifest import Link, Manifest, Rollback, Site, WalkSettings
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import Version
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The parts of a manifest that `TABLE.NAME=VALUE` assignments edit."""
+
+    training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
+    walk: WalkSettings = msgspec.field(default_factory=WalkSettings)
+
+
+def get_member_index(manifest: Manifest, site_id: str) -> int:
+    site_ids = [site.site_id for site in manifest.sites]
+    if site_id not in site_ids:
+        suggestions = difflib.get_close_matches(site_id, site_ids, n=1)
+        hint = f"; did you mean {suggestions[0]}?" if suggestions else ""
+        raise ConfigurationError(f"the manifest has no site {site_id!r}{hint}")
+    index = site_ids.index(site_id)
+    if manifest.sites[index].removed:
+        raise ConfigurationError(f"site {site_id} was removed")
+    return index
+
+
+def add_site(manifest: Manifest, site: Site, neighbor_ids: Sequence[str]) -> Manifest:
+    """Append `site`, linked to `neighbor_ids`, or to proposed neighbors if that is empty."""
+    if any(other.site_id == site.site_id for other in manifest.sites):
+        raise ConfigurationError(
+            f"site id {site.site_id} is in use, or was used by a removed site; to replace a "
+            "member's key, run `parallax consortium renew --request`"
+        )
+    sites, index = (*manifest.sites, site), len(manifest.sites)
+    neighbors = [get_member_index(manifest, site_id) for site_id in neighbor_ids]
+    neighbors = neighbors or propose_neighbors(sites, manifest.links, index)
+    links = (*manifest.links, *(Link(neighbor, index) for neighbor in neighbors))
+    return replace(manifest, sites=sites, links=links)
+
+
+def remove_site(manifest: Manifest, site_id: str) -> Manifest:
+    index = get_member_index(manifest, site_id)
+    links = tuple(link for link in manifest.links if index not in (link.a, link.b))
+    return update_site(replace(manifest, links=links), site_id, removed=True)
+
+
+def update_site(manifest: Manifest, site_id: str, **fields: Any) -> Manifest:
+    sites = list(manifest.sites)
+    index = get_member_index(manifest, site_id)
+    sites[index] = replace(sites[index], **fields)
+    return replace(manifest, sites=tuple(sites))
+
+
+def append_public_key(manifest: Manifest, site_id: str, public_key: bytes) -> Manifest:
+    public_keys = manifest.sites[get_member_index(manifest, site_id)].public_keys
+    if public_key == public_keys[-1]:
+        return manifest
+    if public_key in public_keys:
+        raise ConfigurationError(f"the request holds a retired key of {site_id}")
+    return update_site(manifest, site_id, public_keys=(*public_keys, public_key))
+
+
+def revoke_certificates(manifest: Manifest, serials: Iterable[str]) -> Manifest:
+    revoked = dict.fromkeys((*manifest.revoked_certificate_serials, *serials))
+    return replace(manifest, revoked_certificate_serials=tuple(revoked))
+
+
+def set_link(manifest: Manifest, site_a: str, site_b: str, **fields: Any) -> Manifest:
+    """Add the link, or change `fields` of the existing one."""
+    links = list(manifest.links)
+    index = _find_link_index(manifest, site_a, site_b)
+    if index is None:
+        ends = (get_member_index(manifest, site_a), get_member_index(manifest, site_b))
+        links.append(Link(*ends, **fields))
+    else:
+        links[index] = replace(links[index], **fields)
+    return replace(manifest, links=tuple(links))
+
+
+def remove_link(manifest: Manifest, site_a: str, site_b: str) -> Manifest:
+    index = _find_link_index(manifest, site_a, site_b)
+    if index is None:
+        raise ConfigurationError(f"{site_a} and {site_b} are not neighbors")
+    return replace(manifest, links=manifest.links[:index] + manifest.links[index + 1 :])
+
+
+def set_settings(manifest: Manifest, assignments: Sequence[str]) -> Manifest:
+    settings = apply_assignments(Settings(manifest.training, manifest.walk), assignments)
+    return replace(manifest, training=settings.training, walk=settings.walk)
+
+
+def order_rollback(manifest: Manifest, version: Version | None) -> Manifest:
+    """The order carries the serial of the next signature. None withdraws the current order."""
+    rollback = None if version is None else Rollback(manifest.serial + 1, version)
+    return replace(manifest, rollback=rollback)
+
+
+def apply_assignments(settings: Settings, assignments: Sequence[str]) -> Settings:
+    """Apply `TABLE.NAME=VALUE` strings. VALUE is a TOML value, a bare string or `none`."""
+    tables = msgspec.to_builtins(settings)
+    for assignment in assignments:
+        name, separator, text = assignment.partition("=")
+        *parents, leaf = name.strip().split(".")
+        if not separator or not parents:
+            raise ConfigurationError(
+                f"{assignment!r} must be TABLE.NAME=VALUE, such as training.learning_rate=0.001"
+            )
+        table = tables
+        for parent in parents:
+            if not isinstance(table.get(parent), Mapping):
+                table[parent] = {}
+            table = table[parent]
+        table[leaf] = _parse_value(text.strip())
+    try:
+        return msgspec.convert(tables, Settings)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(f"invalid setting: {error}") from None
+
+
+def _parse_value(text: str) -> Any:
+    if text == "none":
+        return None
+    try:
+        return tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return text
+
+
+def _find_link_index(manifest: Manifest, site_a: str, site_b: str) -> int | None:
+    ends = {get_member_index(manifest, site_a), get_member_index(manifest, site_b)}
+    return next((i for i, link in enumerate(manifest.links) if {link.a, link.b} == ends), None)

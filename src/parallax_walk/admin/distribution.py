@@ -1,0 +1,124 @@
+"""Hands a signed manifest to one node, and follows its spread through that node's API."""
+
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.signed_manifest import check_successor, decode_unverified_manifest
+from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import get_quorum_size
+from parallax_walk.serving.client import Client
+
+_POLL_INTERVAL_S = 0.25
+
+
+class Coverage(msgspec.Struct, frozen=True):
+    """Which members have stored manifest `serial` or a later one."""
+
+    serial: int
+    member_count: int
+    updated_count: int
+    pending_sites: list[str]
+    unreachable_sites: list[str]
+
+
+def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:
+    """Poll `condition`, and return False if it does not hold within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() >= deadline:
+            return False
+        time.sleep(_POLL_INTERVAL_S)
+    return True
+
+
+def fetch_manifest(client: Client) -> Manifest:
+    return decode_unverified_manifest(client.get_signed_manifest())
+
+
+def is_recovery_pending(manifest: Manifest) -> bool:
+    """Return True if `manifest` fences a generation and has not started the next one."""
+    started_generation = manifest.recovery.record.generation if manifest.recovery else 0
+    return manifest.generation > started_generation
+
+
+def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifest:
+    """Install `signed` on the node, unless the node has it. `force` skips the safety checks."""
+    manifest, current = decode_unverified_manifest(signed), fetch_manifest(client)
+    if manifest != current:
+        check_successor(current, manifest)
+        if not force:
+            check_rollback_target(current, manifest, client.list_versions())
+            check_push_safety(current, manifest, client.get_status(), client.list_sites())
+        client.install_manifest(signed)
+    return manifest
+
+
+def check_rollback_target(
+    current: Manifest, manifest: Manifest, versions: list[VersionStatus]
+) -> None:
+    """Raise ConfigurationError if `manifest` orders a rollback to none of `versions`."""
+    if manifest.rollback is None or manifest.rollback == current.rollback:
+        return
+    target = manifest.rollback.version
+    if not any(
+        (version.step, version.weights_hash) == (target.step, target.weights_hash.hex())
+        for version in versions
+    ):
+        raise ConfigurationError(
+            f"manifest {manifest.serial} orders a rollback to step {target.step} with weights "
+            f"{target.weights_hash.hex()[:12]}, which this node does not store; check "
+            "`parallax versions`, then sign another rollback or `rollback --cancel`"
+        )
+
+
+def check_push_safety(
+    current: Manifest, manifest: Manifest, status: NodeStatus, sites: list[SiteStatus]
+) -> None:
+    """Raise ConfigurationError if installing `manifest` would stop a running walk."""
+    if status.pause_reason is not None:
+        return
+    if manifest.generation > current.generation:
+        raise ConfigurationError(
+            f"manifest {manifest.serial} stops generation {current.generation} for a recovery, "
+            "but the walk is making progress; pass --force to stop it, then finish with "
+            "`parallax recover`"
+        )
+    excluded_ids = {
+        new.site_id
+        for old, new in zip(current.sites, manifest.sites, strict=False)
+        if new.removed and not old.removed
+    }
+    unreachable_ids = {site.site_id for site in sites if not site.is_reachable}
+    spare_count = len(status.acceptors) - get_quorum_size(len(status.acceptors))
+    spare_count -= len(unreachable_ids.intersection(status.acceptors) - excluded_ids)
+    # Acceptors rotate, so any removed site may be one by the time that the manifest arrives.
+    if len(excluded_ids - unreachable_ids) > max(1, spare_count):
+        raise ConfigurationError(
+            f"manifest {manifest.serial} removes {', '.join(sorted(excluded_ids))} at once, which "
+            f"can leave the acceptors without a quorum; push manifests {current.serial + 1} to "
+            f"{manifest.serial} from the authority's manifests directory one at a time, "
+            "or pass --force"
+        )
+
+
+def wait_for_coverage(client: Client, manifest: Manifest, timeout_s: float) -> Coverage:
+    """Return the coverage once every reachable member has `manifest`, or at the timeout."""
+    wait_until(lambda: not _fetch_coverage(client, manifest).pending_sites, timeout_s)
+    return _fetch_coverage(client, manifest)
+
+
+def _fetch_coverage(client: Client, manifest: Manifest) -> Coverage:
+    member_ids = {site.site_id for site in manifest.sites if not site.removed}
+    members = [site for site in client.list_sites() if site.site_id in member_ids]
+    outdated = [site for site in members if site.manifest_serial < manifest.serial]
+    return Coverage(
+        serial=manifest.serial,
+        member_count=len(member_ids),
+        updated_count=len(members) - len(outdated),
+        pending_sites=[site.site_id for site in outdated if site.is_reachable],
+        unreachable_sites=[site.site_id for site in outdated if not site.is_reachable],
+    )

@@ -1,0 +1,244 @@
+"""Checks one site's files, disk, model, notes and neighbors. It can run while the node runs."""
+
+import asyncio
+import os
+import shutil
+import stat
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+
+from parallax_walk.config.keys import (
+    get_certificate_serial,
+    get_common_name,
+    get_public_key,
+    load_certificate,
+    load_private_key,
+)
+from parallax_walk.config.loading import load_node_config, read_text_file
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.signed_manifest import verify_manifest
+from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.notes.dataset import open_notes
+from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
+from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
+from parallax_walk.serving.server import create_tls_context, parse_listen_address
+from parallax_walk.storage.ledger_reader import read_manifests
+from parallax_walk.storage.state_directory import DATABASE_NAME
+
+CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
+MAX_CLOCK_SKEW_S = 30.0
+# Free space for the ledger, and for this many adapters of 4 bytes per parameter.
+_MIN_FREE_BYTES = 2**30
+_MIN_FREE_ADAPTER_COUNT = 16
+
+_RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
+_REKEY_FIX = "run `parallax site rekey`, and send the request to the authority"
+
+
+class Check(msgspec.Struct, frozen=True):
+    name: str
+    status: Literal["ok", "warning", "failed"]
+    detail: str
+    fix: str | None = None
+
+
+class _CheckError(ParallaxError):
+    """A failure whose fix is more specific than the default fix of its check."""
+
+    def __init__(self, detail: str, fix: str) -> None:
+        super().__init__(detail)
+        self.fix = fix
+
+
+def run_checks(config_file: Path) -> Iterator[Check]:
+    """Yield the result of each check. One that depends on a failed check is not run."""
+    try:
+        config = load_node_config(config_file)
+    except ConfigurationError as error:
+        yield Check("configuration", "failed", str(error), "correct the file")
+        return
+    yield Check("configuration", "ok", f"site {config.site_id}")
+    yield _run_check("api", "correct the [api] table", _check_api, config)
+    notes_fix = "run `parallax data prepare SOURCES --output` with the [notes] directory"
+    yield _run_check("notes", notes_fix, _check_notes, config)
+    try:
+        manifest = load_site_manifest(config)
+        site = _get_site_index(config, manifest)
+    except (ParallaxError, OSError) as error:
+        default_fix = "copy ca.crt and the newest manifest.json from the authority"
+        yield Check("manifest", "failed", str(error), getattr(error, "fix", default_fix))
+        return
+    yield Check("manifest", "ok", f"{manifest.name}, serial {manifest.serial}")
+    disk_fix = "give the node's user a writable state_directory"
+    yield _run_check("disk", disk_fix, _check_disk, config, manifest)
+    model_fix = "copy the consortium's base model, and set worker.model_directory to it"
+    yield _run_check("model", model_fix, _check_model, config, manifest)
+    certificate_fix = "restore key_file with mode 600, and certificate_file from the authority"
+    certificate_check = _run_check(
+        "certificate", certificate_fix, _check_certificate, config, manifest, site
+    )
+    yield certificate_check
+    if certificate_check.status != "failed":
+        yield from asyncio.run(_check_neighbors(config, manifest, site))
+
+
+def load_site_manifest(config: NodeConfig) -> Manifest:
+    """Return the newer of `manifest_file` and the manifest in the state directory."""
+    ca_pem = read_text_file(Path(config.ca_file)).encode()
+    candidates = [read_text_file(Path(config.manifest_file)).encode()]
+    if Path(config.state_directory, DATABASE_NAME).exists():
+        candidates += read_manifests(Path(config.state_directory))[-1:]
+    manifests = [verify_manifest(signed, ca_pem) for signed in candidates]
+    if manifests[0].genesis != manifests[-1].genesis:
+        raise _CheckError(
+            f"{config.manifest_file} and {config.state_directory} have different genesis records",
+            "use this consortium's manifest, or a new state_directory for another consortium",
+        )
+    return max(manifests, key=lambda manifest: manifest.serial)
+
+
+def _run_check(
+    name: str, default_fix: str, check: Callable[..., Check | str], *arguments: object
+) -> Check:
+    """Call `check`, which returns the detail of a success or a complete result, or raises."""
+    try:
+        result = check(*arguments)
+    except (ParallaxError, OSError) as error:
+        return Check(name, "failed", str(error), getattr(error, "fix", default_fix))
+    return result if isinstance(result, Check) else Check(name, "ok", result)
+
+
+def _get_site_index(config: NodeConfig, manifest: Manifest) -> int:
+    for index, site in enumerate(manifest.sites):
+        if site.site_id == config.site_id and not site.removed:
+            return index
+    raise _CheckError(
+        f"{config.site_id} is not a member in manifest {manifest.serial}",
+        "correct site_id, or ask the authority to run `parallax consortium add`",
+    )
+
+
+def _check_api(config: NodeConfig) -> str:
+    parse_listen_address(config.api)
+    scheme = "http" if create_tls_context(config.api) is None else "https"
+    return f"{scheme}://{config.api.listen_address}, {len(config.api.keys)} API keys"
+
+
+def _check_notes(config: NodeConfig) -> str:
+    notes = open_notes(config.notes)
+    notes.get_training_note(0)
+    return f"{notes.training_note_count:,} training, {notes.held_out_note_count:,} held out"
+
+
+def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
+    directory = Path(config.state_directory)
+    existing = next(path for path in (directory, *directory.parents) if path.exists())
+    if not existing.is_dir() or not os.access(existing, os.W_OK | os.X_OK):
+        raise ConfigurationError(f"{existing} is not a writable directory")
+    if existing == directory and (mode := stat.S_IMODE(directory.stat().st_mode)) & 0o077:
+        raise _CheckError(f"{directory} has mode {mode:03o}", f"run `chmod 700 {directory}`")
+    adapter_count = _MIN_FREE_ADAPTER_COUNT + config.retained_version_count
+    required_bytes = _MIN_FREE_BYTES + adapter_count * 4 * manifest.model.parameter_count
+    free_bytes = shutil.disk_usage(existing).free
+    detail = f"{free_bytes / 1e9:.1f} GB free for {directory}"
+    if free_bytes < required_bytes:
+        raise _CheckError(detail, f"free at least {required_bytes / 1e9:.1f} GB")
+    return detail
+
+
+def _check_model(config: NodeConfig, manifest: Manifest) -> str:
+    if manifest.model.tiny is not None:
+        return f"{manifest.model.name} is built in"
+    from parallax_walk.training.model_files import find_model_directory, verify_file_hashes
+
+    directory = find_model_directory(manifest.model, config.worker.model_directory)
+    verify_file_hashes(directory, manifest.model.file_hashes)
+    return f"{directory} matches the manifest's {len(manifest.model.file_hashes)} file hashes"
+
+
+def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:
+    key = load_private_key(config.key_file).public_key()
+    certificate = load_certificate(config.certificate_file)
+    serial = get_certificate_serial(certificate)
+    try:
+        certificate.verify_directly_issued_by(load_certificate(config.ca_file))
+    except (ValueError, InvalidSignature):
+        raise _CheckError(f"{config.ca_file} did not issue {serial}", _RENEWAL_FIX) from None
+    if get_common_name(certificate) != config.site_id:
+        raise _CheckError(
+            f"{config.certificate_file} belongs to {get_common_name(certificate)}",
+            f"copy certificates/{config.site_id}.crt from the authority",
+        )
+    if get_public_key(certificate) != key:
+        raise _CheckError(
+            f"{config.key_file} is not the key of {config.certificate_file}",
+            f"set key_file to the certified key; if it is lost, {_REKEY_FIX}",
+        )
+    if serial in manifest.revoked_certificate_serials:
+        raise _CheckError(f"certificate {serial} is revoked", _REKEY_FIX)
+    if key.public_bytes_raw() != manifest.sites[site].public_keys[-1]:
+        raise _CheckError(
+            f"{config.key_file} is not this site's newest key in manifest {manifest.serial}",
+            "install the newest manifest.json, key and certificate together",
+        )
+    now, expiry = datetime.now(UTC), certificate.not_valid_after_utc
+    if now < certificate.not_valid_before_utc:
+        raise _CheckError(f"certificate {serial} is not valid yet", "synchronize the system clock")
+    if now > expiry:
+        raise _CheckError(f"certificate {serial} expired on {expiry:%Y-%m-%d}", _RENEWAL_FIX)
+    detail = f"serial {serial}, valid until {expiry:%Y-%m-%d}"
+    if expiry - now < CERTIFICATE_WARNING_PERIOD:
+        return Check("certificate", "warning", detail, _RENEWAL_FIX)
+    return detail
+
+
+async def _check_neighbors(config: NodeConfig, manifest: Manifest, site: int) -> list[Check]:
+    neighbors = list_neighbors(config, manifest, site)
+    results = await asyncio.gather(
+        *(probe_neighbor(config, manifest, site, neighbor.site) for neighbor in neighbors)
+    )
+    checks = [
+        describe_probe(neighbor, result, config.listen_address is not None)
+        for neighbor, result in zip(neighbors, results, strict=True)
+    ]
+    advertised_address = manifest.sites[site].address
+    if advertised_address is not None and config.listen_address is None:
+        detail = f"the manifest advertises {advertised_address}, but listen_address is not set"
+        fix = "set listen_address, or ask for `parallax consortium update --outbound-only`"
+        checks.append(Check("listener", "warning", detail, fix))
+    skews = [result.clock_skew_s for result in results if result.clock_skew_s is not None]
+    if skews:
+        checks.append(describe_clock_skew(skews))
+    return checks
+
+
+def describe_probe(neighbor: NeighborSpec, result: ProbeResult, is_listening: bool) -> Check:
+    name = f"neighbor {neighbor.site_id}"
+    if result.address is None:
+        if is_listening:
+            return Check(name, "ok", "outbound-only: it dials this site, so it was not probed")
+        return Check(name, "failed", "neither end accepts connections", "set listen_address")
+    if result.error is None:
+        return Check(
+            name, "ok", f"{result.address}, round trip {(result.round_trip_s or 0) * 1000:.1f} ms"
+        )
+    if result.is_refused:
+        fix = "push the newest manifest to both sites, and run `parallax doctor` at the neighbor"
+    else:
+        fix = f"check that its node runs, and that the firewalls allow TCP to {result.address}"
+    return Check(name, "failed", f"{result.address}: {result.error}", fix)
+
+
+def describe_clock_skew(skews_s: list[float]) -> Check:
+    """Skew never affects safety. It affects certificate validity and log timestamps."""
+    skew_s = max(skews_s, key=abs)
+    detail = f"the largest skew to a neighbor is {skew_s:+.2f} s"
+    if abs(skew_s) > MAX_CLOCK_SKEW_S:
+        return Check("clock", "warning", detail, "enable NTP on both hosts")
+    return Check("clock", "ok", detail)

@@ -1,0 +1,125 @@
+"""Drives a recovery from losses beyond the fault model through one node's API.
+
+A recovery takes two signatures. The first manifest raises `generation`, which fences the old
+acceptors. Once a majority of members has stored it, the node plans the first record of the new
+generation, and the second manifest signs that record. The manifests are the only state, so an
+interrupted recovery continues where it stopped.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from parallax_walk.admin.authority import Authority
+from parallax_walk.admin.distribution import (
+    fetch_manifest,
+    is_recovery_pending,
+    wait_for_coverage,
+    wait_until,
+)
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.protocol.records import Kind
+from parallax_walk.serving.client import Client
+
+
+class RecoveryError(ParallaxError):
+    """A recovery was refused, or one of its phases timed out."""
+
+
+class RecoveryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What the authority signs next: the fence of `generation`, or its `plan` if that is set."""
+
+    genesis_hash: bytes
+    generation: int
+    plan: RecoveryPlan | None = None
+
+
+def check_walk_stopped(client: Client, observation_s: float) -> None:
+    """Raise RecoveryError unless the walk reports a fault and commits nothing for a period."""
+    if fetch_manifest(client).walk.paused:
+        raise RecoveryError(
+            "the manifest pauses the walk; run `parallax consortium resume` and push it first"
+        )
+    first = client.get_status()
+
+    def is_progressing() -> bool:
+        status = client.get_status()
+        return status.pause_reason is None or status.slot != first.slot
+
+    if wait_until(is_progressing, observation_s):
+        raise RecoveryError(
+            f"the walk can make progress (slot {client.get_status().slot}), so it needs no "
+            "recovery; --force overrides this check"
+        )
+
+
+def check_majority_reachable(client: Client) -> None:
+    status = client.get_status()
+    if status.reachable_count * 2 <= status.member_count:
+        raise RecoveryError(
+            f"{status.site_id} reaches {status.reachable_count} of {status.member_count} members, "
+            "and a recovery needs a majority; restart more nodes, with empty state directories "
+            "if necessary, or use a node on the larger side of the partition"
+        )
+
+
+def create_request(client: Client, timeout_s: float) -> RecoveryRequest:
+    """Return the request for the phase that follows the node's manifest."""
+    manifest = fetch_manifest(client)
+    if not is_recovery_pending(manifest):
+        return RecoveryRequest(manifest.genesis.hash, manifest.generation + 1)
+    # Every reachable site may hold the newest state, so the plan waits for all of them.
+    coverage = wait_for_coverage(client, manifest, timeout_s)
+    if coverage.updated_count * 2 <= coverage.member_count:
+        raise RecoveryError(
+            f"{coverage.updated_count} of {coverage.member_count} members have stored manifest "
+            f"{manifest.serial}, and a recovery needs a majority; start more nodes and run "
+            "`parallax recover` again"
+        )
+    return RecoveryRequest(manifest.genesis.hash, manifest.generation, client.plan_recovery())
+
+
+def sign_request(authority: Authority, request: RecoveryRequest) -> Manifest:
+    """Return the manifest that fulfils `request`, signing it unless it is already signed."""
+    manifest = authority.load_manifest()
+    if request.genesis_hash != manifest.genesis.hash:
+        raise ConfigurationError("the recovery request comes from another consortium")
+    is_pending = is_recovery_pending(manifest)
+    if request.plan is None:
+        if request.generation == manifest.generation + 1 and not is_pending:
+            return authority.sign_successor(replace(manifest, generation=request.generation))
+        if request.generation == manifest.generation and is_pending:
+            return manifest
+    elif request.generation == manifest.generation:
+        record = request.plan.entry.record
+        if record.kind is not Kind.RECOVER or record.generation != manifest.generation:
+            raise ConfigurationError(
+                f"the plan is not a recovery record of generation {manifest.generation}"
+            )
+        if is_pending:
+            return authority.sign_successor(replace(manifest, recovery=request.plan.entry))
+        if manifest.recovery == request.plan.entry:
+            return manifest
+    raise ConfigurationError(
+        f"the recovery request for generation {request.generation} does not follow manifest "
+        f"{manifest.serial}, at generation {manifest.generation}; push that manifest, then run "
+        "`parallax recover` again"
+    )
+
+
+def wait_for_resumption(client: Client, manifest: Manifest, timeout_s: float) -> None:
+    """Wait until the new generation has committed a record after its recovery record."""
+    if manifest.recovery is None:
+        raise ValueError("the manifest has no recovery record")
+    position = manifest.recovery.record.position
+
+    def has_resumed() -> bool:
+        status = client.get_status()
+        return (status.generation, status.slot) > position
+
+    if not wait_until(has_resumed, timeout_s):
+        raise RecoveryError(
+            f"generation {manifest.generation} is signed and pushed, but committed nothing in "
+            f"{timeout_s:g} s; `parallax status` shows why"
+        )

@@ -1,0 +1,252 @@
+"""`parallax consortium`: create a consortium, show its manifest and push it to the nodes."""
+
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from parallax_walk.admin import DEFAULT_VALIDITY_DAYS
+from parallax_walk.cli import consortium_changes as changes
+from parallax_walk.cli.admin_options import (
+    DEFAULT_AUTHORITY_DIRECTORY,
+    AuthorityOption,
+    ValidityOption,
+    open_authority,
+    print_result,
+)
+from parallax_walk.cli.api_options import (
+    ApiKeyOption,
+    CaFileOption,
+    JsonOption,
+    UrlOption,
+    create_client,
+)
+from parallax_walk.cli.recover import sign_recovery
+from parallax_walk.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from parallax_walk.admin.topology import TopologyReport
+
+SiteFileArgument = Annotated[
+    Path,
+    typer.Argument(help="CSV or TOML with site_id, region, and optionally address, uplink_mbit_s."),
+]
+LinkFileOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--links", help="CSV or TOML with a, b, and optionally mbit_s, rtt_ms. Default: proposed."
+    ),
+]
+TINY_ADAPTER_MB = 0.5
+
+
+def check_topology(
+    site_file: SiteFileArgument,
+    link_file: LinkFileOption = None,
+    output_file: Annotated[
+        Path | None, typer.Option("--output", help="Write the links to this new CSV file.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Propose links for a site list, or validate given ones. Nothing is signed."""
+    from parallax_walk.admin import inventory, topology
+    from parallax_walk.admin.files import write_file
+
+    sites = inventory.load_sites(site_file)
+    links = inventory.load_or_propose_links(sites, site_file, link_file)
+    report = topology.check_topology(sites, links)
+    if output_file is not None:
+        write_file(output_file, inventory.encode_links_csv(sites, links), overwrite=False)
+    print_result(as_json, report, *_format_topology(report))
+    raise typer.Exit(1 if report.errors else 0)
+
+
+def initialize_consortium(
+    site_file: SiteFileArgument,
+    request_directory: Annotated[
+        Path, typer.Option("--requests", help="The directory with each site's .csr file.")
+    ],
+    model_name: Annotated[
+        str,
+        typer.Option(
+            "--model", help="A Hugging Face name, a directory, or parallax-tiny for a trial."
+        ),
+    ],
+    name: Annotated[str, typer.Option(help="The consortium's name.")] = "consortium",
+    link_file: LinkFileOption = None,
+    rank: Annotated[int | None, typer.Option(min=1, help="LoRA rank.", show_default="8")] = None,
+    alpha: Annotated[float | None, typer.Option(help="LoRA alpha.", show_default="2 rank")] = None,
+    target_modules: Annotated[
+        list[str] | None,
+        typer.Option("--target-module", help="Repeatable.", show_default="all linear layers"),
+    ] = None,
+    dtype: Annotated[
+        Literal["float32", "bfloat16"] | None,
+        typer.Option(help="The base model's type.", show_default="float32"),
+    ] = None,
+    revision: Annotated[str | None, typer.Option(help="The model's revision.")] = None,
+    assignments: Annotated[
+        list[str] | None, typer.Option("--set", help="training.NAME=VALUE or walk.NAME=VALUE.")
+    ] = None,
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Create the CA, the sites' certificates and the first manifest. Never replaces a root."""
+    from parallax_walk.admin import inventory, topology
+    from parallax_walk.admin.authority import Authority
+    from parallax_walk.admin.certificates import load_signing_requests
+    from parallax_walk.admin.changes import Settings, apply_assignments
+    from parallax_walk.admin.genesis import create_first_manifest
+    from parallax_walk.training import model_spec
+
+    sites = inventory.load_sites(site_file)
+    links = inventory.load_or_propose_links(sites, site_file, link_file)
+    report = topology.check_topology(sites, links)
+    report.raise_for_errors()
+    requests = load_signing_requests(request_directory, [site.site_id for site in sites])
+    settings = apply_assignments(Settings(), assignments or [])
+    authority = Authority.create(authority_directory)
+    authority.check_genesis_unsigned()
+    if model_name != model_spec.TINY_MODEL_NAME:
+        model = model_spec.create_model_spec(
+            model_name, rank or 8, alpha, target_modules, dtype or "float32", revision
+        )
+    elif any(option is not None for option in (rank, alpha, target_modules, dtype, revision)):
+        raise ConfigurationError(
+            f"{model_name} takes none of --rank, --alpha, --target-module, --dtype and --revision"
+        )
+    else:
+        model = model_spec.create_tiny_model_spec(TINY_ADAPTER_MB)
+    manifest = create_first_manifest(
+        name, sites, requests, links, model, settings.training, settings.walk
+    )
+    for request in requests:
+        authority.create_certificate(
+            request.site_id, request.public_key, timedelta(days=validity_days)
+        )
+    authority.sign_genesis(manifest)
+    print_result(
+        as_json,
+        {
+            "serial": manifest.serial,
+            "manifest_file": str(authority.manifest_file),
+            "genesis_hash": manifest.genesis.hash.hex(),
+            "topology": report,
+        },
+        *_format_topology(report),
+        f"Signed genesis {manifest.genesis.hash.hex()[:12]}. Send each site {authority.ca_file}, "
+        f"{authority.manifest_file} and {authority.get_certificate_file('SITE_ID')}.",
+    )
+
+
+def show_manifest(
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Show the newest signed manifest: settings, members, key fingerprints and expiry dates."""
+    import msgspec
+
+    from parallax_walk.admin.changes import Settings
+    from parallax_walk.admin.members import list_members
+    from parallax_walk.admin.topology import check_topology
+
+    authority = open_authority(authority_directory)
+    manifest = authority.load_manifest()
+    members = list_members(authority, manifest)
+    report = check_topology(manifest.sites, manifest.links)
+    settings = msgspec.to_builtins(Settings(manifest.training, manifest.walk))
+    fields = {
+        "name": manifest.name,
+        "serial": manifest.serial,
+        "generation": manifest.generation,
+        "genesis_hash": manifest.genesis.hash.hex(),
+        "model": manifest.model.name,
+    }
+    print_result(
+        as_json,
+        {**fields, **settings, "members": members, "topology": report},
+        *(f"{name}: {value}" for name, value in fields.items()),
+        *(
+            f"{table}.{name} = {msgspec.json.encode(value).decode()}"
+            for table, values in settings.items()
+            for name, value in values.items()
+        ),
+        *(
+            f"{member.site_id}: region {member.region}, {member.address or 'outbound-only'}, "
+            f"key {member.key_fingerprint}, certificate {member.certificate_expiry or 'revoked'}, "
+            f"neighbors {' '.join(member.neighbors)}"
+            for member in members
+        ),
+        *_format_topology(report),
+    )
+
+
+def push_manifest(
+    manifest_file: Annotated[
+        Path | None, typer.Argument(help="Default: the authority's newest manifest.")
+    ] = None,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=0, help="Seconds to wait for the reachable sites.")
+    ] = 60.0,
+    force: Annotated[
+        bool, typer.Option("--force", help="Push a manifest that can stop the walk.")
+    ] = False,
+    urls: UrlOption = None,
+    api_key: ApiKeyOption = None,
+    ca_file: CaFileOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Hand a signed manifest to one node, which spreads it. This needs no CA key."""
+    from parallax_walk.admin import distribution
+    from parallax_walk.config.loading import read_text_file
+
+    if manifest_file is None:
+        signed = open_authority(authority_directory).read_signed_manifest()
+    else:
+        signed = read_text_file(manifest_file).encode()
+    with create_client(urls, api_key, ca_file) as client:
+        manifest = distribution.push_manifest(client, signed, force)
+        coverage = distribution.wait_for_coverage(client, manifest, timeout_s)
+    lines = [
+        f"{coverage.updated_count} of {coverage.member_count} members have stored manifest "
+        f"{coverage.serial}."
+    ]
+    if coverage.unreachable_sites:
+        lines.append(f"Updated when they connect: {', '.join(coverage.unreachable_sites)}")
+    if coverage.pending_sites:
+        lines.append(f"error: reachable but not updated: {', '.join(coverage.pending_sites)}")
+    print_result(as_json, coverage, *lines)
+    raise typer.Exit(1 if coverage.pending_sites else 0)
+
+
+def _format_topology(report: "TopologyReport") -> list[str]:
+    return [
+        f"{report.member_count} sites in {report.region_count} regions, {report.link_count} links, "
+        f"{report.min_degree} to {report.max_degree} neighbors each.",
+        *(f"warning: {warning}" for warning in report.warnings),
+        *(f"error: {error}" for error in report.errors),
+    ]
+
+
+consortium_app = typer.Typer(
+    help="Sign and push the consortium's manifest. Only push and rollback contact a node.",
+    no_args_is_help=True,
+)
+consortium_app.command("topology")(check_topology)
+consortium_app.command("init")(initialize_consortium)
+consortium_app.command("show")(show_manifest)
+consortium_app.command("push")(push_manifest)
+consortium_app.command("add")(changes.add_site)
+consortium_app.command("update")(changes.update_site)
+consortium_app.command("remove")(changes.remove_site)
+consortium_app.command("renew")(changes.renew_certificates)
+consortium_app.command("revoke")(changes.revoke_certificates)
+consortium_app.command("link")(changes.set_link)
+consortium_app.command("unlink")(changes.remove_link)
+consortium_app.command("set")(changes.set_settings)
+consortium_app.command("pause")(changes.pause_walk)
+consortium_app.command("resume")(changes.resume_walk)
+consortium_app.command("rollback")(changes.order_rollback)
+consortium_app.command("sign-recovery")(sign_recovery)

@@ -1,0 +1,298 @@
+"""The `parallax consortium` commands that sign the next manifest or issue certificates."""
+
+import re
+from collections.abc import Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from parallax_walk.admin import DEFAULT_VALIDITY_DAYS
+from parallax_walk.cli.admin_options import (
+    DEFAULT_AUTHORITY_DIRECTORY,
+    AuthorityOption,
+    SiteArgument,
+    ValidityOption,
+    open_authority,
+    print_result,
+)
+from parallax_walk.cli.api_options import (
+    ApiKeyOption,
+    CaFileOption,
+    JsonOption,
+    UrlOption,
+    create_client,
+)
+from parallax_walk.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from parallax_walk.admin.authority import Authority
+    from parallax_walk.config.manifest import Manifest
+
+AddressOption = Annotated[str | None, typer.Option(help="HOST:PORT that neighbors dial.")]
+UplinkOption = Annotated[float | None, typer.Option(help="The cap on the site's peer traffic.")]
+
+
+def add_site(
+    request_file: Annotated[Path, typer.Argument(help="The site's .csr file.")],
+    region: Annotated[str, typer.Option(help="Sites that can fail together share a region.")],
+    address: AddressOption = None,
+    uplink_mbit_s: UplinkOption = None,
+    neighbor_ids: Annotated[
+        list[str] | None, typer.Option("--neighbor", help="Repeatable.", show_default="proposed")
+    ] = None,
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Add a site and issue its certificate. Without --address it is outbound-only."""
+    from parallax_walk.admin import changes
+    from parallax_walk.admin.certificates import load_signing_request
+    from parallax_walk.config.manifest import Site
+
+    authority = open_authority(authority_directory)
+    site_id, _, key = load_signing_request(request_file)
+    site = Site(site_id, region, (key.public_bytes_raw(),), address, uplink_mbit_s)
+    manifest = changes.add_site(authority.load_manifest(), site, neighbor_ids or [])
+    _sign_change(authority, manifest, as_json, [site_id], validity_days)
+
+
+def update_site(
+    site_id: SiteArgument,
+    region: Annotated[str | None, typer.Option(help="The site's new region.")] = None,
+    address: AddressOption = None,
+    is_outbound_only: Annotated[
+        bool, typer.Option("--outbound-only", help="Remove the site's address.")
+    ] = False,
+    uplink_mbit_s: UplinkOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Change a site's region, advertised address or uplink rate."""
+    from parallax_walk.admin import changes
+
+    fields = _select_given_options(region=region, address=address, uplink_mbit_s=uplink_mbit_s)
+    if is_outbound_only:
+        if address is not None:
+            raise ConfigurationError("--address and --outbound-only exclude each other")
+        fields["address"] = None
+    authority = open_authority(authority_directory)
+    manifest = changes.update_site(authority.load_manifest(), site_id, **fields)
+    _sign_change(authority, manifest, as_json)
+
+
+def remove_site(
+    site_id: SiteArgument,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove a site and its links for good. Its id cannot be used again."""
+    from parallax_walk.admin import changes
+
+    authority = open_authority(authority_directory)
+    _sign_change(authority, changes.remove_site(authority.load_manifest(), site_id), as_json)
+
+
+def renew_certificates(
+    site_ids: Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID]...")] = None,
+    renews_all: Annotated[
+        bool, typer.Option("--all", help="Every member whose key is not revoked.")
+    ] = False,
+    request_file: Annotated[
+        Path | None, typer.Option("--request", help="Replace a key: from `parallax site rekey`.")
+    ] = None,
+    validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Issue new certificates. Only --request, which replaces a key, also signs a manifest."""
+    from parallax_walk.admin import changes
+    from parallax_walk.admin.certificates import load_signing_request
+
+    if bool(site_ids) + renews_all + (request_file is not None) != 1:
+        raise ConfigurationError("pass exactly one of SITE_ID arguments, --all and --request")
+    authority = open_authority(authority_directory)
+    manifest = authority.load_manifest()
+    if request_file is not None:
+        site_id, _, key = load_signing_request(request_file)
+        manifest = changes.append_public_key(manifest, site_id, key.public_bytes_raw())
+        site_ids = [site_id]
+    site_ids = site_ids or [
+        site.site_id
+        for site in manifest.sites
+        if not site.removed and not authority.is_key_revoked(manifest, site)
+    ]
+    for site_id in site_ids:
+        site = manifest.sites[changes.get_member_index(manifest, site_id)]
+        if authority.is_key_revoked(manifest, site):
+            raise ConfigurationError(
+                f"the key of {site_id} is revoked; run `parallax site rekey` at the site, and "
+                "pass its request with --request"
+            )
+    _sign_change(authority, manifest, as_json, site_ids, validity_days)
+
+
+def revoke_certificates(
+    site_id: SiteArgument,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke every certificate of a site. It stays a member, and can return with a new key."""
+    from parallax_walk.admin import changes
+    from parallax_walk.config.keys import get_certificate_serial
+
+    authority = open_authority(authority_directory)
+    manifest = authority.load_manifest()
+    changes.get_member_index(manifest, site_id)
+    serials = list(map(get_certificate_serial, authority.list_certificates(site_id)))
+    if not serials:
+        raise ConfigurationError(
+            f"{authority_directory} has no certificate of {site_id}; restore its issued "
+            "directory, or remove the site"
+        )
+    _sign_change(authority, changes.revoke_certificates(manifest, serials), as_json)
+
+
+def set_link(
+    site_a: str,
+    site_b: str,
+    mbit_s: Annotated[float | None, typer.Option(help="The link's rate.")] = None,
+    rtt_ms: Annotated[float | None, typer.Option(help="The link's round trip.")] = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Make two sites neighbors, or change the rate or round trip of their link."""
+    from parallax_walk.admin import changes
+
+    authority = open_authority(authority_directory)
+    fields = _select_given_options(mbit_s=mbit_s, rtt_ms=rtt_ms)
+    manifest = changes.set_link(authority.load_manifest(), site_a, site_b, **fields)
+    _sign_change(authority, manifest, as_json)
+
+
+def remove_link(
+    site_a: str,
+    site_b: str,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove the link between two sites."""
+    from parallax_walk.admin import changes
+
+    authority = open_authority(authority_directory)
+    _sign_change(authority, changes.remove_link(authority.load_manifest(), site_a, site_b), as_json)
+
+
+def set_settings(
+    assignments: Annotated[
+        list[str], typer.Argument(help="training.NAME=VALUE or walk.NAME=VALUE.")
+    ],
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Change training and walk settings. `parallax consortium show` lists them."""
+    from parallax_walk.admin import changes
+
+    authority = open_authority(authority_directory)
+    _sign_change(authority, changes.set_settings(authority.load_manifest(), assignments), as_json)
+
+
+def pause_walk(
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Stop training. The nodes keep serving the newest published version."""
+    set_settings(["walk.paused=true"], authority_directory, as_json)
+
+
+def resume_walk(
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Continue training after a pause."""
+    set_settings(["walk.paused=false"], authority_directory, as_json)
+
+
+def order_rollback(
+    step: Annotated[int | None, typer.Argument(min=0, help="From `parallax versions`.")] = None,
+    weights_hash: Annotated[
+        str | None,
+        typer.Option(help="From `parallax versions --json`.", show_default="asks the node"),
+    ] = None,
+    cancels: Annotated[
+        bool, typer.Option("--cancel", help="Withdraw an order that has not been carried out.")
+    ] = False,
+    urls: UrlOption = None,
+    api_key: ApiKeyOption = None,
+    ca_file: CaFileOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Commit the weights of a published version again, as a new and higher step."""
+    from parallax_walk.admin import changes
+    from parallax_walk.protocol.records import Version
+
+    if cancels != (step is None):
+        raise ConfigurationError("pass either STEP or --cancel")
+    authority = open_authority(authority_directory)
+    version = None
+    if step is not None:
+        if weights_hash is None:
+            with create_client(urls, api_key, ca_file) as client:
+                hashes = {item.step: item.weights_hash for item in client.list_versions()}
+            if step not in hashes:
+                raise ConfigurationError(
+                    f"the node stores no version at step {step}; it stores steps {list(hashes)}"
+                )
+            weights_hash = hashes[step]
+        if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
+            raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
+        version = Version(step, bytes.fromhex(weights_hash), 0)
+    _sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
+
+
+def _select_given_options(**options: Any) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if value is not None}
+
+
+def _sign_change(
+    authority: "Authority",
+    manifest: "Manifest",
+    as_json: bool,
+    certified_site_ids: Sequence[str] = (),
+    validity_days: int = DEFAULT_VALIDITY_DAYS,
+) -> None:
+    """Sign `manifest` if it differs from the newest one, then issue the certificates."""
+    from parallax_walk.admin.changes import get_member_index
+    from parallax_walk.admin.members import get_newest_key
+    from parallax_walk.admin.topology import check_topology
+    from parallax_walk.config.manifest_validation import validate_manifest
+
+    current = authority.load_manifest()
+    validate_manifest(manifest)
+    warnings = []
+    if (manifest.sites, manifest.links) != (current.sites, current.links):
+        report = check_topology(manifest.sites, manifest.links)
+        report.raise_for_errors()
+        warnings = report.warnings
+    lines = [f"warning: {warning}" for warning in warnings]
+    if manifest == current:
+        lines.append(f"Manifest {manifest.serial} is unchanged.")
+    else:
+        manifest = authority.sign_successor(manifest)
+        lines.append(
+            f"Signed manifest {manifest.serial}. It takes effect after "
+            f"`parallax consortium push {authority.manifest_file}`."
+        )
+    certificate_files = {}
+    for site_id in certified_site_ids:
+        key = get_newest_key(manifest.sites[get_member_index(manifest, site_id)])
+        path = authority.create_certificate(site_id, key, timedelta(days=validity_days))
+        certificate_files[site_id] = str(path)
+        lines.append(f"Send {path} to {site_id}.")
+    fields = {
+        "serial": manifest.serial,
+        "manifest_file": str(authority.manifest_file),
+        "certificate_files": certificate_files,
+        "warnings": warnings,
+    }
+    print_result(as_json, fields, *lines)

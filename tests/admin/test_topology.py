@@ -1,0 +1,91 @@
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.admin.inventory import encode_links_csv, load_or_propose_links, load_sites
+from parallax_walk.admin.topology import check_topology, propose_links
+from parallax_walk.config.manifest import Link, Site
+from parallax_walk.errors import ConfigurationError
+from tests.admin.consortia import create_sites
+
+SITES_CSV = (
+    "site_id,region,address,uplink_mbit_s\na,north,a.example:1,20\nb,south,,\nc,east,[::1]:1,\n"
+)
+EXPECTED_SITES = [
+    Site("a", "north", (), "a.example:1", 20.0),
+    Site("b", "south", ()),
+    Site("c", "east", (), "[::1]:1"),
+]
+
+
+@pytest.mark.parametrize("site_count", [4, 5, 8, 33, 200])
+@pytest.mark.parametrize("has_outbound_only_sites", [False, True])
+def test_proposed_topology_has_no_warning(site_count, has_outbound_only_sites):
+    sites = create_sites(site_count)
+    if has_outbound_only_sites:
+        sites[::5] = [replace(site, address=None) for site in sites[::5]]
+    report = check_topology(sites, propose_links(sites))
+    assert report.errors == report.warnings == []
+    assert min(4, site_count - 1) <= report.min_degree <= report.max_degree <= 12
+
+
+def test_weak_cuts_and_too_few_regions_are_reported():
+    sites = create_sites(10, region_count=2)
+    cliques = [*itertools.combinations(range(5), 2), *itertools.combinations(range(5, 10), 2)]
+    links = [Link(a, b) for a, b in cliques]
+    assert "no path" in check_topology(sites, links).errors[0]
+    report = check_topology(sites, [*links, Link(0, 5)])
+    assert report.errors == []
+    for expected in ("region count is 2", "network: s0, s5", "s0--s5", "loss of region r0"):
+        assert expected in "\n".join(report.warnings)
+
+
+def test_link_between_two_outbound_only_sites_is_an_error():
+    sites = [replace(site, address=None) for site in create_sites(3)]
+    assert "cannot be dialed" in check_topology(sites, [Link(0, 1), Link(1, 2)]).errors[0]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        SITES_CSV,
+        "\ufeff" + SITES_CSV.replace("\n", "\r\n") + ",,,\r\n\r\n",
+        SITES_CSV.replace(",", ";").replace("site_id", "Site_ID"),
+        SITES_CSV.replace(",", "\t"),
+        SITES_CSV.replace(",", " , ").replace("north ", '"north"'),
+    ],
+)
+def test_csv_variants_give_the_same_sites(tmp_path, text):
+    (tmp_path / "sites.csv").write_text(text, newline="")
+    assert load_sites(tmp_path / "sites.csv") == EXPECTED_SITES
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("", "at least 3"),
+        (SITES_CSV.replace("address", "adress"), "column 'adress'"),
+        (SITES_CSV + "A,west\n", "twice"),
+        (SITES_CSV + "d\n", "line 5.*region"),
+        (SITES_CSV + "d,west,d:1,fast\n", "line 5.*uplink_mbit_s"),
+        (SITES_CSV + "d,west,d:1,1,5\n", "line 5.*no column name"),
+        (SITES_CSV + "d,west,d:1,nan\n", "positive finite"),
+        (SITES_CSV + "../d,west\n", "site id"),
+    ],
+)
+def test_invalid_site_list_names_the_cause(tmp_path, text, message):
+    (tmp_path / "sites.csv").write_text(text)
+    with pytest.raises(ConfigurationError, match=message):
+        load_sites(tmp_path / "sites.csv")
+
+
+def test_links_load_from_toml_and_round_trip_through_csv(tmp_path):
+    site_file, link_file = tmp_path / "sites.toml", tmp_path / "links.csv"
+    tables = [f'[[sites]]\nsite_id = "{name}"\nregion = "r"\n' for name in "abc"]
+    site_file.write_text("".join(tables) + '[[links]]\na = "a"\nb = "c"\nmbit_s = 20\n')
+    sites = load_sites(site_file)
+    assert load_or_propose_links(sites, site_file, None) == [Link(0, 2, 20.0)]
+    links = [Link(0, 1), Link(1, 2, 5.0, 30.0)]
+    link_file.write_bytes(encode_links_csv(sites, links))
+    assert load_or_propose_links(sites, site_file, link_file) == links

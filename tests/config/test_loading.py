@@ -1,0 +1,88 @@
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from parallax_walk.admin.certificates import encode_private_key
+from parallax_walk.config.addresses import parse_address
+from parallax_walk.config.keys import load_private_key
+from parallax_walk.config.loading import load_node_config, write_node_config
+from parallax_walk.errors import ConfigurationError
+
+MINIMAL_CONFIG = 'site_id = "a"\n[notes]\ndirectory = "notes"\n'
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("192.0.2.1:7400", ("192.0.2.1", 7400)),
+        ("[2001:db8::1]:1", ("2001:db8::1", 1)),
+        ("[::]:0", ("::", 0)),
+        ("node-1.example.org:65535", ("node-1.example.org", 65535)),
+    ],
+)
+def test_valid_address_is_parsed(text, expected):
+    assert parse_address(text) == expected
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "",
+        "host",
+        ":80",
+        "::1:80",
+        "a:65536",
+        "1.2.3:80",
+        "[x]:80",
+        "a..b:80",
+        "http://a:80",
+        "a:1\n",
+    ],
+)
+def test_invalid_address_is_refused(text):
+    with pytest.raises(ConfigurationError, match="address"):
+        parse_address(text)
+
+
+def test_paths_are_resolved_against_the_file_and_survive_a_round_trip(tmp_path):
+    tables = '[worker]\nmodel_directory = "/opt/m"\n[api]\ntls_key_file = "api.key"\n'
+    (tmp_path / "node.toml").write_text(MINIMAL_CONFIG + tables)
+    config = load_node_config(tmp_path / "node.toml")
+    assert config.state_directory == str(tmp_path / "state")
+    assert config.notes.directory == str(tmp_path / "notes")
+    assert config.api.tls_key_file == str(tmp_path / "api.key")
+    assert config.worker.model_directory == "/opt/m"
+    write_node_config(tmp_path / "copy.toml", config)
+    assert load_node_config(tmp_path / "copy.toml") == config
+
+
+def test_byte_order_mark_and_crlf_give_the_same_config(tmp_path):
+    (tmp_path / "a.toml").write_text(MINIMAL_CONFIG)
+    (tmp_path / "b.toml").write_text(MINIMAL_CONFIG, encoding="utf-8-sig", newline="\r\n")
+    assert load_node_config(tmp_path / "a.toml") == load_node_config(tmp_path / "b.toml")
+
+
+@pytest.mark.parametrize(
+    ("contents", "message"),
+    [
+        (b"site_id = ", "node.toml"),
+        (b'site_id = "a"\n[notes]\n', "exactly one"),
+        (b"listen_adress = 1\n" + MINIMAL_CONFIG.encode(), "unknown field `listen_adress`"),
+        (b'listen_address = "7400"\n' + MINIMAL_CONFIG.encode(), "HOST:PORT"),
+        (b"retained_version_count = 0\n" + MINIMAL_CONFIG.encode(), "at least 1"),
+        (MINIMAL_CONFIG.encode("utf-16"), "UTF-8"),
+    ],
+)
+def test_invalid_config_names_the_cause(tmp_path, contents, message):
+    (tmp_path / "node.toml").write_bytes(contents)
+    with pytest.raises(ConfigurationError, match=message):
+        load_node_config(tmp_path / "node.toml")
+
+
+def test_key_that_others_can_read_is_refused(tmp_path):
+    key, path = Ed25519PrivateKey.generate(), tmp_path / "site.key"
+    path.write_bytes(encode_private_key(key))
+    path.chmod(0o640)
+    with pytest.raises(ConfigurationError, match="chmod 600"):
+        load_private_key(path)
+    path.chmod(0o600)
+    assert load_private_key(path).public_key() == key.public_key()
