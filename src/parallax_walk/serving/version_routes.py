@@ -45,7 +45,8 @@ class VersionRoutes:
         async with self._download_slots:
             weights = await self._reader.load_weights(version)
             # Shielded, so that the lock covers the thread even if the client disconnects.
-            with await asyncio.shield(self._create_archive(name, weights)) as archive:
+            archive = await asyncio.shield(self._create_archive(name, weights))
+            try:
                 response = web.StreamResponse(
                     headers={
                         "Content-Type": "application/zip",
@@ -57,6 +58,9 @@ class VersionRoutes:
                 await response.prepare(request)
                 while chunk := await asyncio.to_thread(archive.read, DOWNLOAD_CHUNK_BYTES):
                     await asyncio.wait_for(response.write(chunk), WRITE_TIMEOUT_S)
+            finally:
+                # Closing frees the file's blocks, which takes about 25 ms for 64 MB.
+                await asyncio.to_thread(archive.close)
         return response
 
     async def _create_archive(self, name: str, weights: Weights) -> IO[bytes]:
