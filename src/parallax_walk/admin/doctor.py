@@ -232,7 +232,7 @@ def describe_probe(neighbor: NeighborSpec, result: ProbeResult, is_listening: bo
         fix = "push the newest manifest to both sites, and run `parallax doctor` at the neighbor"
     else:
         fix = f"check that its node runs, and that the firewalls allow TCP to {result.address}"
-    return Check(name, "failed", f"{result.address}: {result.error}", fix)
+    return Check(name, "failed", result.error, fix)
 
 
 def describe_clock_skew(skews_s: list[float]) -> Check:

@@ -42,7 +42,14 @@ def load_node_config(path: Path | str) -> NodeConfig:
         _validate_node_config(config)
     except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from None
-    return _resolve_paths(config, path.absolute().parent)
+    config = _resolve_paths(config, path.absolute().parent)
+    budget_path = Path(config.notes.privacy_budget_file).resolve()
+    if budget_path.is_relative_to(Path(config.state_directory).resolve()):
+        raise ConfigurationError(
+            f"{path}: notes.privacy_budget_file {budget_path} must be outside state_directory, "
+            "which can be wiped or restored"
+        )
+    return config
 
 
 def write_node_config(path: Path | str, config: NodeConfig) -> None:

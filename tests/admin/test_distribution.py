@@ -1,0 +1,63 @@
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.admin import changes
+from parallax_walk.admin.distribution import check_push_safety
+from parallax_walk.admin.doctor import describe_clock_skew
+from parallax_walk.admin.recovery import RecoveryRequest, sign_request
+from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import Entry, Kind
+from tests.admin.consortia import create_consortium
+
+RUNNING = SimpleNamespace(pause_reason=None, acceptors=[f"s{index}" for index in range(7)])
+
+
+@pytest.fixture
+def authority(tmp_path):
+    return create_consortium(tmp_path, site_count=12)
+
+
+def list_sites(*unreachable_ids):
+    site_ids = [f"s{index}" for index in range(12)]
+    return [SimpleNamespace(site_id=i, is_reachable=i not in unreachable_ids) for i in site_ids]
+
+
+def test_push_refuses_removals_that_can_break_the_quorum(authority):
+    current = authority.load_manifest()
+    two_removed = changes.remove_site(changes.remove_site(current, "s9"), "s10")
+    three_removed = changes.remove_site(two_removed, "s11")
+    check_push_safety(current, two_removed, RUNNING, list_sites())
+    check_push_safety(current, three_removed, RUNNING, list_sites("s9", "s10"))
+    for manifest, sites in ((three_removed, list_sites()), (two_removed, list_sites("s0"))):
+        with pytest.raises(ConfigurationError, match="one at a time"):
+            check_push_safety(current, manifest, RUNNING, sites)
+
+
+def test_push_refuses_to_fence_a_running_walk(authority):
+    current = authority.load_manifest()
+    with pytest.raises(ConfigurationError, match="making progress"):
+        check_push_safety(current, replace(current, generation=1), RUNNING, list_sites())
+
+
+def test_each_generation_gets_one_fence_and_then_one_plan(authority):
+    genesis = authority.load_manifest().genesis
+    fence = RecoveryRequest(genesis.hash, 1)
+    first, second = (
+        replace(fence, plan=RecoveryPlan(Entry(record, b""), False, ""))
+        for record in (replace(genesis, kind=Kind.RECOVER, generation=1, slot=n) for n in (5, 6))
+    )
+    for request in (first, replace(fence, generation=2), replace(fence, genesis_hash=b"x")):
+        with pytest.raises(ConfigurationError, match="recovery request"):
+            sign_request(authority, request)
+    assert [sign_request(authority, r).serial for r in (fence, fence, first, first)] == [2, 2, 3, 3]
+    for request in (second, fence):
+        with pytest.raises(ConfigurationError, match="does not follow"):
+            sign_request(authority, request)
+
+
+def test_clock_skew_is_a_warning_in_both_directions():
+    statuses = [describe_clock_skew([0.1, skew_s]).status for skew_s in (-90, 2, 90)]
+    assert statuses == ["warning", "ok", "warning"]
