@@ -11,11 +11,11 @@ created beyond it are speculative and belong to the initial ballot of the next t
 
 import msgspec
 
-from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Entry, Record
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Entry, Record, Voter
 
 
 class Chain(msgspec.Struct, frozen=True, array_like=True):
-    """`certificate` commits `entries[0]`, the anchor. Each later entry is its predecessor's child."""
+    """`certificate` commits `entries[0]`, the anchor. Each later entry is a child."""
 
     certificate: Certificate
     entries: tuple[Entry, ...]
@@ -39,7 +39,7 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
         return Chain(self.certificate, (*self.entries, entry))
 
     def rebase(self, committed: "Chain") -> "Chain | None":
-        """Re-anchor at `committed.anchor` if it is newer. Return None if it is not in this chain."""
+        """Re-anchor at `committed.anchor` if it is newer. Return None if it is not an entry."""
         anchor = committed.anchor
         if anchor.position <= self.anchor.position:
             return self
@@ -48,10 +48,9 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
             return Chain(committed.certificate, self.entries[index:])
         return None
 
-    def get_open_term_length(self) -> int:
-        """Return the number of entries after the anchor that the anchor's successors vote on."""
-        term = self.anchor.child_term
-        return sum(entry.record.term == term for entry in self.entries[1:])
+    def get_voters(self) -> set[Voter]:
+        """Return the acceptors of every uncommitted entry and of the tail's child."""
+        return {*self.anchor.child_acceptors, *self.tail.child_acceptors}
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):

@@ -31,7 +31,8 @@ def create_child(
         "ballot": parent.child_ballot,
         "acceptors": parent.child_acceptors,
         "next_acceptors": None,
-        "diff_size": parent.diff_size,
+        "term_start_slot": parent.slot if parent.closes_term else parent.term_start_slot,
+        "hop_count": 0,
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,
     }

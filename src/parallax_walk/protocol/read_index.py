@@ -24,4 +24,4 @@ def _may_supersede(accepted: Chain, committed: Chain) -> bool:
     chain = accepted.rebase(committed)
     if chain is None or not chain.uncommitted_count:
         return False
-    return chain.tail.closes_term or chain.tail.published != committed.anchor.published
+    return chain.tail.closes_term or chain.tail.published.step > committed.anchor.published.step

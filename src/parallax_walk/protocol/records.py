@@ -102,6 +102,10 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     # Running estimates over recent visits.
     typical_visit_ms: int = 0
     recent_loss: float | None = None
+    # Slot of the record that closed the previous term.
+    term_start_slot: int = 0
+    # Links between the author and the next holder.
+    hop_count: int = 0
 
     @cached_property
     def hash(self) -> bytes:

@@ -85,12 +85,11 @@ def check_chain(chain: Chain, site_count: int) -> None:
 
 
 def is_valid_vote(
-    record: Record, vote: Signature, data: bytes, keys: SiteKeys, verify: SignatureVerifier
+    record: Record, vote: Signature, data: bytes, keys: Sequence[bytes], verify: SignatureVerifier
 ) -> bool:
-    return (
-        any(voter.site == vote.site for voter in record.acceptors)
-        and 0 <= vote.site < len(keys)
-        and any(verify(key, vote.value, data) for key in reversed(keys[vote.site]))
+    """Return whether an acceptor of `record` signed `data` with one of its `keys`."""
+    return any(voter.site == vote.site for voter in record.acceptors) and any(
+        verify(key, vote.value, data) for key in reversed(keys)
     )
 
 
@@ -103,7 +102,9 @@ def verify_certificate(
     """Raise InvalidMessageError unless a quorum of the record's acceptors signed it."""
     data = encode_vote(record.hash, certificate.ballot)
     signers = {
-        vote.site for vote in certificate.votes if is_valid_vote(record, vote, data, keys, verify)
+        vote.site
+        for vote in certificate.votes
+        if 0 <= vote.site < len(keys) and is_valid_vote(record, vote, data, keys[vote.site], verify)
     }
     quorum_size = max(1, get_quorum_size(len(record.acceptors)))
     if len(signers) < quorum_size:

@@ -1,0 +1,49 @@
+"""The identity, manifest and services that all of a site's components share."""
+
+from collections import Counter
+from collections.abc import Callable
+from random import Random
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.host import Host
+from parallax_walk.engine.network import Network
+from parallax_walk.protocol.records import Holder, Voter
+
+
+class Context:
+    """`request_poll` asks for a pass in which every component acts on the current state."""
+
+    def __init__(
+        self, host: Host, site: int, manifest: Manifest, request_poll: Callable[[], None]
+    ) -> None:
+        self.host = host
+        self.site = site
+        self.manifest = manifest
+        self.request_poll = request_poll
+        self.get_time = host.get_time
+        self.holder = Holder(site, host.boot_id)
+        self.voter = Voter(site, host.store.store_id)
+        self.network = Network(host, site, manifest)
+        self.topology = self.network.topology
+        self.random = Random(host.boot_id)
+        self.event_counts: Counter[str] = Counter()
+        # Set when the process is about to stop and must hand on its duties.
+        self.is_draining = False
+        self._last_id = host.boot_id
+
+    @property
+    def snapshot_size(self) -> int:
+        """An estimate of the encoded size of complete weights, in bytes."""
+        return self.manifest.model.parameter_count
+
+    def create_id(self) -> int:
+        """Return an increasing id that no earlier process of this site has used."""
+        self._last_id += 1
+        return self._last_id
+
+    def get_site_id(self, site: int) -> str:
+        return self.manifest.sites[site].site_id
+
+    def log_event(self, event: str, **fields: object) -> None:
+        self.event_counts[event] += 1
+        self.host.log_event(event, **fields)

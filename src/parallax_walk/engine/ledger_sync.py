@@ -1,0 +1,114 @@
+"""Copying the ledger from neighbors. The protocol never waits for it."""
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import LedgerRequest, LedgerRows
+from parallax_walk.engine.neighbors import Neighbors
+from parallax_walk.engine.replica import Replica
+from parallax_walk.errors import InvalidMessageError, ParallaxError
+from parallax_walk.overlay.router import LEDGER_PRIORITY
+from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.verification import check_child
+
+REQUEST_INTERVAL_S = 2.0
+MAX_ROW_COUNT = 256
+# After this long without progress, rows before a recovery record count as lost.
+RECOVERY_GAP_TIMEOUT_S = 30.0
+
+
+class LedgerSync:
+    def __init__(self, context: Context, replica: Replica, neighbors: Neighbors) -> None:
+        self._context = context
+        self._replica = replica
+        self._neighbors = neighbors
+        self._requested_at = float("-inf")
+        self._progress = (replica.ledger_end, context.get_time())
+        context.network.subscribe(LedgerRequest, self._receive_request)
+        context.network.subscribe(LedgerRows, self._receive_rows)
+
+    def apply_recovery(self, record: Record) -> None:
+        """Remove the rows of older generations that `record` replaces."""
+        host = self._context.host
+        # Rows that are still in memory are written first, so that none outlives the truncation.
+        self._replica.call_when_stored(
+            lambda: host.run_io(
+                lambda: host.store.truncate_ledger(record.slot, record.generation), self._set_end
+            )
+        )
+
+    def poll(self) -> None:
+        context, replica, now = self._context, self._replica, self._context.get_time()
+        if now - self._requested_at < REQUEST_INTERVAL_S:
+            return
+        self._requested_at = now
+        if replica.ledger_end != self._progress[0]:
+            self._progress = (replica.ledger_end, now)
+        sources = [
+            site
+            for site, status in self._neighbors.list_statuses()
+            if status.ledger_end > replica.ledger_end
+            and status.committed.anchor.generation == replica.anchor.generation
+        ]
+        recovery = context.manifest.recovery
+        if sources:
+            self._request_rows(context.random.choice(sources))
+        elif (
+            recovery
+            and replica.ledger_end < recovery.record.slot - 1
+            and now - self._progress[1] > RECOVERY_GAP_TIMEOUT_S
+        ):
+            self._skip_gap(recovery.record.slot - 1)
+
+    def _request_rows(self, neighbor: int) -> None:
+        self._requested_at = self._context.get_time()
+        request = LedgerRequest(self._replica.ledger_end + 1)
+        self._context.network.send_to_neighbors([neighbor], request)
+
+    def _skip_gap(self, slot: int) -> None:
+        host = self._context.host
+        host.run_io(lambda: host.store.skip_ledger_gap(slot), self._set_end)
+
+    def _set_end(self, result: int | ParallaxError) -> None:
+        if not isinstance(result, ParallaxError):
+            self._replica.ledger_end = result
+
+    def _receive_request(self, origin: int, request: LedgerRequest) -> None:
+        host, end = self._context.host, self._replica.ledger_end
+
+        def send_rows(result: list[LedgerRow] | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                self._context.log_event("ledger_unreadable", cause=str(result))
+                return
+            message = LedgerRows(request.first_slot, [r for r in result if r.record.slot <= end])
+            self._context.network.send_to_neighbors([origin], message, LEDGER_PRIORITY)
+
+        if 0 < request.first_slot <= end:
+            host.run_io(lambda: host.store.read_rows(request.first_slot, MAX_ROW_COUNT), send_rows)
+
+    def _receive_rows(self, origin: int, message: LedgerRows) -> None:
+        replica, recovery = self._replica, self._context.manifest.recovery
+        if message.first_slot > replica.ledger_end + 1 or not message.rows:
+            return
+        rows: list[LedgerRow] = []
+        for row in message.rows:
+            record = row.record
+            if (
+                recovery
+                and record.generation < recovery.record.generation
+                and record.slot >= recovery.record.slot
+            ):
+                break
+            if rows and record.slot != rows[-1].record.slot + 1:
+                break
+            if rows:
+                check_child(rows[-1].record, record)
+            elif record.slot < message.first_slot:
+                raise InvalidMessageError(f"ledger rows start before slot {message.first_slot}")
+            rows.append(row)
+        if rows and rows[0].record.slot > message.first_slot:
+            # The neighbor's retention rule has removed the rows in between.
+            self._skip_gap(rows[0].record.slot - 1)
+        replica.add_rows(rows)
+        if len(rows) == MAX_ROW_COUNT:
+            replica.call_when_stored(lambda: self._request_rows(origin))
+        else:
+            replica.call_when_stored(self._context.request_poll)

@@ -1,0 +1,167 @@
+"""The messages between sites. Tags and field order are part of the wire protocol."""
+
+import msgspec
+
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.overlay.topology import Advertisement
+from parallax_walk.protocol.acceptor import AcceptorState
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.records import Ballot, LedgerRow
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class Advertisements(Message, frozen=True, tag=1):
+    advertisements: list[Advertisement]
+
+
+class NeighborStatus(Message, frozen=True, tag=2):
+    committed: Chain
+    is_caught_up: bool
+    manifest_serial: int
+    ledger_end: int
+    version_steps: tuple[int, ...]
+    topology_digest: int
+
+
+class ManifestUpdate(Message, frozen=True, tag=3):
+    signed_manifest: bytes
+
+
+class Propose(Message, frozen=True, tag=4):
+    """The tail's diff follows the first transmission. A repeat is also a sign of life."""
+
+    proposal: Proposal
+    is_repeat: bool
+
+
+class Votes(Message, frozen=True, tag=5):
+    ballot: Ballot
+    # Pairs of record hash and signature, newest record first.
+    signatures: list[tuple[bytes, bytes]]
+
+
+class Commit(Message, frozen=True, tag=6):
+    committed: Chain
+
+
+class Reject(Message, frozen=True, tag=7):
+    term_id: tuple[int, int]
+    promised_ballot: Ballot
+
+
+class Resign(Message, frozen=True, tag=8):
+    """The sender will not extend the chain that contains these records."""
+
+    record_hashes: list[bytes]
+
+
+class PreVoteRequest(Message, frozen=True, tag=9):
+    attempt_id: int
+    committed: Chain
+
+
+class PreVoteGrant(Message, frozen=True, tag=10):
+    attempt_id: int
+    store_id: int
+    promised_ballot: Ballot
+
+
+class Prepare(Message, frozen=True, tag=11):
+    committed: Chain
+    ballot: Ballot
+
+
+class Promise(Message, frozen=True, tag=12):
+    store_id: int
+    state: AcceptorState
+
+
+class WeightsRequest(Message, frozen=True, tag=13):
+    """Asks for the first available of `weights_hashes`, as a diff from a base if possible."""
+
+    request_id: int
+    weights_hashes: list[bytes]
+    base_hashes: list[bytes]
+    priority: int
+
+
+class WeightsMissing(Message, frozen=True, tag=14):
+    request_id: int
+
+
+class WeightsChunk(Message, frozen=True, tag=15):
+    """Part of an encoded blob. `request_id` is None for the diff that follows a proposal."""
+
+    request_id: int | None
+    weights_hash: bytes
+    base_hash: bytes | None
+    index: int
+    count: int
+    data: memoryview
+
+
+class ReadIndexRequest(Message, frozen=True, tag=16):
+    round_id: int
+
+
+class ReadIndexReply(Message, frozen=True, tag=17):
+    round_id: int
+    store_id: int
+    accepted: Chain
+
+
+class LedgerRequest(Message, frozen=True, tag=18):
+    first_slot: int
+
+
+class LedgerRows(Message, frozen=True, tag=19):
+    first_slot: int
+    rows: list[LedgerRow]
+
+
+class SurveyRequest(Message, frozen=True, tag=20):
+    survey_id: int
+
+
+class SurveyReply(Message, frozen=True, tag=21):
+    survey_id: int
+    store_id: int
+    manifest_generation: int
+    state: AcceptorState
+    stored_weights_hashes: list[bytes]
+
+
+_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
+    Advertisements
+    | NeighborStatus
+    | ManifestUpdate
+    | Propose
+    | Votes
+    | Commit
+    | Reject
+    | Resign
+    | PreVoteRequest
+    | PreVoteGrant
+    | Prepare
+    | Promise
+    | WeightsRequest
+    | WeightsMissing
+    | WeightsChunk
+    | ReadIndexRequest
+    | ReadIndexReply
+    | LedgerRequest
+    | LedgerRows
+    | SurveyRequest
+    | SurveyReply
+)
+encode_message = msgspec.msgpack.Encoder().encode
+
+
+def decode_message(payload: bytes | memoryview) -> Message:
+    try:
+        return _DECODER.decode(payload)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidMessageError(f"a message does not decode: {error}") from error

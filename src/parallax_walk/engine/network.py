@@ -1,0 +1,153 @@
+"""Sending messages and blobs to any reachable site, and dispatching what arrives."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, TypeVar
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.host import Host
+from parallax_walk.engine.messages import Message, WeightsChunk, decode_message, encode_message
+from parallax_walk.errors import CorruptDataError, InvalidMessageError
+from parallax_walk.overlay.paths import Path, PathTree, choose_distributor
+from parallax_walk.overlay.router import CONTROL_PRIORITY, Branch, Router, create_tree
+from parallax_walk.overlay.topology import Topology
+from parallax_walk.walk.static_view import create_static_view
+
+M = TypeVar("M", bound=Message)
+
+CONTROL_SIZE = 2048
+# A relay forwards whole chunks, so each hop adds the transmission time of one.
+CHUNK_DURATION_S = 0.005
+MIN_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 256 << 10
+MAX_CACHED_TREE_COUNT = 8
+
+
+class Network:
+    def __init__(self, host: Host, site: int, manifest: Manifest) -> None:
+        self._host = host
+        self.site = site
+        self.topology = Topology(site, create_static_view(manifest))
+        self._router = Router(site, host.send_frame)
+        self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
+        self._trees: dict[tuple[int, int | None], PathTree] = {}
+        self._tree_edges: object = None
+        self._set_slowest_rate()
+
+    def apply_manifest(self, manifest: Manifest) -> None:
+        self.topology.set_static_view(create_static_view(manifest))
+        self._set_slowest_rate()
+
+    def subscribe(self, message_type: type[M], handler: Callable[[int, M], None]) -> None:
+        """Call `handler(origin, message)` for each message of `message_type`."""
+        self._handlers.setdefault(message_type, []).append(handler)
+
+    def receive_frame(self, neighbor: int, frame: bytes) -> None:
+        try:
+            delivery = self._router.receive_frame(frame)
+            if delivery is not None:
+                origin, payload = delivery
+                if 0 <= origin < len(self.topology.static_view.edges):
+                    self._dispatch(origin, decode_message(payload))
+        except (InvalidMessageError, CorruptDataError) as error:
+            self._host.log_event("message_rejected", neighbor=neighbor, cause=str(error))
+
+    def send_to_neighbors(
+        self, neighbors: Iterable[int], message: Message, priority: int = CONTROL_PRIORITY
+    ) -> None:
+        payload = encode_message(message)
+        for neighbor in neighbors:
+            branch = Branch(neighbor, priority, True, [])
+            self._router.send(branch, payload, priority == CONTROL_PRIORITY)
+
+    def send(self, destination: int, message: Message) -> None:
+        self.multicast((destination,), message)
+
+    def multicast(self, destinations: Iterable[int], message: Message) -> None:
+        """Send a control message on the fastest paths. Unreachable sites are left out."""
+        priorities = dict.fromkeys(sorted(destinations), CONTROL_PRIORITY)
+        if self.site in priorities:
+            self._host.call_later(0, lambda: self._dispatch(self.site, message))
+        payload = encode_message(message)
+        for branch in self.plan_multicast(priorities, CONTROL_SIZE):
+            self._router.send(branch, payload, is_control=True)
+
+    def plan_multicast(
+        self, priorities: Mapping[int, int], size: int, first: int | None = None
+    ) -> list[Branch]:
+        """Return a tree to the sites in `priorities`. `first` gets the fastest path of all."""
+        view = self.topology.get_view()
+        paths = []
+        if first is not None and (path := self.get_path(first, size)):
+            paths.append((path, priorities[first]))
+        others = [site for site in priorities if site != first and site in view.reachable]
+        distributor = None
+        if len(priorities) > 1:
+            distributor = choose_distributor(view, self.site, paths[0][0][0] if paths else None)
+        tree = self._get_tree(size, distributor)
+        paths += [(path, priorities[site]) for site in others if (path := tree.get_path(site))]
+        return create_tree(paths)
+
+    def send_on_tree(
+        self, tree: list[Branch], header: Message | None, chunks: list[WeightsChunk]
+    ) -> None:
+        """Send `header` as control and `chunks` as bulk data, one branch after the other."""
+        header_payload = None if header is None else encode_message(header)
+        payloads = [encode_message(chunk) for chunk in chunks]
+        for branch in tree:
+            if header_payload is not None:
+                self._router.send(branch, header_payload, is_control=True)
+            for payload in payloads:
+                self._router.send(branch, payload, is_control=False)
+
+    def split_blob(
+        self,
+        tree: list[Branch],
+        blob: bytes,
+        weights_hash: bytes,
+        base_hash: bytes | None,
+        request_id: int | None = None,
+    ) -> list[WeightsChunk]:
+        rate = self._get_slowest_rate(self.site, tree)
+        size = int(max(MIN_CHUNK_SIZE, min(rate * CHUNK_DURATION_S, MAX_CHUNK_SIZE)))
+        offsets, view = range(0, len(blob), size), memoryview(blob)
+        return [
+            WeightsChunk(
+                request_id, weights_hash, base_hash, index, len(offsets), view[start : start + size]
+            )
+            for index, start in enumerate(offsets)
+        ]
+
+    def get_path(self, destination: int, size: int) -> Path | None:
+        return self._get_tree(size, None).get_path(destination)
+
+    def get_cost_s(self, destination: int, size: int) -> float:
+        return self._get_tree(size, None).get_cost_s(destination)
+
+    def _dispatch(self, origin: int, message: Message) -> None:
+        for handler in self._handlers[type(message)]:
+            handler(origin, message)
+
+    def _get_tree(self, size: int, first_hop: int | None) -> PathTree:
+        view = self.topology.get_view()
+        if view.edges is not self._tree_edges or len(self._trees) > MAX_CACHED_TREE_COUNT:
+            self._tree_edges = view.edges
+            self._trees.clear()
+        key = (1 << max(size, CONTROL_SIZE).bit_length() - 1, first_hop)
+        if key not in self._trees:
+            self._trees[key] = PathTree(view, self.site, *key)
+        return self._trees[key]
+
+    def _get_slowest_rate(self, site: int, branches: list[Branch]) -> float:
+        edges = self.topology.static_view.edges[site]
+        rate = float("inf")
+        for branch in branches:
+            for edge in edges:
+                if edge.neighbor == branch.site:
+                    rate = min(rate, edge.bytes_per_s)
+            rate = min(rate, self._get_slowest_rate(branch.site, branch.children))
+        return rate
+
+    def _set_slowest_rate(self) -> None:
+        edges = self.topology.static_view.edges
+        self.slowest_bytes_per_s = min(
+            (edge.bytes_per_s for site_edges in edges for edge in site_edges), default=float("inf")
+        )

@@ -1,0 +1,200 @@
+"""A site's copy of the protocol state: what is committed, accepted and proposed."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import Commit
+from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.acceptor import AcceptorState, learn_commit
+from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
+from parallax_walk.protocol.records import Entry, Kind, LedgerRow, Record
+from parallax_walk.protocol.verification import check_chain, verify_certificate
+from parallax_walk.storage.layout import ACCEPTOR_KEY
+
+# Changes that no reply depends on are written at most this often.
+LAZY_WRITE_INTERVAL_S = 2.0
+WRITE_RETRY_INTERVAL_S = 1.0
+MAX_UNWRITTEN_ROW_COUNT = 4096
+
+
+class Replica:
+    """`state` is the acceptor state in memory, which every site keeps for its certificate.
+
+    `latest` is the highest-ranking proposal seen, and always has the same anchor as `state`.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        store = context.host.store
+        stored = store.read_value(ACCEPTOR_KEY)
+        if stored is None:
+            self.state = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
+        else:
+            self.state = msgspec.msgpack.decode(stored, type=AcceptorState)
+        self.committed = self.state.chain.get_prefix(1)
+        self.latest = Proposal(self.state.accepted_ballot, self.state.chain)
+        self.uncommitted = {entry.record.hash: entry for entry in self.state.chain.entries[1:]}
+        self.is_caught_up = False
+        self.committed_at = context.get_time()
+        self.ledger_end = store.get_ledger_end()
+        self.storage_error: str | None = None
+        # Each is called with the newly committed records, possibly none, when the anchor advances.
+        self.commit_listeners: list[Callable[[list[Record]], None]] = []
+        self._stored_state = self._writing_state = self.state
+        self._values: dict[str, bytes] = {}
+        self._rows: list[LedgerRow] = []
+        self._write_callbacks: list[Callable[[], None]] = []
+        self._is_writing = False
+        self._written_at = context.get_time()
+        context.network.subscribe(Commit, self._receive_commit)
+
+    @property
+    def anchor(self) -> Record:
+        return self.committed.entries[0].record
+
+    @property
+    def is_active(self) -> bool:
+        """Whether this site may vote, propose and answer readers."""
+        return self.is_caught_up and self.anchor.generation >= self._context.manifest.generation
+
+    @property
+    def is_voting(self) -> bool:
+        return self._context.voter in self.anchor.child_acceptors and self.is_active
+
+    def learn(self, chain: Chain) -> bool:
+        """Adopt the anchor of a peer's `chain` if it is newer.
+
+        Return False if the chain cannot be interpreted until a newer manifest arrives.
+        """
+        manifest = self._context.manifest
+        if chain.entries and chain.tail.manifest_serial > manifest.serial:
+            return False
+        check_chain(chain, len(manifest.sites))
+        if chain.anchor.position > self.anchor.position:
+            if chain.anchor.kind is Kind.RECOVER:
+                return False
+            keys = [site.public_keys for site in manifest.sites]
+            verify = self._context.host.verify_signature
+            verify_certificate(chain.anchor, chain.certificate, keys, verify)
+            self.commit(chain.get_prefix(1))
+        return True
+
+    def commit(self, committed: Chain) -> None:
+        """Adopt `committed`, a single entry whose certificate has been verified."""
+        anchor = committed.anchor
+        if anchor.position <= self.anchor.position:
+            return
+        records = self._find_committed_records(anchor)
+        # An audit needs the certificate of a record that closes a term. The ledger sync brings it.
+        self.add_rows([LedgerRow(record, None) for record in records if not record.closes_term])
+        self.add_rows([LedgerRow(anchor, committed.certificate)])
+        self.state = learn_commit(self.state, committed)
+        self.committed = committed
+        self.committed_at = self._context.get_time()
+        accepted = Proposal(self.state.accepted_ballot, self.state.chain)
+        latest = self.latest.rebase(committed)
+        self.latest = latest if latest is not None and latest.rank >= accepted.rank else accepted
+        self.uncommitted = {
+            record_hash: entry
+            for record_hash, entry in self.uncommitted.items()
+            if entry.record.position > anchor.position
+        }
+        for listener in self.commit_listeners:
+            listener([*records, anchor])
+        self._context.request_poll()
+
+    def observe(self, proposal: Proposal) -> Proposal | None:
+        """Record `proposal`, whose anchor is learned. Return it rebased, or None if it is stale."""
+        rebased = proposal.rebase(self.committed)
+        if rebased is None:
+            return None
+        for entry in rebased.chain.entries[1:]:
+            self.uncommitted[entry.record.hash] = entry
+        if rebased.rank > self.latest.rank:
+            self.latest = rebased
+            self._context.request_poll()
+        return rebased
+
+    def add_rows(self, rows: list[LedgerRow]) -> None:
+        if len(self._rows) < MAX_UNWRITTEN_ROW_COUNT:
+            self._rows += rows
+
+    def set_value(self, key: str, value: bytes) -> None:
+        self._values[key] = value
+
+    def call_when_stored(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once the current state, rows and values are on disk.
+
+        It is dropped if the write fails.
+        """
+        if self._is_writing or self._is_dirty():
+            self._write_callbacks.append(callback)
+            self._start_write()
+        else:
+            callback()
+
+    def get_pinned_hashes(self) -> Iterator[bytes]:
+        """Yield the weights that a restart or a regeneration may need from this site."""
+        states = (self._stored_state, self._writing_state, self.state)
+        for chain in (self.latest.chain, *(state.chain for state in states)):
+            for entry in chain.entries:
+                yield entry.record.weights_hash
+            yield chain.tail.staged.weights_hash
+
+    def poll(self) -> None:
+        interval_s = WRITE_RETRY_INTERVAL_S if self.storage_error else LAZY_WRITE_INTERVAL_S
+        if self._context.get_time() - self._written_at >= interval_s and self._is_dirty():
+            self._start_write()
+
+    def _receive_commit(self, origin: int, message: Commit) -> None:
+        self.learn(message.committed)
+
+    def _find_committed_records(self, anchor: Record) -> list[Record]:
+        """Return the known uncommitted ancestors of `anchor`, oldest first."""
+        ancestor_hashes = {anchor.parent_hash}
+        records = []
+        candidates = sorted(self.uncommitted.values(), key=lambda entry: -entry.record.slot)
+        line = (anchor.generation, anchor.term, anchor.ballot)
+        for entry in candidates:
+            record = entry.record
+            # The records of one ballot form a single line, so gaps within it do not matter.
+            is_on_line = (record.generation, record.term, record.ballot) == line
+            if record.hash in ancestor_hashes or (is_on_line and record.slot < anchor.slot):
+                ancestor_hashes.add(record.parent_hash)
+                records.append(record)
+        return records[::-1]
+
+    def _is_dirty(self) -> bool:
+        return self.state is not self._stored_state or bool(self._rows or self._values)
+
+    def _start_write(self) -> None:
+        if self._is_writing:
+            return
+        state, values, rows = self.state, self._values, self._rows
+        callbacks = self._write_callbacks
+        self._values, self._rows, self._write_callbacks = {}, [], []
+        self._is_writing, self._writing_state = True, state
+        batch = values | {ACCEPTOR_KEY: msgspec.msgpack.encode(state)}
+
+        def finish_write(result: int | ParallaxError) -> None:
+            self._is_writing = False
+            self._written_at = self._context.get_time()
+            if isinstance(result, ParallaxError):
+                if self.storage_error is None:
+                    self._context.log_event("storage_failed", cause=str(result))
+                self.storage_error = str(result)
+                self._values, self._rows = values | self._values, rows + self._rows
+                self._write_callbacks.clear()
+            else:
+                self.storage_error, self._stored_state, self.ledger_end = None, state, result
+                for callback in callbacks:
+                    callback()
+                waiting, self._write_callbacks = self._write_callbacks, []
+                for callback in waiting:
+                    self.call_when_stored(callback)
+            self._context.request_poll()
+
+        store = self._context.host.store
+        self._context.host.run_io(lambda: store.write_batch(batch, rows), finish_write)

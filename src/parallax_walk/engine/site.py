@@ -1,0 +1,244 @@
+"""One site: assembles the components and drives them.
+
+Components are level-triggered. A message or a completed job changes state and requests a poll,
+and in a poll every component does whatever the current state allows. A periodic poll covers
+timeouts and retries.
+"""
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.signed_manifest import check_successor
+from parallax_walk.engine.acceptor_role import AcceptorRole
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.follower import Follower
+from parallax_walk.engine.gossip import Gossip
+from parallax_walk.engine.holder_role import HolderRole
+from parallax_walk.engine.host import Host
+from parallax_walk.engine.ledger_sync import LedgerSync
+from parallax_walk.engine.link_state import LinkState
+from parallax_walk.engine.messages import Commit, ManifestUpdate, Propose
+from parallax_walk.engine.neighbors import Neighbors
+from parallax_walk.engine.proposer import Proposer
+from parallax_walk.engine.publisher import Publisher
+from parallax_walk.engine.reads import Reads
+from parallax_walk.engine.receiver_role import ReceiverRole
+from parallax_walk.engine.recovery import RecoveryPlanner
+from parallax_walk.engine.regenerator import Regenerator
+from parallax_walk.engine.replica import Replica
+from parallax_walk.engine.watchdog import Watchdog
+from parallax_walk.engine.weight_service import WeightService
+from parallax_walk.errors import ConfigurationError, InvalidMessageError
+from parallax_walk.protocol.chain import create_root_chain
+from parallax_walk.storage.layout import MANIFEST_KEY, get_manifest_key
+
+BUSY_TICK_S, IDLE_TICK_S = 0.1, 1.0
+# A tick that is this late means that the process itself was suspended.
+SUSPENSION_THRESHOLD_S = 1.5
+
+
+class Site:
+    """`signed_manifest` is the configured one. A newer one in the store takes precedence."""
+
+    def __init__(
+        self, host: Host, site_id: str, signed_manifest: bytes, retained_version_count: int = 4
+    ) -> None:
+        manifest, self.signed_manifest = _load_newest_manifest(host, signed_manifest)
+        site_ids = [site.site_id for site in manifest.sites]
+        if site_id not in site_ids:
+            raise ConfigurationError(f"site_id {site_id!r} is not in manifest {manifest.serial}")
+        self._host = host
+        self._is_poll_requested = False
+        self._tick_at = float("inf")
+        self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
+        self.replica = replica = Replica(context)
+        self.weights = weights = WeightService(context)
+        self.neighbors = neighbors = Neighbors()
+        self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
+        self.reads = Reads(context, replica, self.publisher)
+        self.recovery_planner = RecoveryPlanner(context, replica, weights.files)
+        self._link_state = LinkState(context, neighbors, replica.anchor.position)
+        self._gossip = Gossip(
+            context,
+            replica,
+            self.publisher,
+            neighbors,
+            self._link_state,
+            lambda: self.signed_manifest,
+        )
+        self._ledger_sync = LedgerSync(context, replica, neighbors)
+        self._proposer = proposer = Proposer(context, replica)
+        self._follower = Follower(context, replica, weights)
+        self._watchdog = watchdog = Watchdog(context, replica, weights.inbox)
+        self._acceptor = AcceptorRole(context, replica, weights.files, watchdog)
+        self._regenerator = Regenerator(context, replica, weights, watchdog, proposer)
+        self._receiver = receiver = ReceiverRole(context, replica, weights)
+        self._holder = HolderRole(context, replica, weights, proposer, receiver, self.publisher)
+        context.network.subscribe(Propose, self._receive_proposal)
+        context.network.subscribe(ManifestUpdate, self._receive_manifest)
+
+    @property
+    def storage_error(self) -> str | None:
+        return self.replica.storage_error or self.weights.files.storage_error
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether the process can stop without causing a regeneration or weakening a quorum."""
+        is_acceptor = self.context.voter in self.replica.latest.chain.get_voters()
+        is_replaceable = not self.context.topology.get_view().durable <= {
+            voter.site for voter in self.replica.latest.chain.get_voters()
+        }
+        return not (
+            self._holder.is_busy or self._proposer.is_busy or (is_acceptor and is_replaceable)
+        )
+
+    def start(self) -> None:
+        self.context.log_event("node_started", slot=self.replica.anchor.slot)
+        self._store_manifest()
+        self.request_poll()
+
+    def drain(self) -> None:
+        """Stop taking the token and ask to be replaced as an acceptor."""
+        self.context.is_draining = True
+        self._advertise()
+        self._holder.skip_visit()
+        self.request_poll()
+
+    def receive_frame(self, neighbor: int, frame: bytes) -> None:
+        self.context.network.receive_frame(neighbor, frame)
+
+    def set_link_state(self, neighbor: int, is_up: bool) -> None:
+        if is_up:
+            self.neighbors.statuses[neighbor] = None
+        else:
+            self.neighbors.statuses.pop(neighbor, None)
+        self._link_state.advertise(neighbors=tuple(self.neighbors.list_live()))
+        if is_up:
+            self._link_state.send_database(neighbor)
+            self._gossip.send_status([neighbor])
+
+    def install_manifest(self, signed_manifest: bytes) -> None:
+        """Adopt and spread a newer manifest, or raise ConfigurationError."""
+        if signed_manifest != self.signed_manifest:
+            manifest = self._host.verify_manifest(signed_manifest)
+            check_successor(self.context.manifest, manifest)
+            self._adopt_manifest(manifest, signed_manifest)
+
+    def request_poll(self) -> None:
+        if not self._is_poll_requested:
+            self._is_poll_requested = True
+            self._host.call_later(0, self._poll)
+
+    def _poll(self) -> None:
+        self._is_poll_requested = False
+        now = self._host.get_time()
+        if now - self._tick_at > SUSPENSION_THRESHOLD_S:
+            self._tick_at = float("inf")
+            self._watchdog.restart_timeout()
+            self._receiver.note_suspension()
+        self._advertise()
+        # The order puts the handoff's critical path first.
+        self._holder.poll()
+        self._follower.poll()
+        self._receiver.poll()
+        self._acceptor.poll()
+        self._regenerator.poll()
+        self._proposer.poll()
+        self.publisher.poll()
+        self.weights.poll()
+        self.reads.poll()
+        self._gossip.poll()
+        self._ledger_sync.poll()
+        self.recovery_planner.poll()
+        self.replica.poll()
+        self.weights.files.collect_garbage(self._get_pinned_hashes)
+        interval_s = BUSY_TICK_S if self._is_busy() else IDLE_TICK_S
+        if now + interval_s < self._tick_at:
+            self._tick_at = tick_at = now + interval_s
+            self._host.call_later(interval_s, lambda: self._tick(tick_at))
+
+    def _tick(self, tick_at: float) -> None:
+        if tick_at == self._tick_at:
+            if self._host.get_time() - tick_at <= SUSPENSION_THRESHOLD_S:
+                self._tick_at = float("inf")
+            self._poll()
+
+    def _is_busy(self) -> bool:
+        return (
+            self.context.voter in self.replica.anchor.child_acceptors
+            or not self.replica.is_caught_up
+            or self._holder.is_busy
+            or self._proposer.is_busy
+            or self.weights.is_busy
+            or self.reads.is_busy
+        )
+
+    def _advertise(self) -> None:
+        is_available = self.replica.is_caught_up and not self.context.is_draining
+        is_durable = is_available and self.storage_error is None
+        self._link_state.advertise(
+            is_trainable=is_durable and self._host.is_trainer_ready(),
+            is_durable=is_durable,
+            manifest_serial=self.context.manifest.serial,
+        )
+
+    def _get_pinned_hashes(self) -> list[bytes]:
+        return [
+            *self.replica.get_pinned_hashes(),
+            *self._receiver.get_pinned_hashes(),
+            *self.publisher.get_pinned_hashes(),
+        ]
+
+    def _receive_proposal(self, origin: int, message: Propose) -> None:
+        replica, chain = self.replica, message.proposal.chain
+        if not replica.learn(chain):
+            return
+        proposal = replica.observe(message.proposal)
+        is_behind = chain.anchor.position < replica.anchor.position
+        if is_behind and (message.is_repeat or proposal is None):
+            self.context.network.send(origin, Commit(replica.committed))
+        if proposal is not None:
+            self._follower.note_proposal(origin, message)
+            self._acceptor.answer_proposal(origin, proposal, message.is_repeat)
+
+    def _receive_manifest(self, origin: int, message: ManifestUpdate) -> None:
+        if message.signed_manifest == self.signed_manifest:
+            return
+        try:
+            manifest = self._host.verify_manifest(message.signed_manifest)
+            if manifest.serial > self.context.manifest.serial:
+                check_successor(self.context.manifest, manifest)
+                self._adopt_manifest(manifest, message.signed_manifest)
+        except ConfigurationError as error:
+            raise InvalidMessageError(str(error)) from error
+
+    def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
+        self.context.manifest, self.signed_manifest = manifest, signed_manifest
+        self.context.log_event("manifest_installed", serial=manifest.serial)
+        # Neighbors that the manifest removes get it before their links close.
+        self._gossip.offer_manifest_to_all()
+        self.context.network.apply_manifest(manifest)
+        self._host.apply_manifest(manifest)
+        self._store_manifest()
+        self.request_poll()
+
+    def _store_manifest(self) -> None:
+        manifest = self.context.manifest
+        self.replica.set_value(MANIFEST_KEY, self.signed_manifest)
+        self.replica.set_value(get_manifest_key(manifest.serial), self.signed_manifest)
+        if manifest.recovery is not None:
+            self.replica.commit(create_root_chain(manifest.recovery))
+            self._ledger_sync.apply_recovery(manifest.recovery.record)
+        self.replica.call_when_stored(self.request_poll)
+
+
+def _load_newest_manifest(host: Host, configured: bytes) -> tuple[Manifest, bytes]:
+    manifest, stored = host.verify_manifest(configured), host.store.read_value(MANIFEST_KEY)
+    if stored is None or stored == configured:
+        return manifest, configured
+    stored_manifest = host.verify_manifest(stored)
+    if stored_manifest.genesis.hash != manifest.genesis.hash:
+        raise ConfigurationError(
+            f"the state directory belongs to another consortium, {stored_manifest.name!r}"
+        )
+    if manifest.serial > stored_manifest.serial:
+        return manifest, configured
+    return stored_manifest, stored

@@ -1,0 +1,75 @@
+"""The few versions of the weights that a site holds in memory."""
+
+from dataclasses import dataclass
+
+from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine.context import Context
+from parallax_walk.errors import CorruptDataError
+
+MEMORY_BUDGET_BYTES = 48 << 20
+MIN_ENTRY_COUNT, MAX_ENTRY_COUNT = 2, 24
+IDLE_TIMEOUT_S = 5.0
+
+
+@dataclass(slots=True)
+class CachedWeights:
+    """Verified weights, with the encodings of them that are at hand."""
+
+    weights: Weights
+    base_hash: bytes | None = None
+    diff: bytes | None = None
+    snapshot: bytes | None = None
+    used_at: float = 0.0
+
+    def get_snapshot(self) -> bytes:
+        """Return the complete encoding. The first call is CPU-bound."""
+        if self.snapshot is None:
+            self.snapshot = encode_weights(self.weights, None)
+        return self.snapshot
+
+
+def decode_and_verify(blob: bytes, base: Weights | None, weights_hash: bytes) -> CachedWeights:
+    weights = decode_weights(blob, base)
+    if weights.weights_hash != weights_hash:
+        raise CorruptDataError(f"weights {weights_hash.hex()[:16]} do not match their hash")
+    if base is None:
+        return CachedWeights(weights, snapshot=blob)
+    return CachedWeights(weights, base.weights_hash, blob)
+
+
+class WeightCache:
+    """Evicts the least recently used entry when full, and any entry that has been idle."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._entries: dict[bytes, CachedWeights] = {}
+
+    def __contains__(self, weights_hash: bytes) -> bool:
+        return weights_hash in self._entries
+
+    def get(self, weights_hash: bytes) -> CachedWeights | None:
+        entry = self._entries.pop(weights_hash, None)
+        if entry is not None:
+            entry.used_at = self._context.get_time()
+            self._entries[weights_hash] = entry
+        return entry
+
+    def list_newest(self, count: int) -> list[Weights]:
+        return [entry.weights for entry in reversed(self._entries.values())][:count]
+
+    def add(self, entry: CachedWeights) -> None:
+        self._entries.setdefault(entry.weights.weights_hash, entry)
+        self.get(entry.weights.weights_hash)
+        capacity = MEMORY_BUDGET_BYTES // entry.weights.nbytes
+        while len(self._entries) > max(MIN_ENTRY_COUNT, min(capacity, MAX_ENTRY_COUNT)):
+            del self._entries[next(iter(self._entries))]
+        self._context.request_poll()
+
+    def poll(self) -> None:
+        deadline = self._context.get_time() - IDLE_TIMEOUT_S
+        while self._entries:
+            weights_hash, oldest = next(iter(self._entries.items()))
+            if oldest.used_at > deadline:
+                break
+            del self._entries[weights_hash]

@@ -1,0 +1,90 @@
+"""Adapts the engine's callbacks to the coroutines that the HTTP API awaits."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine import reporting
+from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.engine.site import Site
+from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
+from parallax_walk.engine.weight_cache import CachedWeights
+from parallax_walk.errors import ParallaxError, ReadRefusedError
+from parallax_walk.node.asyncio_host import AsyncioHost
+from parallax_walk.protocol.records import LedgerRow, Record, Version
+
+T = TypeVar("T")
+
+
+async def wait_for_callback(start: Callable[[Callable[[T | ParallaxError], None]], None]) -> T:
+    """Call `start(callback)`, and return or raise what the callback receives."""
+    future: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+    start(lambda result: None if future.done() else future.set_result(result))
+    result = await future
+    if isinstance(result, ParallaxError):
+        raise result
+    return result
+
+
+class SiteBackend:
+    """Implements `NodeBackend`."""
+
+    def __init__(self, site: Site, host: AsyncioHost) -> None:
+        self._site = site
+        self._host = host
+
+    def get_manifest(self) -> Manifest:
+        return self._site.context.manifest
+
+    def get_signed_manifest(self) -> bytes:
+        return self._site.signed_manifest
+
+    def get_status(self) -> NodeStatus:
+        status = reporting.get_node_status(self._site)
+        status.counters.update(self._host.links.get_counters())
+        return status
+
+    def list_sites(self) -> list[SiteStatus]:
+        return reporting.list_site_statuses(self._site)
+
+    def list_versions(self) -> list[VersionStatus]:
+        return reporting.list_version_statuses(self._site)
+
+    def get_version(self, step: int | None = None) -> Version | None:
+        versions = reversed(self._site.publisher.list_published())
+        return next((version for version in versions if step in (None, version.step)), None)
+
+    async def resolve_version(self, min_step: int | None) -> Version:
+        return await wait_for_callback(
+            lambda callback: self._site.reads.resolve_version(min_step, callback)
+        )
+
+    async def load_weights(self, version: Version) -> Weights:
+        weights = self._site.weights
+        if entry := weights.cache.get(version.weights_hash):
+            return entry.weights
+        if version.weights_hash not in weights.files:
+            raise ReadRefusedError(f"this site no longer stores the version at step {version.step}")
+        try:
+            loaded: CachedWeights = await wait_for_callback(
+                lambda callback: weights.files.load(version.weights_hash, callback)
+            )
+        except ParallaxError as error:
+            self._site.request_poll()
+            raise ReadRefusedError(f"cannot read step {version.step}: {error}") from error
+        return loaded.weights
+
+    async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
+        host = self._host
+        rows: list[LedgerRow] = await wait_for_callback(
+            lambda callback: host.run_io(lambda: host.store.read_rows(first_slot, limit), callback)
+        )
+        return [row.record for row in rows]
+
+    async def install_manifest(self, signed_manifest: bytes) -> None:
+        self._site.install_manifest(signed_manifest)
+
+    async def plan_recovery(self) -> RecoveryPlan:
+        return await wait_for_callback(self._site.recovery_planner.plan_recovery)

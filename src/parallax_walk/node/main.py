@@ -1,0 +1,77 @@
+"""The node process, from start to graceful stop."""
+
+import asyncio
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
+
+import uvloop
+
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.engine.site import Site
+from parallax_walk.node.asyncio_host import AsyncioHost
+from parallax_walk.node.backend import SiteBackend
+from parallax_walk.node.logs import configure_logging
+from parallax_walk.overlay.links import LinkLayer
+from parallax_walk.serving.server import ApiServer
+from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.training.trainer_client import TrainerClient
+
+# Time for the announcement of a stop to reach a holder that is about to choose this site.
+ANNOUNCEMENT_DELAY_S = 1.0
+DRAIN_TIMEOUT_S = 6.0
+FLUSH_TIMEOUT_S = 2.0
+# Worker threads release the interpreter lock to the event loop within this time.
+THREAD_SWITCH_INTERVAL_S = 0.0005
+
+
+def run_node(config: NodeConfig) -> None:
+    """Run one site until SIGTERM or SIGINT, then hand on its duties and return."""
+    configure_logging(config.site_id)
+    os.umask(0o077)
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    uvloop.run(_serve_until_stopped(config))
+
+
+async def _serve_until_stopped(config: NodeConfig) -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    async with AsyncExitStack() as stack:
+        store = StateDirectory(Path(config.state_directory), config.ledger_retention_slots)
+        stack.enter_context(closing(store))
+        host = stack.enter_context(closing(AsyncioHost(config, store)))
+        signed_manifest = Path(config.manifest_file).read_bytes()
+        site = Site(host, config.site_id, signed_manifest, config.retained_version_count)
+        manifest = site.context.manifest
+        host.trainer = TrainerClient(config, manifest.model, site.request_poll)
+        host.links = LinkLayer(
+            config, manifest, site.context.site, site.receive_frame, site.set_link_state
+        )
+        api = ApiServer(config, SiteBackend(site, host))
+        site.start()
+        for service in (host.trainer, host.links, api):
+            stack.push_async_callback(service.close)
+            await service.start()
+        await stop_requested.wait()
+        await _drain_site(site)
+
+
+async def _drain_site(site: Site) -> None:
+    site.drain()
+    await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
+    await _wait_until(lambda: site.is_drained, DRAIN_TIMEOUT_S)
+    is_stored = asyncio.Event()
+    site.replica.call_when_stored(is_stored.set)
+    await _wait_until(is_stored.is_set, FLUSH_TIMEOUT_S)
+    site.context.log_event("node_stopped", is_drained=site.is_drained)
+
+
+async def _wait_until(condition: Callable[[], bool], timeout_s: float) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition() and time.monotonic() < deadline:
+        await asyncio.sleep(0.05)

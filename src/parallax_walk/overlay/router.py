@@ -1,0 +1,80 @@
+"""Source-routed multicast: a payload crosses each link of its tree once."""
+
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.overlay.paths import Path
+
+CONTROL_PRIORITY = 0
+TOKEN_PRIORITY = 1
+ACCEPTOR_PRIORITY = 3
+LEDGER_PRIORITY = 20
+PUBLICATION_PRIORITY = 24
+LOWEST_PRIORITY = 31
+
+
+class Branch(msgspec.Struct, array_like=True, gc=False):
+    """A link to `site` and everything beyond it. `priority` is that of its most urgent leaf."""
+
+    site: int
+    priority: int
+    is_destination: bool
+    children: list["Branch"]
+
+
+class Envelope(msgspec.Struct, array_like=True, gc=False):
+    origin: int
+    is_control: bool
+    is_destination: bool
+    branches: list[Branch]
+    payload: memoryview
+
+
+_DECODER = msgspec.msgpack.Decoder(Envelope)
+_ENCODER = msgspec.msgpack.Encoder()
+
+
+def create_tree(paths: Iterable[tuple[Path, int]]) -> list[Branch]:
+    """Merge the common prefixes of non-empty `(path, priority)` pairs, keeping their order."""
+    roots: list[Branch] = []
+    for path, priority in paths:
+        siblings = roots
+        for site in path:
+            for branch in siblings:
+                if branch.site == site:
+                    branch.priority = min(branch.priority, priority)
+                    break
+            else:
+                branch = Branch(site, priority, False, [])
+                siblings.append(branch)
+            siblings = branch.children
+        branch.is_destination = True
+    return roots
+
+
+class Router:
+    def __init__(self, site: int, send_frame: Callable[[int, bytes, int], None]) -> None:
+        self._site = site
+        self._send_frame = send_frame
+
+    def send(self, branch: Branch, payload: bytes, is_control: bool) -> None:
+        self._forward(self._site, branch, memoryview(payload), is_control)
+
+    def receive_frame(self, frame: bytes) -> tuple[int, memoryview] | None:
+        """Relay `frame`, and return its origin and payload if this site is a destination."""
+        try:
+            envelope = _DECODER.decode(frame)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise InvalidMessageError(f"a frame does not decode: {error}") from error
+        for branch in envelope.branches:
+            self._forward(envelope.origin, branch, envelope.payload, envelope.is_control)
+        return (envelope.origin, envelope.payload) if envelope.is_destination else None
+
+    def _forward(self, origin: int, branch: Branch, payload: memoryview, is_control: bool) -> None:
+        envelope = Envelope(origin, is_control, branch.is_destination, branch.children, payload)
+        priority = max(TOKEN_PRIORITY, min(branch.priority, LOWEST_PRIORITY))
+        self._send_frame(
+            branch.site, _ENCODER.encode(envelope), CONTROL_PRIORITY if is_control else priority
+        )

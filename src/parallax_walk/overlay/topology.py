@@ -1,0 +1,115 @@
+"""The link-state database, and the view of the network that follows from it."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from parallax_walk.protocol.records import Holder, Voter
+from parallax_walk.walk.view import NetworkView
+
+
+class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One site's state. A higher `(sequence, boot_id)` replaces it."""
+
+    site: int
+    sequence: int
+    boot_id: int
+    store_id: int
+    # Generation and slot of the newest certificate on disk when the process started.
+    boot_position: tuple[int, int]
+    neighbors: tuple[int, ...] = ()
+    is_trainable: bool = False
+    is_durable: bool = False
+    manifest_serial: int = 0
+
+
+class Topology:
+    """A link is live only while both of its ends advertise it."""
+
+    def __init__(self, site: int, static_view: NetworkView) -> None:
+        self._site = site
+        self.advertisements: dict[int, Advertisement] = {}
+        # Equal on two sites whose databases are equal.
+        self.digest = 0
+        self.set_static_view(static_view)
+
+    def set_static_view(self, static_view: NetworkView) -> None:
+        self.static_view = static_view
+        self._edges = list(static_view.edges)
+        self._stale_sites = set(range(len(self._edges)))
+        self._view = static_view
+        self._is_view_stale = True
+
+    def merge(self, advertisement: Advertisement) -> bool:
+        """Store `advertisement` and return True if it is newer than the known one."""
+        site = advertisement.site
+        known = self.advertisements.get(site)
+        if known is not None:
+            if (advertisement.sequence, advertisement.boot_id) <= (known.sequence, known.boot_id):
+                return False
+            self.digest -= known.sequence + known.boot_id % 65521
+        self.digest += advertisement.sequence + advertisement.boot_id % 65521
+        self.advertisements[site] = advertisement
+        self._is_view_stale = True
+        old_neighbors = known.neighbors if known else ()
+        if old_neighbors != advertisement.neighbors:
+            self._stale_sites.update((site, *old_neighbors, *advertisement.neighbors))
+        return True
+
+    def get_view(self) -> NetworkView:
+        """Return the current view. It is the same object until an advertisement changes."""
+        if self._is_view_stale:
+            self._is_view_stale = False
+            self._view = self._compute_view()
+        return self._view
+
+    def is_running(self, holder: Holder) -> bool:
+        return holder.site in self.get_view().reachable and self.get_holder(holder.site) == holder
+
+    def is_present(self, voter: Voter) -> bool:
+        return voter.site in self.get_view().reachable and self.get_voter(voter.site) == voter
+
+    def get_holder(self, site: int) -> Holder:
+        return Holder(site, self.advertisements[site].boot_id)
+
+    def get_voter(self, site: int) -> Voter:
+        """Return the last known store of `site`. Store id 0, for an unknown site, never votes."""
+        advertisement = self.advertisements.get(site)
+        return Voter(site, advertisement.store_id if advertisement else 0)
+
+    def _compute_view(self) -> NetworkView:
+        static, known = self.static_view, self.advertisements
+        edges, reachable = self._view.edges, self._view.reachable
+        if self._stale_sites:
+            for site in self._stale_sites:
+                if 0 <= site < len(self._edges):
+                    neighbors = known[site].neighbors if site in known else ()
+                    self._edges[site] = tuple(
+                        edge
+                        for edge in static.edges[site]
+                        if edge.neighbor in neighbors
+                        and edge.neighbor in known
+                        and site in known[edge.neighbor].neighbors
+                    )
+            self._stale_sites.clear()
+            edges = tuple(self._edges)
+            reachable = frozenset(self._find_connected_sites()) & static.members
+        return NetworkView(
+            regions=static.regions,
+            uplink_bytes_per_s=static.uplink_bytes_per_s,
+            edges=edges,
+            members=static.members,
+            reachable=reachable,
+            trainable=frozenset(site for site in reachable if known[site].is_trainable),
+            durable=frozenset(site for site in reachable if known[site].is_durable),
+        )
+
+    def _find_connected_sites(self) -> Iterable[int]:
+        found = {self._site}
+        stack = [self._site]
+        while stack:
+            for edge in self._edges[stack.pop()]:
+                if edge.neighbor not in found:
+                    found.add(edge.neighbor)
+                    stack.append(edge.neighbor)
+        return found
