@@ -1,0 +1,99 @@
+import contextlib
+import tracemalloc
+
+import msgspec
+import numpy as np
+import pytest
+
+from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.errors import CorruptDataError
+
+
+def create_versions(size, deviation, seed=0):
+    random = np.random.default_rng(seed)
+    base = random.integers(-300, 300, size)
+    difference = np.rint(random.normal(0, deviation, size)).astype(np.int64)
+    return Weights(base, 0.01), Weights(base + difference, 0.01), difference
+
+
+@pytest.mark.parametrize("size", [1, 16, 63, 64, 65, 321, 5003, 1_000_003])
+def test_round_trip_is_lossless_at_every_magnitude(size):
+    for deviation in (0, 0.1, 0.3, 0.6, 1, 3, 30, 3000, 1e7):
+        base, target, _ = create_versions(size, deviation)
+        for reference in (base, None):
+            decoded = decode_weights(encode_weights(target, reference), reference)
+            assert np.array_equal(decoded.values, target.values)
+            assert decoded.weights_hash == target.weights_hash
+
+
+def test_round_trip_survives_extreme_values_and_other_grids():
+    random = np.random.default_rng(1)
+    extremes = [[-(2**15), 2**15 - 1, 0], [-(2**31), 2**31 - 1, 0], [0, 0, 1]]
+    for _ in range(200):
+        base, target = (
+            Weights(
+                random.choice(extremes[random.integers(3)], 700, p=[0.003, 0.003, 0.994]),
+                random.choice([1e-300, 0.01, 0.01, 0.013, 1e300]),
+            )
+            for _ in range(2)
+        )
+        assert decode_weights(encode_weights(target, base), base) == target
+
+
+@pytest.mark.parametrize("deviation", [0.2, 0.25, 0.3, 0.4, 0.6, 1, 3, 20])
+def test_diff_size_is_close_to_the_entropy(deviation):
+    base, target, difference = create_versions(500_000, deviation)
+    shares = np.unique(difference, return_counts=True)[1] / difference.size
+    bits = 8 * len(encode_weights(target, base)) / difference.size
+    assert bits < -(shares * np.log2(shares)).sum() + 0.15
+
+
+def test_refining_the_grid_adds_no_bits():
+    base, _, _ = create_versions(100_000, 0)
+    refined = Weights(base.values * 2, base.grid_step / 2)
+    assert len(encode_weights(refined, base)) < 200
+
+
+def test_wrong_base_is_refused():
+    base, target, _ = create_versions(1000, 1)
+    blob = encode_weights(target, base)
+    for wrong_base in (None, target, Weights([1, 2, 3])):
+        with pytest.raises(CorruptDataError):
+            decode_weights(blob, wrong_base)
+
+
+@pytest.mark.parametrize("deviation", [0.35, 1, 3000])
+def test_damaged_blob_never_decodes_to_other_weights(deviation):
+    base, target, _ = create_versions(2000, deviation)
+    blob = encode_weights(target, base)
+    for length in range(len(blob)):
+        with pytest.raises(CorruptDataError):
+            decode_weights(blob[:length], base)
+    random = np.random.default_rng(2)
+    for _ in range(2000):
+        damaged = bytearray(blob)
+        damaged[random.integers(random.choice([60, len(blob)]))] = random.integers(256)
+        with contextlib.suppress(CorruptDataError):
+            assert decode_weights(bytes(damaged), base) == target
+
+
+def test_small_blob_cannot_claim_a_large_array():
+    zeros = Weights(np.zeros(20_000_000, np.int16))
+    blob = encode_weights(zeros, None)
+    assert decode_weights(blob, None) == zeros
+    without_padding = blob[:1] + msgspec.msgpack.encode(msgspec.msgpack.decode(blob[1:])[:-1])
+    with pytest.raises(CorruptDataError, match="cannot hold 20000000 weights"):
+        decode_weights(without_padding, None)
+
+
+def test_temporary_memory_is_a_fraction_of_the_weights():
+    base = Weights(np.zeros(30_000_000, np.int16))
+    target = Weights(np.random.default_rng(3).integers(-1, 2, base.values.size, np.int16))
+    tracemalloc.start()
+    try:
+        decode_weights(encode_weights(target, base), base)
+        peak_size = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_size < 1.4 * target.nbytes
