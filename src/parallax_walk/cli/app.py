@@ -18,6 +18,7 @@ from parallax_walk.cli.multihost import multihost_app
 from parallax_walk.cli.node import start_node
 from parallax_walk.cli.query import query_model
 from parallax_walk.cli.recover import recover_walk
+from parallax_walk.cli.simulate import run_simulate_command
 from parallax_walk.cli.site import site_app
 from parallax_walk.cli.status import show_status
 from parallax_walk.cli.versions import list_versions
@@ -45,6 +46,7 @@ app.command("api-key")(create_api_key)
 app.command("worker")(run_worker)
 app.command("demo")(run_demo_command)
 app.command("bench")(run_bench_command)
+app.command("simulate")(run_simulate_command)
 app.add_typer(cluster_app, name="cluster")
 app.add_typer(multihost_app, name="multihost")
 

@@ -1,0 +1,1 @@
+"""Runs the engine on a simulated clock, network and disk, replayable by seed."""

@@ -1,0 +1,120 @@
+"""An in-memory `Store` whose writes can be lost or torn until they are synced."""
+
+import copy
+from collections.abc import Callable, Mapping, Sequence
+from random import Random
+
+from parallax_walk.errors import StorageError
+from parallax_walk.protocol.records import LedgerRow
+
+
+class SimulatedDisk:
+    """The host calls `sync` between running an I/O function and reporting its result."""
+
+    def __init__(self, store_id: int) -> None:
+        self.store_id = store_id
+        self.values: dict[str, bytes] = {}
+        self.rows: dict[int, LedgerRow] = {}
+        self.blobs: dict[str, bytes] = {}
+        self.ledger_end = 0
+        # The values and blob names that survive a power loss.
+        self.synced_values: dict[str, bytes] = {}
+        self.unsynced_blob_names: set[str] = set()
+        self.is_full = False
+        self.observe_batch: Callable[[Mapping[str, bytes], Sequence[LedgerRow]], None] | None = None
+        self._synced_ledger_end = 0
+        self._replaced_rows: dict[int, LedgerRow | None] = {}
+
+    def sync(self) -> None:
+        self.synced_values, self._synced_ledger_end = self.values, self.ledger_end
+        self._replaced_rows = {}
+        self.unsynced_blob_names = set()
+
+    def lose_unsynced_writes(self, random: Random) -> None:
+        """Keep or drop the open transaction, and keep, drop or tear each unsynced blob."""
+        if random.random() < 0.7:
+            self.values, self.ledger_end = self.synced_values, self._synced_ledger_end
+            for slot, row in self._replaced_rows.items():
+                self.rows.pop(slot, None)
+                if row is not None:
+                    self.rows[slot] = row
+        for name in sorted(self.unsynced_blob_names & self.blobs.keys()):
+            outcome = random.choice(("kept", "lost", "torn"))
+            if outcome == "lost":
+                del self.blobs[name]
+            elif outcome == "torn":
+                self.blobs[name] = self.blobs[name][: random.randrange(len(self.blobs[name]) + 1)]
+        self.sync()
+
+    def corrupt_blobs(self, random: Random) -> None:
+        """Flip one bit in about half of the blobs."""
+        for name, blob in self.blobs.items():
+            if blob and random.random() < 0.5:
+                damaged = bytearray(blob)
+                damaged[random.randrange(len(blob))] ^= 1 << random.randrange(8)
+                self.blobs[name] = bytes(damaged)
+
+    def create_backup(self) -> "SimulatedDisk":
+        backup = copy.copy(self)
+        backup.rows, backup.blobs, backup.is_full = dict(self.rows), dict(self.blobs), False
+        backup.sync()
+        return backup
+
+    def read_value(self, key: str) -> bytes | None:
+        return self.values.get(key)
+
+    def write_batch(self, values: Mapping[str, bytes], rows: Sequence[LedgerRow]) -> int:
+        self._check_space()
+        if self.observe_batch is not None:
+            self.observe_batch(values, rows)
+        self.values = {**self.values, **values}
+        for row in rows:
+            stored = self.rows.get(row.record.slot)
+            if stored is None or row.record.generation > stored.record.generation:
+                self._replaced_rows.setdefault(row.record.slot, stored)
+                self.rows[row.record.slot] = row
+        return self.skip_ledger_gap(0)
+
+    def get_ledger_end(self) -> int:
+        return self.ledger_end
+
+    def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
+        slots = sorted(slot for slot in self.rows if slot >= first_slot)
+        return [self.rows[slot] for slot in slots[:limit]]
+
+    def skip_ledger_gap(self, slot: int) -> int:
+        self.ledger_end = max(self.ledger_end, slot)
+        while self.ledger_end + 1 in self.rows:
+            self.ledger_end += 1
+        return self.ledger_end
+
+    def truncate_ledger(self, slot: int, generation: int) -> int:
+        self._check_space()
+        for row_slot, row in list(self.rows.items()):
+            if row_slot >= slot and row.record.generation < generation:
+                self._replaced_rows.setdefault(row_slot, self.rows.pop(row_slot))
+                self.ledger_end = min(self.ledger_end, slot - 1)
+        return self.skip_ledger_gap(0)
+
+    def write_blob(self, name: str, data: bytes) -> None:
+        self._check_space()
+        # The rename over an existing file is atomic, so only a new file can be lost or torn.
+        if name not in self.blobs:
+            self.unsynced_blob_names.add(name)
+        self.blobs[name] = data
+
+    def read_blob(self, name: str) -> bytes:
+        if name not in self.blobs:
+            raise StorageError(f"blob {name} does not exist")
+        return self.blobs[name]
+
+    def delete_blobs(self, names: Sequence[str]) -> None:
+        for name in names:
+            self.blobs.pop(name, None)
+
+    def list_blobs(self) -> list[str]:
+        return sorted(self.blobs)
+
+    def _check_space(self) -> None:
+        if self.is_full:
+            raise StorageError("no space left on device")

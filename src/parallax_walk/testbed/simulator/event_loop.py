@@ -1,0 +1,65 @@
+"""The simulated clock, and the queue of everything that is due to happen."""
+
+from collections.abc import Callable
+from heapq import heappop, heappush
+from itertools import count
+from typing import Any
+
+MAX_SIMULTANEOUS_EVENT_COUNT = 200_000
+
+
+class ViolationError(Exception):
+    """A promise or an invariant does not hold. It ends the schedule."""
+
+
+class ProcessCrash(BaseException):
+    """Unwinds a callback of a process that has been killed in the middle of it."""
+
+
+class Process:
+    """The owner of callbacks. They are dropped once it is dead, and held while it is paused."""
+
+    def __init__(self) -> None:
+        self.is_alive = True
+        self.backlog: list[tuple[Callable[..., None], tuple[Any, ...]]] | None = None
+
+
+class EventLoop:
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.event_count = 0
+        self._queue: list[tuple[float, int, Process | None, Callable[..., None], tuple]] = []
+        self._sequence = count()
+
+    def call_later(
+        self, delay_s: float, process: Process | None, callback: Callable[..., None], *args: Any
+    ) -> None:
+        heappush(self._queue, (self.now + delay_s, next(self._sequence), process, callback, args))
+
+    def run_for(self, duration_s: float) -> None:
+        queue, end = self._queue, self.now + duration_s
+        simultaneous_count = 0
+        while queue and queue[0][0] <= end:
+            due_at, _, process, callback, args = heappop(queue)
+            simultaneous_count = simultaneous_count + 1 if due_at == self.now else 0
+            if simultaneous_count > MAX_SIMULTANEOUS_EVENT_COUNT:
+                raise ViolationError(f"liveness: busy loop in {callback.__qualname__}")
+            self.now = due_at
+            self.event_count += 1
+            if process is None or (process.is_alive and process.backlog is None):
+                try:
+                    callback(*args)
+                except ProcessCrash:
+                    continue
+            elif process.is_alive and process.backlog is not None:
+                process.backlog.append((callback, args))
+        self.now = end
+
+    def run_until(self, condition: Callable[[], object], timeout_s: float) -> bool:
+        """Return whether `condition`, evaluated ten times a second, held within `timeout_s`."""
+        deadline = self.now + timeout_s
+        while not condition():
+            if self.now >= deadline:
+                return False
+            self.run_for(0.1)
+        return True

@@ -1,0 +1,177 @@
+"""A schedule: the network, settings and faults of one simulation, all drawn from one seed."""
+
+from random import Random
+from typing import Literal, get_args
+
+import msgspec
+
+from parallax_walk.config.manifest import Placement, Policy, WalkSettings
+from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
+
+MIN_SITE_COUNT, MAX_DRAWN_SITE_COUNT = 7, 40
+LARGE_SITE_COUNT = 100
+
+FaultKind = Literal[
+    "kill",
+    "power_loss",
+    "crash_point",
+    "terminate",
+    "pause",
+    "wipe",
+    "restore",
+    "corrupt_database",
+    "corrupt_blobs",
+    "disk_full",
+    "slow_disk",
+    "message_faults",
+    "partition",
+    "one_way_partition",
+    "partial_partition",
+    "flapping_partition",
+    "clock_jump",
+    "hung_trainer",
+    "crash_on_token",
+    "pause_walk",
+    "remove_site",
+]
+Target = Literal[
+    "holder", "receiver", "previous", "acceptor", "acceptors", "site", "sites", "region", "all"
+]
+FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
+PERMANENT_KINDS = (
+    *("kill", "power_loss", "pause", "disk_full", "hung_trainer", "crash_on_token"),
+    *("partition", "one_way_partition", "partial_partition"),
+)
+TARGET_WEIGHTS: dict[Target, int] = {
+    "holder": 5,
+    "receiver": 2,
+    "previous": 1,
+    "acceptor": 3,
+    "acceptors": 3,
+    "site": 1,
+    "sites": 2,
+    "region": 2,
+    "all": 1,
+}
+TRIGGERS = ("visit_started", "proposed", "saved", "regeneration_started", "regenerated")
+
+
+class SimulatedFault(msgspec.Struct, frozen=True):
+    """`duration_s` None is permanent.
+
+    With `trigger`, the fault fires just after the first such event from `at_s` on, and the site
+    that logged the event takes the role of "holder".
+    """
+
+    at_s: float
+    kind: FaultKind
+    target: Target
+    duration_s: float | None
+    trigger: str | None = None
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    """Faults that are not permanent end by `scenario.duration_s`."""
+
+    seed: int
+    scenario: Scenario
+    walk: WalkSettings
+    faults: tuple[SimulatedFault, ...] = ()
+    parameter_count: int = 16
+    max_clock_drift: float = 0.0
+
+
+def draw_schedule(
+    seed: int, site_count: int | None = None, kinds: tuple[FaultKind, ...] | None = None
+) -> Schedule:
+    """Return the schedule of `seed`. By default it has a random subset of the fault kinds."""
+    random = Random(f"schedule {seed}")
+    # Small networks are drawn more often: their committees overlap every fault.
+    size_range = MAX_DRAWN_SITE_COUNT - MIN_SITE_COUNT + 1
+    drawn_count = MIN_SITE_COUNT + int(size_range * random.random() ** 2.5)
+    site_count = site_count or drawn_count
+    sites, links = _draw_topology(random, site_count)
+    train_ms = random.choice(
+        [20, 40] if site_count >= LARGE_SITE_COUNT else [15, 120, 250, 500, 900]
+    )
+    duration_s = (
+        random.uniform(3, 6)
+        if train_ms < 50 and site_count < LARGE_SITE_COUNT
+        else random.uniform(8, 25)
+    )
+    scenario = Scenario(
+        duration_s=duration_s,
+        adapter_mb=1.0,
+        train_ms=train_ms,
+        sites=sites,
+        links=links,
+        readers=Readers(count=4, requests_per_s=random.choice([1, 3, 8])),
+    )
+    walk = WalkSettings(
+        policy=random.choices(get_args(Policy), [18, 1, 1])[0],
+        placement=random.choices(get_args(Placement), [3, 1])[0],
+        publish_interval_s=random.choice([1.0, 3.0, 10.0]) * (1 + site_count // LARGE_SITE_COUNT),
+        visit_deadline_s=random.choice([2.0, 6.0]),
+        max_slots_in_flight=random.choice([1, 4, 16, 16]),
+    )
+    drawn_kinds = tuple(random.sample(FAULT_KINDS, random.randint(2, 10)))
+    faults = _draw_faults(random, kinds or drawn_kinds, duration_s)
+    # Large adapters make diffs of several chunks, which a fault can interrupt.
+    is_large = site_count < LARGE_SITE_COUNT and random.random() < 0.04
+    drift = random.choice([0.0, 0.0, 0.01, 0.3])
+    return Schedule(seed, scenario, walk, faults, 60_000 if is_large else 16, drift)
+
+
+def _draw_topology(
+    random: Random, site_count: int
+) -> tuple[tuple[ScenarioSite, ...], tuple[ScenarioLink, ...]]:
+    """Return a ring of all sites with random chords, most of which stay within a region."""
+    region_count = 6 if site_count >= LARGE_SITE_COUNT else random.choice([1, 3, 4, 4, 6])
+    regions = [index * region_count // site_count for index in range(site_count)]
+    sites = tuple(
+        ScenarioSite(
+            f"s{index:03}",
+            f"r{region}",
+            note_count=20_000,
+            uplink_mbit_s=random.choice([20, 50, 100, 300, 1000]),
+            slowdown=random.choices([1.0, 2.0, 10.0], [20, 3, 1])[0],
+        )
+        for index, region in enumerate(regions)
+    )
+    pairs = [(index, (index + 1) % site_count) for index in range(site_count)]
+    for index, region in enumerate(regions):
+        local = [other for other in range(site_count) if regions[other] == region]
+        pairs.append((index, random.choice(local)))
+        if random.random() < max(0.15, 8 / site_count):
+            pairs.append((index, random.randrange(site_count)))
+    links = tuple(
+        ScenarioLink(
+            sites[a].id,
+            sites[b].id,
+            rtt_ms=random.uniform(4, 20) if regions[a] == regions[b] else random.uniform(30, 70),
+        )
+        for a, b in sorted({(min(pair), max(pair)) for pair in pairs if pair[0] != pair[1]})
+    )
+    return sites, links
+
+
+def _draw_faults(
+    random: Random, kinds: tuple[FaultKind, ...], duration_s: float
+) -> tuple[SimulatedFault, ...]:
+    faults: list[SimulatedFault] = []
+    for _ in range(random.randint(2, 14)):
+        kind = random.choice(kinds)
+        target = random.choices(list(TARGET_WEIGHTS), list(TARGET_WEIGHTS.values()))[0]
+        at_s = random.uniform(0, duration_s)
+        if faults and random.random() < 0.4:
+            # Bursts put a fault into the recovery from the previous one.
+            at_s = min(
+                duration_s, faults[-1].at_s + random.choice([0.05, 0.5, 3]) * random.random()
+            )
+        is_permanent = kind in PERMANENT_KINDS and random.random() < 0.12
+        length_s = random.choice([0.3, 2, 5, 10]) * random.uniform(0.3, 1.2)
+        trigger = random.choice(TRIGGERS) if random.random() < 0.4 else None
+        faults.append(
+            SimulatedFault(at_s, kind, target, None if is_permanent else length_s, trigger)
+        )
+    return tuple(sorted(faults, key=lambda fault: fault.at_s))

@@ -1,0 +1,207 @@
+"""A simulated consortium: its machines, links, manifests and readers."""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Link, Manifest, Site
+from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
+from parallax_walk.errors import ReadRefusedError
+from parallax_walk.protocol.records import Version, Voter, create_genesis_record
+from parallax_walk.testbed.simulator.checker import Checker
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.testbed.simulator.event_loop import EventLoop
+from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.links import SimulatedLinks
+from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.walk.placement import choose_initial_acceptors
+from parallax_walk.walk.state import decode_walk_state
+from parallax_walk.walk.static_view import create_static_view
+
+# Arguments: simulated time, site index, event name, fields.
+EventListener = Callable[[float, int, str, Mapping[str, Any]], None]
+
+
+@dataclass(slots=True)
+class CrashPoint:
+    """A crash at a future `operation`. `successor` then applies to the restarted process."""
+
+    operation: str
+    remaining_count: int
+    downtime_s: float
+    successor: "CrashPoint | None"
+
+
+@dataclass(slots=True)
+class Machine:
+    """The part of a site that outlives its processes."""
+
+    site: int
+    disk: SimulatedDisk
+    clock_rate: float
+    disk_slowdown: float = 1.0
+    # The number of faults that keep the process from starting.
+    stop_count: int = 0
+    crash_point: CrashPoint | None = None
+    crashes_on_token: bool = False
+    is_trainer_hung: bool = False
+
+
+class Simulation:
+    def __init__(self, schedule: Schedule) -> None:
+        self.schedule = schedule
+        self.random = random = Random(f"simulation {schedule.seed}")
+        self.loop = EventLoop()
+        self.listeners: list[EventListener] = []
+        self.event_counts: Counter[str] = Counter()
+        self.machines = [
+            Machine(site, self.create_disk(), 1 + schedule.max_clock_drift * random.uniform(-1, 1))
+            for site in range(len(schedule.scenario.sites))
+        ]
+        self.initial_weights = Weights(np.zeros(schedule.parameter_count, np.int16))
+        self.manifests: dict[bytes, Manifest] = {}
+        self.first_signed_manifest = self.sign_manifest(self._create_first_manifest())
+        self.static_view = create_static_view(self.manifest)
+        self.links = SimulatedLinks(self.loop, self.static_view, random)
+        self.hosts = self.links.hosts
+        self.checker = Checker(self.manifest, self.initial_weights)
+        self._reader_steps = [0] * schedule.scenario.readers.count
+        self._newest_read_step = 0
+
+    def start(self) -> None:
+        for machine in self.machines:
+            self.start_site(machine.site)
+        if self._reader_steps and self.schedule.scenario.readers.requests_per_s:
+            self._send_random_read()
+
+    def get_site_id(self, site: int) -> str:
+        return self.schedule.scenario.sites[site].id
+
+    def get_visit_s(self, site: int) -> float:
+        return self.schedule.scenario.get_visit_s(self.schedule.scenario.sites[site])
+
+    def create_disk(self) -> SimulatedDisk:
+        return SimulatedDisk(self.random.getrandbits(53))
+
+    def sign_manifest(self, manifest: Manifest) -> bytes:
+        """Make `manifest` the newest one, and return the stand-in for its signed form."""
+        signed_manifest = b"manifest %d" % manifest.serial
+        self.manifest = self.manifests[signed_manifest] = manifest
+        return signed_manifest
+
+    def install_newest_manifest(self) -> None:
+        """Give the newest manifest to a random site, as an operator would."""
+        host, signed_manifest = (
+            self.hosts[self.random.randrange(len(self.hosts))],
+            next(reversed(self.manifests)),
+        )
+        if host.is_alive and host.backlog is None:
+            self.loop.call_later(0, host, _install_if_newer, host, signed_manifest)
+
+    def get_receiver(self, holder: int) -> int:
+        """Return the site after `holder` on the newest route that it knows."""
+        entry = self.hosts[holder].engine.replica.latest.chain.entries[-1]
+        return next((s for s in decode_walk_state(entry.walk_state).route if s != holder), holder)
+
+    def record_event(self, site: int, event: str, fields: Mapping[str, Any]) -> None:
+        self.event_counts[event] += 1
+        for listener in self.listeners:
+            listener(self.loop.now, site, event, fields)
+        self.checker.check_event(self.hosts[site], event, fields)
+
+    def start_site(self, site: int) -> None:
+        machine = self.machines[site]
+        if machine.stop_count or (site in self.hosts and self.hosts[site].is_alive):
+            return
+        machine.disk.observe_batch = partial(self.checker.check_batch, site, machine.disk)
+        self.hosts[site] = host = SimulatedHost(self, machine)
+        host.engine.replica.commit_listeners.append(partial(self.checker.check_commit, site))
+        self.loop.call_later(0, host, host.engine.start)
+        self.links.update_site(site)
+
+    def stop_site(self, site: int, is_silent: bool) -> None:
+        """Kill the process. Unsynced writes are at risk even if its connections are reset."""
+        host = self.hosts[site]
+        if host.is_alive:
+            host.is_alive = False
+            self.record_event(site, "node_stopped", {"is_silent": is_silent})
+            host.disk.lose_unsynced_writes(self.random)
+            self.links.update_site(site, is_silent)
+
+    def set_paused(self, site: int, is_paused: bool) -> None:
+        host = self.hosts[site]
+        if is_paused and host.backlog is None:
+            host.backlog = []
+        elif not is_paused and host.backlog is not None:
+            backlog, host.backlog = host.backlog, None
+            for callback, args in backlog:
+                self.loop.call_later(0, host, callback, *args)
+        self.links.update_site(site, is_silent=True)
+
+    def send_read(
+        self, site: int, reader: int | None, on_success: Callable[[], None] | None = None
+    ) -> None:
+        """Read at `site`. A `reader` sends its `min_step`, and None stands for a stock client."""
+        min_step = None if reader is None else self._reader_steps[reader]
+        expected_step = self._newest_read_step if min_step is None else min_step
+
+        def finish_read(result: Version | ReadRefusedError) -> None:
+            if isinstance(result, ReadRefusedError):
+                self.record_event(site, "read_refused", {"cause": str(result)})
+                return
+            self.record_event(site, "read", {"step": result.step, "min_step": min_step})
+            self.checker.check_read(site, result, expected_step)
+            self._newest_read_step = max(self._newest_read_step, result.step)
+            if reader is not None:
+                self._reader_steps[reader] = max(self._reader_steps[reader], result.step)
+            if on_success is not None:
+                on_success()
+
+        host = self.hosts[site]
+        self.loop.call_later(0, host, host.engine.reads.resolve_version, min_step, finish_read)
+
+    def _send_random_read(self) -> None:
+        random, readers = self.random, self.schedule.scenario.readers
+        reader = random.randrange(readers.count) if random.random() < 0.5 else None
+        self.send_read(random.randrange(len(self.machines)), reader)
+        self.loop.call_later(
+            random.expovariate(readers.requests_per_s), None, self._send_random_read
+        )
+
+    def _create_first_manifest(self) -> Manifest:
+        scenario, weights_hash = self.schedule.scenario, self.initial_weights.weights_hash
+        indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+        draft = Manifest(
+            name="simulation",
+            serial=1,
+            genesis=create_genesis_record(b"", weights_hash, (Voter(0, 0),)),
+            sites=tuple(
+                Site(site.id, site.region, (index.to_bytes(4),), uplink_mbit_s=site.uplink_mbit_s)
+                for index, site in enumerate(scenario.sites)
+            ),
+            links=tuple(
+                Link(indexes[link.a], indexes[link.b], link.mbit_s, link.rtt_ms)
+                for link in scenario.links
+            ),
+            model=ModelSpec("simulation", 1, (TensorSpec("w", (self.schedule.parameter_count,)),)),
+            training=TrainingSettings(),
+            walk=self.schedule.walk,
+        )
+        acceptors = tuple(
+            Voter(site, self.machines[site].disk.store_id)
+            for site in choose_initial_acceptors(create_static_view(draft))
+        )
+        genesis = create_genesis_record(self.random.randbytes(32), weights_hash, acceptors)
+        return replace(draft, genesis=genesis)
+
+
+def _install_if_newer(host: SimulatedHost, signed_manifest: bytes) -> None:
+    if host.verify_manifest(signed_manifest).serial > host.engine.context.manifest.serial:
+        host.engine.install_manifest(signed_manifest)
