@@ -1,6 +1,6 @@
 """Measures the link layer between real processes on loopback. Run from the repository root:
 
-python -m benchmarks.link_layer
+PYTHONPATH=. python benchmarks/link_layer.py
 """
 
 import asyncio

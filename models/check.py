@@ -1,0 +1,73 @@
+"""Checks token_protocol.pml exhaustively with Spin, at the size given on the command line."""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+MODEL_FILE = Path(__file__).with_name("token_protocol.pml")
+
+
+class ModelSize(NamedTuple):
+    """The model's parameters, which its header describes."""
+
+    committee_size: int = 3
+    quorum_size: int = 2
+    rollback_count: int = 0
+    handoff_count: int = 2
+    ballot_count: int = 1
+    term_count: int = 1
+    has_reader: int = 0
+
+
+class CheckResult(NamedTuple):
+    """`violation` is the failed assertion, or None after a complete search."""
+
+    violation: str | None
+    state_count: int
+    search_s: float
+
+
+def check_model(source: str, size: ModelSize, memory_limit_mb: int = 2048) -> CheckResult:
+    """Raise RuntimeError if the search ends early for any cause but a failed assertion."""
+    definitions = [f"-D{name.upper()}={value}" for name, value in size._asdict().items()]
+    # The hash table gets about an eighth of the memory.
+    table_bits = (memory_limit_mb * 2**14).bit_length() - 1
+    commands = [
+        ["spin", *definitions, "-a", "model.pml"],
+        ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={memory_limit_mb}", "pan.c"],
+        ["./a.out", "-n", "-m100000", f"-w{table_bits}"],
+    ]
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "model.pml").write_text(source)
+        for command in commands:
+            process = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            if process.returncode:
+                raise RuntimeError(f"{command[0]} failed: {process.stdout}{process.stderr}")
+    output = process.stdout
+    violation = re.search(r"assertion violated (.*) \(at depth", output)
+    is_complete = "errors: 0" in output and not re.search("not completed|too small", output)
+    statistics = re.search(r"(\S+) states, stored.*elapsed time (\S+) seconds", output, re.DOTALL)
+    if statistics is None or not (violation or is_complete):
+        raise RuntimeError(f"the search is incomplete: {output}")
+    return CheckResult(
+        violation[1] if violation else None, int(float(statistics[1])), float(statistics[2])
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name, default in (ModelSize()._asdict() | {"memory_limit_mb": 2048}).items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
+    arguments = vars(parser.parse_args())
+    memory_limit_mb = arguments.pop("memory_limit_mb")
+    result = check_model(MODEL_FILE.read_text(), ModelSize(**arguments), memory_limit_mb)
+    print(json.dumps(arguments | result._asdict()))
+    raise SystemExit(result.violation is not None)
+
+
+if __name__ == "__main__":
+    main()
