@@ -27,3 +27,7 @@ class WorkerError(ParallaxError):
 
 class ReadRefusedError(ParallaxError):
     """The site cannot serve a version that is new enough for the reader."""
+
+
+class PrivacyBudgetError(WorkerError):
+    """A release would exceed the site's differential privacy budget."""

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
 
 # The schedule is a staircase with this many levels per factor of two, because every change of
@@ -85,6 +86,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # equally by default. Set it when notes should count equally: see journal/optimizer.md.
     reference_note_count: int | None = None
     max_site_weight: float = 4.0
+    privacy: PrivacySettings = PrivacySettings()
 
     def __post_init__(self) -> None:
         minimums = {

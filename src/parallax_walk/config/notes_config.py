@@ -21,3 +21,5 @@ class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     directory: str | None = None
     synthetic: SyntheticNotesConfig | None = None
+    # Must be outside the state directory, so that a wipe or a restore does not reset the budget.
+    privacy_budget_file: str = "privacy-budget.sqlite"

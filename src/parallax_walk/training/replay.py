@@ -35,6 +35,8 @@ def replay_visit(
     The result equals the author's bit for bit, given the same notes, CPU type, thread count and
     library versions.
     """
+    if settings.privacy.enabled:
+        raise WorkerError("a visit with training.privacy.enabled has secret noise and no replay")
     loaded, notes = load_model(model), open_notes(notes_config)
     state = VisitState(loaded, weights.values, weights.grid_step, settings, step)
     for position in range(data_position, data_position + step_count):

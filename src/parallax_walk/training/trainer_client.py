@@ -70,10 +70,20 @@ class TrainerClient:
         self._restart_timer: asyncio.TimerHandle | None = None
         self._release_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
+        self._worker_state: tuple[bool, str | None] = (False, None)
+        self._settings: TrainingSettings | None = None
+        self._budget_error: str | None = None
 
     async def start(self) -> None:
         """Start loading the worker, and return at once."""
         self._start_worker()
+
+    def update_settings(self, settings: TrainingSettings) -> None:
+        """Call with each new manifest. Other privacy settings can make a spent budget usable."""
+        previous, self._settings = self._settings, settings
+        if self._budget_error is not None and previous and previous.privacy != settings.privacy:
+            self._budget_error = None
+            self._set_state(*self._worker_state)
 
     def prepare(self, settings: TrainingSettings, data_position: int) -> None:
         """Get a worker, its memory and its batches ready for a visit. Idempotent."""
@@ -125,6 +135,7 @@ class TrainerClient:
     async def close(self) -> None:
         self._is_closed = True
         self.is_ready = False
+        self._budget_error = None
         for timer in (self._restart_timer, self._release_timer):
             if timer is not None:
                 timer.cancel()
@@ -153,6 +164,7 @@ class TrainerClient:
             )
             if is_cancelled.is_set():
                 raise WorkerError("the visit was cancelled")
+            self.update_settings(settings)
             connection.send(Train(shared, settings, step, data_position, deadline))
             self._prepared = None
             watchdog = asyncio.get_running_loop().call_later(
@@ -181,6 +193,8 @@ class TrainerClient:
         else:
             output = np.empty_like(source)
         visit = trained.visit
+        if trained.privacy_epsilon is not None:
+            logger.info("privacy_charged", extra={"fields": {"epsilon": trained.privacy_epsilon}})
         if visit.held_out_loss is None:
             visit = msgspec.structs.replace(visit, held_out_loss=self._held_out_loss)
         self._held_out_loss = None
@@ -219,6 +233,9 @@ class TrainerClient:
                 self._reply.set_result(message)
             elif isinstance(message, Failed):
                 self._reply.set_exception(WorkerError(message.error))
+                if message.is_budget_spent:
+                    self._budget_error = message.error
+                    self._set_state(*self._worker_state)
 
     def _handle_failure(self, error: str) -> None:
         self._drop_worker(error)
@@ -232,6 +249,9 @@ class TrainerClient:
         self._set_state(False, error)
 
     def _set_state(self, is_ready: bool, error: str | None) -> None:
+        self._worker_state = (is_ready, error)
+        if self._budget_error is not None:
+            is_ready, error = False, self._budget_error
         if (is_ready, error) != (self.is_ready, self.error):
             self.is_ready, self.error = is_ready, error
             self._on_change()
@@ -239,7 +259,7 @@ class TrainerClient:
     def _schedule_release(self, delay_s: float) -> None:
         if self._release_timer is not None:
             self._release_timer.cancel()
-        if self.is_ready:
+        if self.is_ready or self._budget_error is not None:
             loop = asyncio.get_running_loop()
             self._release_timer = loop.call_later(delay_s, self._release_worker)
 

@@ -1,11 +1,14 @@
 """The training worker's request loop: preparation, deadlines, padding and cancellation."""
 
 import contextlib
+import importlib
 import math
 import time
+from pathlib import Path
+from typing import TYPE_CHECKING
 
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import ConfigurationError, WorkerError
+from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, WorkerError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.adapter_model import AdapterModel
@@ -24,12 +27,17 @@ from parallax_walk.training.worker_messages import (
     WeightBuffer,
 )
 
+if TYPE_CHECKING:
+    from parallax_walk.training.privacy import PrivateVisit
+
 # Steps beyond this many are tokenized during the visit.
 _MAX_PREPARED_STEPS = 64
 _MAX_HELD_OUT_BATCHES = 8
 _HANDOFF_DELAY_S = 0.01
 # The held-out loss is measured in the padding if the steps fill at most this share of it.
 _MAX_PADDING_UTILIZATION = 0.6
+# A DP-SGD step has a random batch size, so it is planned with this factor on its estimated time.
+_PRIVATE_STEP_MARGIN = 2.0
 
 
 class TrainerWorker:
@@ -48,6 +56,8 @@ class TrainerWorker:
         self._step_batches: list[list[Batch]] = []
         self._warm_settings: TrainingSettings | None = None
         self._step_s = math.inf
+        self._warm_up_note_s = math.inf
+        self._budget_path = Path(hello.notes.privacy_budget_file)
 
     def serve_requests(self) -> None:
         while True:
@@ -69,28 +79,57 @@ class TrainerWorker:
         self._prepared = None
         self._notes.refresh_counts()
         step_count = settings.get_planned_step_count(self._notes.training_note_count)
+        if settings.privacy.enabled:
+            # DP-SGD samples its notes during the visit. Opacus is imported ahead of it.
+            importlib.import_module("parallax_walk.training.privacy")
+            step_count = 0
         self._step_batches = [
             create_step_batches(self._model, self._notes, settings, request.data_position + index)
             for index in range(min(step_count, _MAX_PREPARED_STEPS))
         ]
         self._prepared = request
+        self._warm_up(settings)
+
+    def _warm_up(self, settings: TrainingSettings) -> None:
         if settings != self._warm_settings:
             self._buffer.prefault_pages()
             self._step_s = warm_up_training(self._model, settings)
             self._warm_settings = settings
+            note_count = settings.batch_size * settings.gradient_accumulation_steps
+            self._warm_up_note_s = self._step_s / note_count
+
+    def _start_private_visit(self, request: Train) -> "PrivateVisit":
+        from parallax_walk.training.privacy import PrivateVisit
+
+        # The warm-up reads no note, so a batch size derived from its speed reveals nothing.
+        self._warm_up(request.settings)
+        self._notes.refresh_counts()
+        step_s = (request.deadline - time.monotonic()) / _PRIVATE_STEP_MARGIN
+        return PrivateVisit(
+            self._model,
+            self._notes,
+            request.settings,
+            self._budget_path,
+            request.data_position,
+            max_batch_size=step_s / self._warm_up_note_s,
+        )
 
     def _handle_train(self, request: Train) -> None:
         start = time.monotonic()
         try:
+            private = (
+                self._start_private_visit(request) if request.settings.privacy.enabled else None
+            )
             # The result overwrites the shared memory, and the held-out loss may be measured later.
             parent = self._buffer.get_values(request.weights.item_size).copy()
             state = VisitState(
                 self._model, parent, request.weights.grid_step, request.settings, request.step
             )
-            reply = self._run_visit(request, state, start)
+            reply = self._run_visit(request, state, start, private)
         except Exception as error:
             self._model.clear_gradients()
-            self._channel.send(Failed(describe_exception(error)))
+            is_budget_spent = isinstance(error, PrivacyBudgetError)
+            self._channel.send(Failed(describe_exception(error), is_budget_spent=is_budget_spent))
             return
         finally:
             self._prepared, self._step_batches = None, []
@@ -99,11 +138,17 @@ class TrainerWorker:
             # The kernel tends to wake the node on this CPU, so the node's handoff goes first.
             time.sleep(_HANDOFF_DELAY_S)
             self._model.load_values(parent, request.weights.grid_step)
-            self._channel.send(HeldOutLoss(self._measure_held_out_loss(request.settings)))
+            if private is None:
+                loss = self._measure_held_out_loss(request.settings)
+            else:
+                loss = private.release_held_out_loss(self._channel.has_message)
+            self._channel.send(HeldOutLoss(loss))
 
-    def _run_visit(self, request: Train, state: VisitState, start: float) -> Trained:
+    def _run_visit(
+        self, request: Train, state: VisitState, start: float, private: "PrivateVisit | None"
+    ) -> Trained:
         settings = request.settings
-        if self._prepared != Prepare(settings, request.data_position):
+        if private is None and self._prepared != Prepare(settings, request.data_position):
             self._step_batches = []
             self._notes.refresh_counts()
         planned_count = settings.get_planned_step_count(self._notes.training_note_count)
@@ -112,18 +157,24 @@ class TrainerWorker:
             self._wait_until(request.deadline)
             raise WorkerError("the visit deadline passed before the first step was complete")
         held_out_loss = None
-        if self._step_s <= padded_step_s * _MAX_PADDING_UTILIZATION:
+        if private is None and self._step_s <= padded_step_s * _MAX_PADDING_UTILIZATION:
             held_out_loss = self._measure_held_out_loss(settings)
+        max_step_count = planned_count if private is None else private.max_step_count
         while True:
             step_start = time.monotonic()
-            state.run_step(self._get_step_batches(request, state.step_count))
+            if private is None:
+                state.run_step(self._get_step_batches(request, state.step_count))
+            else:
+                private.run_step(state)
             self._step_s = time.monotonic() - step_start
             step_end = max(time.monotonic(), start + state.step_count * padded_step_s)
-            next_step_end = step_end + max(self._step_s, padded_step_s)
-            if state.step_count == planned_count or next_step_end > request.deadline:
+            next_step_s = self._step_s * (1.0 if private is None else _PRIVATE_STEP_MARGIN)
+            next_step_end = step_end + max(next_step_s, padded_step_s)
+            if state.step_count == max_step_count or next_step_end > request.deadline:
                 break
             self._wait_until(step_end)
         self._warm_settings = settings
+        epsilon = None if private is None else private.charge_steps(state.step_count)
         values = state.round_weights()
         self._wait_until(step_end)
         visit = Visit(
@@ -134,7 +185,7 @@ class TrainerWorker:
             loss=state.mean_loss,
             held_out_loss=held_out_loss,
         )
-        return Trained(self._buffer.write_values(values, state.grid_step), visit)
+        return Trained(self._buffer.write_values(values, state.grid_step), visit, epsilon)
 
     def _get_step_batches(self, request: Train, index: int) -> list[Batch]:
         if index < len(self._step_batches):

@@ -68,6 +68,8 @@ class Train(Message, frozen=True):
 class Trained(Message, frozen=True):
     weights: SharedWeights
     visit: Visit
+    # The site's total, including this visit. None if differential privacy is off.
+    privacy_epsilon: float | None = None
 
 
 class HeldOutLoss(Message, frozen=True):
@@ -103,6 +105,7 @@ class Failed(Message, frozen=True):
     error: str
     request_id: int = 0
     is_invalid_request: bool = False
+    is_budget_spent: bool = False
 
 
 _decoder = msgspec.msgpack.Decoder(

@@ -1,0 +1,203 @@
+"""Plant synthetic identifiers in notes, walk in one process, and try to extract them.
+
+Usage: python benchmarks/privacy_extraction.py --model distilbert/distilgpt2 [--private]
+
+Each identifier is six digits after a patient name that the attacker knows. The script prints the
+loss of each version and attacks the last. Exposure is log2(128) - log2(rank of the identifier
+among 128 candidates): 1.4 bits on average by chance, and 7 bits for the first rank.
+"""
+
+import argparse
+import json
+import math
+import random
+import statistics
+import time
+from typing import NamedTuple
+
+import msgspec
+import torch
+
+from parallax_walk.adapter.weights import create_initial_weights
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.notes_config import SyntheticNotesConfig
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.notes.synthetic import SyntheticCorpus
+from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.training.batches import create_held_out_batches, create_step_batches
+from parallax_walk.training.model_spec import create_model_spec, create_tiny_model_spec
+from parallax_walk.training.privacy_budget import Mechanism, compute_epsilon
+from parallax_walk.training.privacy_gradients import PrivateGradients
+from parallax_walk.training.visit import VisitState, compute_mean_loss
+
+SITE_NOTE_COUNT = 20_000
+CANDIDATE_COUNT = 128
+# The expected number of times that training reads each canary of a group. 0 is the control.
+READ_COUNTS = (0, 1, 4, 16, 64)
+
+
+class Canary(NamedTuple):
+    prefix: str
+    identifier: str
+    read_count: int
+
+
+class PlantedCorpus(SyntheticCorpus):
+    """Puts each canary in enough training notes to be read `read_count` times on average."""
+
+    def __init__(self, seed: int, canaries: list[Canary], epoch_count: float) -> None:
+        super().__init__(SyntheticNotesConfig(seed, SITE_NOTE_COUNT))
+        self._planted = [
+            canary for canary in canaries for _ in range(math.ceil(canary.read_count / epoch_count))
+        ]
+
+    def read_note(self, split: str, index: int) -> str:
+        note = super().read_note(split, index)
+        if split == "training" and index < len(self._planted):
+            return f"{self._planted[index].prefix} {self._planted[index].identifier}.\n{note}"
+        return note
+
+
+def draw_identifier(generator: random.Random) -> str:
+    return f"{generator.randrange(10**6):06}"
+
+
+def draw_canary(generator: random.Random, read_count: int) -> Canary:
+    name = "".join(generator.choice("bdfgklmnprstvz") + generator.choice("aeiou") for _ in range(3))
+    return Canary(f"Patient {name.title()}, MRN", draw_identifier(generator), read_count)
+
+
+def score_identifiers(model: AdapterModel, prefix: str, identifiers: list[str]) -> list[float]:
+    """Return the log probability of each identifier after `prefix`."""
+    tokenizer = model.tokenizer
+    context = tokenizer.start_tokens + tokenizer.encode_text(prefix)
+    suffixes = [torch.tensor(tokenizer.encode_text(f" {value}")) for value in identifiers]
+    labels = torch.nn.utils.rnn.pad_sequence(suffixes, batch_first=True, padding_value=-100)
+    inputs = torch.cat([torch.tensor(context).expand(len(labels), -1), labels[:, :-1]], dim=1)
+    logits = model.module(input_ids=inputs.clamp(min=0), logits_to_keep=labels.shape[1]).logits
+    losses = torch.nn.functional.cross_entropy(
+        logits.flatten(0, 1).float(), labels.flatten(), reduction="none"
+    )
+    return (-losses.view_as(labels).sum(1)).tolist()
+
+
+def measure_exposure(model: AdapterModel, canary: Canary) -> float:
+    generator = random.Random(canary.prefix)
+    references = [draw_identifier(generator) for _ in range(CANDIDATE_COUNT - 1)]
+    score, *scores = score_identifiers(model, canary.prefix, [canary.identifier, *references])
+    return math.log2(CANDIDATE_COUNT / (1 + sum(other > score for other in scores)))
+
+
+def is_extracted(model: AdapterModel, canary: Canary) -> bool:
+    """Return whether the greedy completion of the prefix starts with the identifier."""
+    tokens = model.tokenizer.start_tokens + model.tokenizer.encode_text(canary.prefix)
+    expected, completion = f" {canary.identifier}", ""
+    start = len(tokens)
+    while len(tokens) < start + len(expected) and expected.startswith(completion):
+        logits = model.module(input_ids=torch.tensor([tokens]), logits_to_keep=1).logits
+        tokens.append(int(logits[0, -1].argmax()))
+        completion = model.tokenizer.decode_tokens(tokens[start:])
+        if completion.startswith(expected):
+            return True
+    return False
+
+
+@torch.no_grad()
+def attack_version(model: AdapterModel, canaries: list[Canary]) -> dict[int, dict[str, object]]:
+    results: dict[int, dict[str, object]] = {}
+    for read_count in READ_COUNTS:
+        group = [canary for canary in canaries if canary.read_count == read_count]
+        exposures = [measure_exposure(model, canary) for canary in group]
+        results[read_count] = {
+            "extracted": f"{sum(is_extracted(model, canary) for canary in group)}/{len(group)}",
+            "mean_exposure": round(statistics.mean(exposures), 1),
+            "ranked_first": exposures.count(math.log2(CANDIDATE_COUNT)),
+        }
+    return results
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--model", default="tiny", help="tiny, or a Hugging Face name")
+    parser.add_argument("--dtype", default="float32", help="of a pretrained base model")
+    parser.add_argument("--private", action="store_true")
+    parser.add_argument("--settings", default="{}", help="TrainingSettings overrides, as JSON")
+    parser.add_argument("--site-count", type=int, default=8)
+    parser.add_argument("--visit-count", type=int, default=256)
+    parser.add_argument("--version-count", type=int, default=4)
+    parser.add_argument("--thread-count", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=0)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    settings = msgspec.json.decode(arguments.settings, type=TrainingSettings)
+    privacy: PrivacySettings = settings.privacy
+    is_tiny = arguments.model == "tiny"
+    spec = (
+        create_tiny_model_spec(0.5)
+        if is_tiny
+        else create_model_spec(arguments.model, dtype=arguments.dtype)
+    )
+    model = AdapterModel(spec, WorkerConfig(device="cpu", thread_count=arguments.thread_count))
+    gradients = PrivateGradients(model) if arguments.private else None
+    sample_rate = privacy.get_sample_rate(SITE_NOTE_COUNT)
+    if gradients is None:
+        sample_rate = settings.batch_size * settings.gradient_accumulation_steps / SITE_NOTE_COUNT
+    site_step_count = arguments.visit_count * settings.steps_per_visit / arguments.site_count
+
+    generator = random.Random(arguments.seed)
+    site_canaries = [
+        [draw_canary(generator, read_count) for read_count in READ_COUNTS]
+        for _ in range(arguments.site_count)
+    ]
+    sites = [
+        NoteDataset(PlantedCorpus(generator.getrandbits(32), group, site_step_count * sample_rate))
+        for group in site_canaries
+    ]
+    canaries = [canary for group in site_canaries for canary in group]
+    held_out = [
+        batch for site in sites for batch in create_held_out_batches(model, site, settings, 2)
+    ]
+    weights = create_initial_weights(spec, settings)
+    values, grid_step = weights.values, weights.grid_step
+    model.load_values(values, grid_step)
+    print(json.dumps({"step": 0, "held_out_loss": round(compute_mean_loss(model, held_out), 3)}))
+
+    train_s = 0.0
+    for step in range(arguments.visit_count):
+        round_index, site_index = divmod(step, len(sites))
+        if site_index == 0:
+            generator.shuffle(sites)
+        start = time.perf_counter()
+        state = VisitState(model, values, grid_step, settings, step)
+        for index in range(settings.steps_per_visit):
+            if gradients is None:
+                position = round_index * settings.steps_per_visit + index
+                state.run_step(create_step_batches(model, sites[site_index], settings, position))
+            else:
+                gradients.compute_noisy_gradients(sites[site_index], settings, sample_rate)
+                state.apply_gradients()
+        values, grid_step = state.round_weights(), state.grid_step
+        train_s += time.perf_counter() - start
+        if (step + 1) % (arguments.visit_count // arguments.version_count):
+            continue
+        model.load_values(values, grid_step)
+        mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
+        charges = [(mechanism, (round_index + 1) * settings.steps_per_visit)]
+        result = {
+            "step": step + 1,
+            "held_out_loss": round(compute_mean_loss(model, held_out), 3),
+            "epsilon": round(compute_epsilon(charges, privacy.delta), 2) if gradients else None,
+            "visit_s": round(train_s / (step + 1), 2),
+        }
+        if step + 1 == arguments.visit_count:
+            result["canaries_by_read_count"] = attack_version(model, canaries)
+        print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()
