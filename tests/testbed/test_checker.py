@@ -169,3 +169,10 @@ def test_stall_is_not_hidden_by_a_commit_in_flight(manifest):
     del history.saves[10:14]
     history.faults = [FiredFault(9.9, "kill", ["s000"], 1), FiredFault(39.5, "kill", ["s001"])]
     assert measure_stalls(history, history.saves, 50) == [4.5, 10]
+
+
+def test_stall_is_not_charged_to_the_previous_fault(manifest):
+    history, _ = create_run(manifest)
+    del history.saves[20:29]
+    history.faults = [FiredFault(5, "kill", ["s000"], 1), FiredFault(20.5, "kill", ["s001"], 1)]
+    assert measure_stalls(history, history.saves, 40) == [0.5, 9]

@@ -21,7 +21,7 @@ from parallax_walk.testbed.history import FiredFault, History, Read, Saved, crea
 from parallax_walk.testbed.ledger import MergedLedger, merge_ledgers
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import Scenario
-from parallax_walk.testbed.usage import Usage, UsageMeter
+from parallax_walk.testbed.usage import Usage, UsageMeter, read_sent_byte_counts
 
 PROGRESS_INTERVAL_S = 10.0
 
@@ -73,6 +73,7 @@ async def apply_load(
     )
     try:
         meter = await asyncio.to_thread(UsageMeter, cluster)
+        start_byte_counts = await read_sent_byte_counts(cluster)
         event_count = save_count = 0
         while (remaining_s := start_time + scenario.duration_s - time.time()) > 0:
             await asyncio.sleep(min(remaining_s, PROGRESS_INTERVAL_S))
@@ -85,7 +86,10 @@ async def apply_load(
     finally:
         background.cancel()
         await asyncio.gather(background, return_exceptions=True)
-    return reads, injector.fired_faults, await asyncio.to_thread(meter.measure_usage)
+    byte_counts = await read_sent_byte_counts(cluster) - start_byte_counts
+    usage = await asyncio.to_thread(meter.measure_usage)
+    usage.byte_count = max(usage.byte_count, byte_counts.total())
+    return reads, injector.fired_faults, usage
 
 
 def write_results(

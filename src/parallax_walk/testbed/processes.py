@@ -34,7 +34,7 @@ class ClusterError(ParallaxError):
     """The testbed could not start or control a cluster."""
 
 
-@dataclass
+@dataclass(frozen=True)
 class NodeProcess:
     pid: int
     exit_code: asyncio.Future[int]

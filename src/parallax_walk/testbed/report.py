@@ -81,12 +81,13 @@ def measure_stalls(history: History, saves: Sequence[Saved], duration_s: float) 
         window_end = min((f.t for f in history.faults if f.t > fault.t + 1), default=duration_s)
         start, stall = fault.t, 0.0
         for save in saves[bisect.bisect_right(saves, start, key=lambda save: save.t) :]:
-            stall = max(stall, save.t - start - save.train_s)
+            end = save.t if start == fault.t else min(save.t, window_end)
+            stall = max(stall, end - start - save.train_s)
             start = save.t
             if start >= window_end:
                 break
         else:
-            stall = max(stall, duration_s - start)
+            stall = max(stall, (duration_s if start == fault.t else window_end) - start)
         stalls.append(stall)
     return stalls
 
@@ -136,12 +137,11 @@ def summarize_reads(history: History) -> dict[str, Any]:
 
 def summarize_usage(hosts: Sequence[Usage], update_count: int) -> dict[str, Any]:
     """The median node is idle in a large cluster: it only relays and stores versions."""
-    byte_counts = [host.byte_count for host in hosts if host.byte_count is not None]
     core_shares = [share for host in hosts for share in host.node_core_shares]
     pss_mb = [size for host in hosts for size in host.node_pss_mb]
     rss_mb = [size for host in hosts for size in host.node_rss_mb]
     return {
-        "bytes_per_update": compute_ratio(sum(byte_counts), update_count) if byte_counts else None,
+        "bytes_per_update": compute_ratio(sum(host.byte_count for host in hosts), update_count),
         "host_count": len(hosts),
         "host_core_count": sum(host.core_count for host in hosts),
         "host_cpu_share": compute_ratio(sum(host.host_cpu_share for host in hosts), len(hosts)),

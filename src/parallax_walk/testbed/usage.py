@@ -1,12 +1,19 @@
 """CPU, memory and traffic of a cluster's processes during the measured time."""
 
+import asyncio
+import itertools
 import time
+from collections import Counter
 from contextlib import suppress
 
+import aiohttp
 import msgspec
 import psutil
 
 from parallax_walk.testbed.cluster import LocalCluster
+from parallax_walk.testbed.processes import NodeProcess
+
+STATUS_TIMEOUT_S = 5.0
 
 
 class Usage(msgspec.Struct):
@@ -16,11 +23,24 @@ class Usage(msgspec.Struct):
     host_cpu_share: float
     cluster_core_count: float
     total_memory_mb: float
-    # None if some links have no proxy to count their bytes.
-    byte_count: int | None
+    byte_count: int
     node_core_shares: list[float]
     node_pss_mb: list[float]
     node_rss_mb: list[float]
+
+
+async def read_sent_byte_counts(cluster: LocalCluster) -> Counter[NodeProcess]:
+    """Return the counters of the nodes that answer, for links that have no proxy."""
+    counts: Counter[NodeProcess] = Counter()
+
+    async def read_count(site_id: str, node: NodeProcess) -> None:
+        with suppress(aiohttp.ClientError, TimeoutError):
+            status = await asyncio.wait_for(cluster.get_status(site_id), STATUS_TIMEOUT_S)
+            counts[node] = status.counters.get("bytes_sent", 0)
+
+    if cluster.network.has_direct_links:
+        await asyncio.gather(*itertools.starmap(read_count, cluster.nodes.items()))
+    return counts
 
 
 class UsageMeter:
@@ -33,8 +53,7 @@ class UsageMeter:
 
     def measure_usage(self) -> Usage:
         """Return the usage since construction. Memory is the current value."""
-        network = self._cluster.network
-        byte_count = network.get_byte_count() - self._start_byte_count
+        byte_count = self._cluster.network.get_byte_count() - self._start_byte_count
         elapsed_s = time.monotonic() - self._start_time
         start, end = self._start_host_times, psutil.cpu_times()
         idle_s = end.idle + end.iowait - start.idle - start.iowait
@@ -53,7 +72,7 @@ class UsageMeter:
             host_cpu_share=1 - idle_s / max(sum(end) - sum(start), 1e-9),
             cluster_core_count=sum(core_shares.values()),
             total_memory_mb=sum(info.pss for info in memory.values()) / 1e6,
-            byte_count=None if network.has_direct_links else byte_count,
+            byte_count=byte_count,
             node_core_shares=[core_shares[pid] for pid in node_pids],
             node_pss_mb=[memory[pid].pss / 1e6 for pid in node_pids],
             node_rss_mb=[memory[pid].rss / 1e6 for pid in node_pids],
