@@ -2,8 +2,8 @@
 
 An arm is OPTIMIZER:ORDER:LEARNING_RATES[:GRID_RATIOS], with comma-separated lists. Optimizers
 are adamw, gram (float32) and grid (gram, rounded as in a real visit). Orders are sweep, from the
-real policy, and shuffled, which permutes the same visits. One JSON line is printed per run, and
-then a table of means over the seeds.
+real policy, sweep=N with at most N consecutive visits in a region, and shuffled, which permutes
+the same visits. One JSON line is printed per run, and then a table of means over the seeds.
 
     python benchmarks/quality.py --seeds 3 adamw:shuffled:1e-3,2e-3 grid:sweep:2e-3:1.5,2.5
 """
@@ -13,6 +13,7 @@ import itertools
 import json
 import multiprocessing
 import random
+import re
 import statistics
 from typing import NamedTuple
 
@@ -31,10 +32,12 @@ from parallax_walk.training.batches import create_held_out_batches, create_step_
 from parallax_walk.training.model_spec import create_model_spec, create_tiny_model_spec
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.visit import VisitState, compute_gradients, compute_mean_loss
+from parallax_walk.walk import sweep
 from parallax_walk.walk.policies import advance_walk, repair_walk
 from parallax_walk.walk.state import WalkState
 
 REGION_COUNT = 6
+DEFAULT_REGION_RUN_LENGTH = sweep.MAX_REGION_RUN_LENGTH
 # The float32 arms start from the same distribution, on a grid too fine to matter.
 FINE_GRID_RATIO = 0.01
 
@@ -48,6 +51,7 @@ class Run(NamedTuple):
 
 
 def create_visit_order(view, run, visit_count):
+    sweep.MAX_REGION_RUN_LENGTH = int(run.order.partition("=")[2] or DEFAULT_REGION_RUN_LENGTH)
     seed, diff_bytes = str(run.seed).encode(), 500_000
     state = repair_walk(WalkState(), view, 0, "sweep", diff_bytes, seed, False)
     sites = []
@@ -150,7 +154,7 @@ def measure_run(job):
 
 def parse_arm(arm, seeds):
     optimizer, order, rates, ratios = [*arm.split(":"), str(FINE_GRID_RATIO)][:4]
-    if optimizer not in ("adamw", "gram", "grid") or order not in ("sweep", "shuffled"):
+    if not re.fullmatch(r"(adamw|gram|grid):(shuffled|sweep(=\d+)?)", f"{optimizer}:{order}"):
         raise SystemExit(f"arm {arm} has an unknown optimizer or order")
     return [
         Run(optimizer, order, float(rate), float(ratio), seed)

@@ -9,6 +9,7 @@ from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import create_batch, create_step_batches, select_window
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.replay import load_model, replay_visit
+from parallax_walk.training.rounding import round_update
 from parallax_walk.training.tokenizer import ByteTokenizer
 from parallax_walk.training.visit import VisitState, compute_gradients, compute_loss_sum
 from parallax_walk.training.worker_channel import describe_exception
@@ -31,17 +32,34 @@ def test_small_learning_rate_refines_the_grid_beyond_int16():
     assert replay_visit(weights, MODEL, SETTINGS, NOTES, 2, 8, 4).values.dtype == np.int16
 
 
-def test_gram_step_is_the_whitened_gradient():
+def test_gram_step_is_the_whitened_gradient_with_normalized_columns():
     model = load_model(MODEL)
     model.flat_weights.zero_()
     torch.manual_seed(0)
     for index, factor in enumerate(model.factors):
         factor.grad = torch.randn_like(factor) * 10.0 ** (index % 9 - 6)
+    gradients = [factor.grad.clone() for factor in model.factors]
     GramOptimizer(model, 0.1).apply_gradients()
-    for factor in model.factors:
-        left, _, right = torch.linalg.svd(factor.grad, full_matrices=False)
-        expected = -0.1 * max(factor.shape) ** 0.5 * left @ right
-        torch.testing.assert_close(factor.data, expected, atol=1e-3, rtol=1e-2)
+    for tensor, factor, gradient in zip(MODEL.tensors, model.factors, gradients, strict=True):
+        left, _, right = torch.linalg.svd(gradient, full_matrices=False)
+        direction = torch.nn.functional.normalize(left @ right, dim=1 - tensor.is_down_projection)
+        expected = -0.1 * MODEL.rank**0.5 * direction
+        torch.testing.assert_close(factor.data, expected, atol=1e-3, rtol=2e-2)
+
+
+@pytest.mark.parametrize("deviation", [0.1, 0.4, 3.0])
+def test_rounding_keeps_the_length_of_small_and_large_updates(deviation):
+    torch.manual_seed(0)
+    parent = torch.randint(-500, 500, (300_000,), dtype=torch.int16)
+    update = torch.randn(len(parent)) * deviation
+    rounded = (torch.from_numpy(round_update(parent + update, parent, 10)) - parent).float()
+    assert rounded.dot(update) / update.dot(update) == pytest.approx(1, abs=0.15)
+    assert (rounded - update).abs().max() < 1
+
+
+def test_rounding_leaves_unchanged_weights_alone():
+    parent = torch.arange(-5000, 5000, dtype=torch.int16)
+    assert round_update(parent * 0.003 / 0.003, parent, 1).tolist() == parent.tolist()
 
 
 def test_gradient_accumulation_equals_a_larger_batch():

@@ -75,7 +75,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: float = 1e-3
     # The grid step, in units of learning_rate * sqrt(steps_per_visit). A higher value gives
     # smaller diffs and more rounding error: see journal/update-rounding.md.
-    grid_ratio: float = 1.5
+    grid_ratio: float = 3.0
     warmup_steps: int = 0
     # Cosine decay to final_learning_rate_ratio over this many steps after the warmup. 0 keeps
     # the rate constant, which suits a walk with no planned end.

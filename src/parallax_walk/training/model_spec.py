@@ -91,7 +91,7 @@ def create_tiny_training_settings(adapter_mb: float, visit_s: float) -> Training
         steps_per_visit=step_count,
         batch_size=batch_size,
         sequence_length=sequence_length,
-        learning_rate=round(3e-3 / math.sqrt(max(1.0, adapter_mb)), 5),
+        learning_rate=round(1.5e-3 / max(1.0, adapter_mb) ** 0.25, 5),
     )
 
 

@@ -13,13 +13,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.optimizer import GramOptimizer
-
-# Rounding works on slices of this length, which stay in the CPU cache.
-_CPU_SLICE_LENGTH = 1 << 17
-_GPU_SLICE_LENGTH = 1 << 24
-_INT16_LIMIT = 2**15 - 1
-# float32 represents every grid point below this value.
-_VALUE_LIMIT = 2**24
+from parallax_walk.training.rounding import round_update
 
 
 def compute_loss_sum(model: AdapterModel, batch: Batch) -> torch.Tensor:
@@ -92,30 +86,9 @@ class VisitState:
     def round_weights(self) -> IntegerArray:
         """Return the new grid values. Raise WorkerError for a non-finite or oversized update."""
         self._model.clear_gradients()
-        weights = self._model.flat_weights
-        slice_length = _CPU_SLICE_LENGTH if weights.device.type == "cpu" else _GPU_SLICE_LENGTH
-        squared_norm = torch.zeros((), device=weights.device)
-        for points, parent in zip(
-            weights.split(slice_length), self._parent.split(slice_length), strict=True
-        ):
-            update = points.div_(self.grid_step) - parent
-            squared_norm += update.dot(update)
-            points.round_()
-        update_size = math.sqrt(squared_norm.item() / len(weights)) * self.grid_step
         # Step t of the optimizer has a root mean square of at most sqrt(t) * learning_rate.
-        limit = 2 * self._learning_rate * self.step_count**1.5
-        if not update_size <= limit:
-            raise WorkerError(
-                f"the update is refused: its root mean square is {update_size:.3g}, "
-                f"and the limit is {limit:.3g}"
-            )
-        magnitude = max(bound.abs().item() for bound in weights.aminmax())
-        if magnitude >= _VALUE_LIMIT:
-            raise WorkerError(
-                f"a weight is {magnitude:.3g} grid steps from zero, and the limit is "
-                f"{_VALUE_LIMIT}; raise training.learning_rate"
-            )
-        return weights.to(torch.int16 if magnitude <= _INT16_LIMIT else torch.int32).cpu().numpy()
+        max_size = 2 * self._learning_rate * self.step_count**1.5 / self.grid_step
+        return round_update(self._model.flat_weights.div_(self.grid_step), self._parent, max_size)
 
 
 def warm_up_training(model: AdapterModel, settings: TrainingSettings) -> float:
