@@ -90,6 +90,7 @@ class AsyncioHost:
         return verify_manifest(signed_manifest, self._ca_certificate_pem)
 
     def apply_manifest(self, manifest: Manifest) -> None:
+        self.trainer.update_settings(manifest.training)
         self.call_later(0, lambda: self.links.update_manifest(manifest))
 
     def create_initial_weights(self, manifest: Manifest) -> Weights:
