@@ -88,7 +88,9 @@ class Replica:
             return
         records = self._find_committed_records(anchor)
         # An audit needs the certificate of a record that closes a term. The ledger sync brings it.
-        self.add_rows([LedgerRow(record, None) for record in records if not record.closes_term])
+        # A record that a recovery adopts may have no certificate on any site.
+        is_recovery = anchor.kind is Kind.RECOVER
+        self.add_rows([LedgerRow(r, None) for r in records if is_recovery or not r.closes_term])
         self.add_rows([LedgerRow(anchor, committed.certificate)])
         self.state = learn_commit(self.state, committed)
         self.committed = committed
