@@ -115,6 +115,13 @@ def test_recovery_record_needs_its_manifest_or_a_signed_descendant(ledger):
     assert "slot 13" in audit_rows(ledger.rows, [first]).errors[0]
 
 
+def test_recovery_may_adopt_an_uncertified_term_change(ledger):
+    ledger.append_row(Kind.UPDATE, next_acceptors=ledger.manifest.genesis.child_acceptors)
+    ledger.append_row(Kind.UPDATE)
+    report = audit_rows(ledger.rows, [ledger.append_recovery(1)])
+    assert (report.errors, report.verified_row_count) == ([], 14)
+
+
 def test_command_audits_an_open_state_directory_and_finds_corruption(ledger):
     state_directory = ledger.directory / "sites/s0/state"
     with closing(StateDirectory(state_directory)) as store:

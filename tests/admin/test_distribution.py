@@ -36,6 +36,13 @@ def test_push_refuses_removals_that_can_break_the_quorum(authority):
             check_push_safety(current, manifest, RUNNING, sites)
 
 
+def test_push_refuses_any_removal_from_four_acceptors_even_while_paused(authority):
+    current = authority.load_manifest()
+    status = SimpleNamespace(pause_reason="paused", acceptors=RUNNING.acceptors[:4])
+    with pytest.raises(ConfigurationError, match="can lose only 0"):
+        check_push_safety(current, changes.remove_site(current, "s1"), status, list_sites())
+
+
 def test_push_refuses_to_fence_a_running_walk(authority):
     current = authority.load_manifest()
     with pytest.raises(ConfigurationError, match="making progress"):

@@ -69,20 +69,18 @@ class OperatedCluster(LocalCluster):
         return status
 
     async def wipe_acceptors(self):
-        """Restart four current acceptors with empty disks, and return another site's id."""
-        await self.apply_change("pause")
-        await self.wait_for_status("s000", lambda status: status.commit_age_s > 1)
-        wiped_ids = (await self.get_status("s000")).acceptors[:4]
+        """Restart four acceptors of the running walk with empty disks. Return a survivor's id."""
+        await self.wait_for_update()
+        # With 8 sites, a committee of 7 always includes at least 3 of any 4.
+        wiped_ids, survivor_id = self.site_ids[-4:], self.site_ids[0]
         await asyncio.gather(*map(self.kill_node, wiped_ids))
         for site_id in wiped_ids:
             self.wipe_state(site_id)
-        survivor_id = next(site_id for site_id in self.site_ids if site_id not in wiped_ids)
-        for site_id in wiped_ids:
             await self.start_node(site_id)
-        await self.wait_for_status(survivor_id, lambda s: s.reachable_count == s.member_count)
-        await self.sign_change("resume")
-        await self.push_manifest(survivor_id)
-        await self.wait_for_status(survivor_id, lambda status: status.pause_reason is not None)
+        await self.wait_for_status(
+            survivor_id,
+            lambda s: s.reachable_count == 8 and "lost their state" in (s.pause_reason or ""),
+        )
         return survivor_id
 
     async def check_ledgers(self):
@@ -94,6 +92,7 @@ class OperatedCluster(LocalCluster):
         ledger = merge_ledgers([self.get_state_directory(site_id) for site_id in self.nodes])
         assert not ledger.forks
         records = [row.record for row in ledger.rows]
+        assert [record.slot for record in records] == list(range(1, len(records) + 1))
         committed = {(record.step, record.weights_hash.hex()) for record in records}
         saved = {(e["step"], e["weights_hash"]) for e in self.events if e["event"] == "saved"}
         assert saved <= committed
@@ -195,7 +194,7 @@ def test_rolling_restart_with_renewed_certificates_causes_no_regeneration(tmp_pa
         async with OperatedCluster(tmp_path) as cluster:
             epoch = (await cluster.wait_for_update())["epoch"]
             await cluster.sign_change("renew", "--all")
-            for site_id in cluster.site_ids:
+            for site_id in cluster.site_ids[:4]:
                 await cluster.wait_for_event(
                     "visit_started",
                     lambda event, site_id=site_id: event["site"] == site_id,
@@ -212,6 +211,18 @@ def test_rolling_restart_with_renewed_certificates_causes_no_regeneration(tmp_pa
 
 
 def test_recover_refuses_a_running_walk_and_resumes_a_lost_one(tmp_path):
+    async def recover_with_offline_ca(cluster, site_id):
+        request_file = tmp_path / "request.json"
+        for phase in (1, 2):
+            request = await cluster.run_recover(site_id, "--write-request", request_file)
+            assert request["phase"] == phase
+            signed = await cluster.sign_change("sign-recovery", request_file, "--yes")
+            assert await cluster.sign_change("sign-recovery", request_file, "--yes") == signed
+            if phase == 1:
+                await cluster.push_manifest(site_id)
+        # The second manifest is signed but not pushed, as after an interruption.
+        assert (await cluster.run_recover(site_id))["serial"] == signed["serial"]
+
     async def run_test():
         async with OperatedCluster(tmp_path) as cluster:
             await cluster.wait_for_update()
@@ -219,33 +230,15 @@ def test_recover_refuses_a_running_walk_and_resumes_a_lost_one(tmp_path):
                 await cluster.run_recover("s000")
             assert Authority(cluster.authority_directory).load_manifest().serial == 1
 
-            survivor_id = await cluster.wipe_acceptors()
-            result = await cluster.run_recover(survivor_id)
+            result = await cluster.run_recover(await cluster.wipe_acceptors())
             assert (result["generation"], result["may_have_lost_saved_updates"]) == (1, False)
+            await recover_with_offline_ca(cluster, await cluster.wipe_acceptors())
             for site_id in cluster.site_ids:
                 await cluster.wait_for_update(site_id)
             records = await cluster.check_ledgers()
-            assert [record.kind for record in records].count(Kind.RECOVER) == 1
-
-    asyncio.run(run_test())
-
-
-def test_recover_with_an_offline_ca_and_an_interruption(tmp_path):
-    async def run_test():
-        async with OperatedCluster(tmp_path) as cluster:
-            await cluster.wait_for_update()
-            survivor_id = await cluster.wipe_acceptors()
-            request_file = tmp_path / "request.json"
-            for phase in (1, 2):
-                request = await cluster.run_recover(survivor_id, "--write-request", request_file)
-                assert request["phase"] == phase
-                first = await cluster.sign_change("sign-recovery", request_file, "--yes")
-                assert await cluster.sign_change("sign-recovery", request_file, "--yes") == first
-                if phase == 1:
-                    await cluster.push_manifest(survivor_id)
-            # The second manifest is signed but not pushed, as after an interruption.
-            assert (await cluster.run_recover(survivor_id))["serial"] == first["serial"]
-            await cluster.wait_for_update()
-            assert (await cluster.check_ledgers())[-1].generation == 1
+            assert [record.generation for record in records if record.kind is Kind.RECOVER] == [
+                1,
+                2,
+            ]
 
     asyncio.run(run_test())

@@ -75,7 +75,8 @@ class _Auditor:
             if manifest.recovery is not None
         }
         self._parent = newest.genesis
-        self._is_parent_certified = True
+        # Slots since the last certificate that close a term. Only a recovery may adopt them.
+        self._uncertified_closing_slots: list[int] = []
         # Recovery records that no stored manifest signs, and no signed descendant covers yet.
         self._unsigned_recoveries: list[Record] = []
         for manifest in manifests:
@@ -105,30 +106,34 @@ class _Auditor:
         report.epoch, report.step = record.epoch, record.step
         is_recovery = record.kind is Kind.RECOVER
         is_certified = self._check_recovery(record) if is_recovery else self._check_certificate(row)
+        if is_recovery:
+            self._uncertified_closing_slots.clear()
+        elif is_certified:
+            self._report_uncertified_closings()
+        elif record.closes_term:
+            self._uncertified_closing_slots.append(record.slot)
         if is_certified:
             report.verified_row_count += report.unverified_tail_count
             report.unverified_tail_count = 0
-        self._parent, self._is_parent_certified = record, is_certified or is_recovery
+        self._parent = record
 
     def check_segment_end(self) -> None:
-        self._check_parent_term()
+        self._report_uncertified_closings()
         for record in self._unsigned_recoveries:
             self.add_error(f"slot {record.slot}: no stored manifest signs this recovery record")
         self._unsigned_recoveries.clear()
 
     def _check_parent(self, record: Record) -> None:
-        # A recovery may adopt a record that its acceptors never certified.
-        if record.kind is not Kind.RECOVER:
-            self._check_parent_term()
         try:
             check_child(self._parent, record)
         except InvalidMessageError as error:
             self.add_error(str(error))
             self.report.unverified_tail_count = 0
 
-    def _check_parent_term(self) -> None:
-        if self._parent.closes_term and not self._is_parent_certified:
-            self.add_error(f"slot {self._parent.slot} closes its term without a valid certificate")
+    def _report_uncertified_closings(self) -> None:
+        for slot in self._uncertified_closing_slots:
+            self.add_error(f"slot {slot} closes its term without a valid certificate")
+        self._uncertified_closing_slots.clear()
 
     def _check_certificate(self, row: LedgerRow) -> bool:
         if row.certificate is None:

@@ -79,29 +79,27 @@ def check_push_safety(
     current: Manifest, manifest: Manifest, status: NodeStatus, sites: list[SiteStatus]
 ) -> None:
     """Raise ConfigurationError if installing `manifest` would stop a running walk."""
-    if status.pause_reason is not None:
-        return
-    if manifest.generation > current.generation:
+    if manifest.generation > current.generation and status.pause_reason is None:
         raise ConfigurationError(
             f"manifest {manifest.serial} stops generation {current.generation} for a recovery, "
             "but the walk is making progress; pass --force to stop it, then finish with "
             "`parallax recover`"
         )
-    excluded_ids = {
-        new.site_id
-        for old, new in zip(current.sites, manifest.sites, strict=False)
-        if new.removed and not old.removed
-    }
-    unreachable_ids = {site.site_id for site in sites if not site.is_reachable}
-    spare_count = len(status.acceptors) - get_quorum_size(len(status.acceptors))
-    spare_count -= len(unreachable_ids.intersection(status.acceptors) - excluded_ids)
+    reachable_ids = {site.site_id for site in sites if site.is_reachable}
+    removed_ids = reachable_ids & {site.site_id for site in manifest.sites if site.removed}
+    live_acceptor_count = len(reachable_ids.intersection(status.acceptors))
+    spare_count = max(0, live_acceptor_count - get_quorum_size(len(status.acceptors)))
     # Acceptors rotate, so any removed site may be one by the time that the manifest arrives.
-    if len(excluded_ids - unreachable_ids) > max(1, spare_count):
+    if len(removed_ids) > spare_count:
+        remedy = (
+            "push the files in the authority's manifests directory one at a time"
+            if spare_count
+            else "first start the sites that are down; a consortium of 4 sites has none to spare"
+        )
         raise ConfigurationError(
-            f"manifest {manifest.serial} removes {', '.join(sorted(excluded_ids))} at once, which "
-            f"can leave the acceptors without a quorum; push manifests {current.serial + 1} to "
-            f"{manifest.serial} from the authority's manifests directory one at a time, "
-            "or pass --force"
+            f"manifest {manifest.serial} removes {', '.join(sorted(removed_ids))}, but the "
+            f"acceptors can lose only {spare_count} and keep their quorum; {remedy}. After "
+            "--force, the walk may need `parallax recover`"
         )
 
 
