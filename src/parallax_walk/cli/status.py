@@ -38,7 +38,7 @@ def format_status(status: NodeStatus) -> str:
         "ledger": f"slot {status.slot}, epoch {status.epoch}, generation {status.generation}",
         "last commit": f"learned {status.commit_age_s:.1f} s ago",
         "holder": status.holder or "none",
-        "next sites": ", ".join(status.route[:5]),
+        "next sites": ", ".join(site for site in status.route[:6] if site != status.holder),
         "acceptors": format_sites(status.acceptors),
         "reachable": f"{status.reachable_count} of {status.member_count} sites",
         "neighbors": f"{len(status.live_neighbors)} of {neighbor_count} connected",

@@ -110,6 +110,9 @@ class LedgerSummarizer:
         self._walk_time_ms = time_ms = record.walk_time_ms
         if record.kind == Kind.UPDATE and record.visit:
             loss = record.visit.held_out_loss
+            # With differential privacy, most visits report no loss.
+            if loss is None and record.author in self._last_visits:
+                loss = self._last_visits[record.author].held_out_loss
             self._last_visits[record.author] = LastVisit(record.step, time_ms, loss)
         elif record.kind != Kind.SKIP:
             event = LedgerEvent(record.kind, record.step, record.epoch, record.author, time_ms)
