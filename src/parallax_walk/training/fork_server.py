@@ -46,7 +46,7 @@ def run_fork_server(
 
     with _create_listener(socket_path) as listener:
         try:
-            while parent not in select.select([parent, listener], [], [])[0]:
+            while parent not in select.select([parent, listener.fileno()], [], [])[0]:
                 connection, _ = listener.accept()
                 with connection:
                     if _fork_worker():

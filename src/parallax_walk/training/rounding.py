@@ -27,14 +27,18 @@ def round_update(points: torch.Tensor, parent: torch.Tensor, max_size: float) ->
     # Multiples of the golden ratio spread evenly over any tensor layout.
     positions = np.arange(_SAMPLE_SIZE) * ((math.sqrt(5) - 1) / 2) % 1 * len(points)
     indices = torch.from_numpy(positions.astype(np.int64)).to(points.device)
-    threshold = _select_threshold((points[indices] - parent[indices]).abs().cpu())
+    magnitudes = (points[indices] - parent[indices]).abs_().nan_to_num_(0, 0).cpu()
+    threshold = _select_threshold(magnitudes)
+    # Changes too rare to be in the sample are clamped: listing them slows the codec by a half.
+    limit = max(1.0, (magnitudes.max() + (1 - threshold)).floor().item())
     length = _CPU_SLICE_LENGTH if points.device.type == "cpu" else _GPU_SLICE_LENGTH
     squared_norm = torch.zeros((), device=points.device)
     for update, origin in zip(points.split(length), parent.split(length), strict=True):
         origin = origin.float()
         update.sub_(origin)
         squared_norm += update.dot(update)
-        update.add_(update.sign(), alpha=1 - threshold).trunc_().add_(origin)
+        update.add_(update.sign(), alpha=1 - threshold).trunc_()
+        update.clamp_(-limit, limit).add_(origin)
     size = math.sqrt(squared_norm.item() / len(points))
     if not size <= max_size:
         raise WorkerError(
@@ -56,7 +60,7 @@ def _select_threshold(magnitudes: torch.Tensor) -> float:
     At that threshold, the projection of the rounded update on the exact one has its full length.
     A fixed threshold of 0.5 would erase the update of a visit that was cut short.
     """
-    fractions, order = magnitudes.nan_to_num_(0, 0).frac().sort(descending=True, stable=True)
+    fractions, order = magnitudes.frac().sort(descending=True, stable=True)
     gains = magnitudes[order].cumsum(0)
     index = torch.searchsorted(gains, fractions.dot(magnitudes[order])).clamp(max=len(gains) - 1)
     return max(_MIN_THRESHOLD, fractions[index].item())
