@@ -1,0 +1,60 @@
+import msgspec
+import pytest
+
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.overlay.paths import PathTree
+from parallax_walk.overlay.router import Router, create_tree
+from parallax_walk.overlay.topology import Advertisement, Topology
+from parallax_walk.walk.view import Edge, NetworkView
+
+# Site 0 reaches site 3 through site 1 (short and slow) or site 2 (long and fast).
+LINKS = [(0, 1, 0.001, 1e6), (1, 3, 0.001, 1e6), (0, 2, 0.02, 1e8), (2, 3, 0.02, 1e8)]
+SITES = frozenset(range(4))
+
+
+def create_view():
+    edges = [[] for _ in SITES]
+    for a, b, delay_s, rate in LINKS:
+        edges[a].append(Edge(b, delay_s, rate))
+        edges[b].append(Edge(a, delay_s, rate))
+    return NetworkView(("r",) * 4, (1e8, 1e6, 1e8, 1e8), edges, SITES, SITES, SITES, SITES)
+
+
+def create_advertisement(site, neighbors, sequence=1):
+    return Advertisement(site, sequence, 1, 1, (0, 0), neighbors)
+
+
+def test_path_depends_on_the_message_size():
+    assert PathTree(create_view(), 0, 100, None).get_path(3) == (1, 3)
+    assert PathTree(create_view(), 0, 10**6, None).get_path(3) == (2, 3)
+
+
+def test_link_is_live_only_while_both_ends_advertise_it():
+    topology = Topology(0, create_view())
+    for site, neighbors in enumerate([(1,), (0, 3), (0, 3), (1,)]):
+        topology.merge(create_advertisement(site, neighbors))
+    assert topology.get_view().reachable == {0, 1, 3}
+    assert topology.merge(create_advertisement(1, (0,), sequence=2))
+    assert not topology.merge(create_advertisement(1, (0, 3), sequence=1))
+    assert topology.get_view().reachable == {0, 1}
+
+
+def test_multicast_crosses_each_link_once_at_its_most_urgent_priority():
+    frames, crossings, deliveries = [], [], []
+    routers = [Router(site, lambda *frame: frames.append(frame)) for site in range(5)]
+    (branch,) = create_tree([((1, 2, 3), 9), ((1, 4), 2), ((1, 2), 5)])
+    routers[0].send(branch, b"diff", is_control=False)
+    while frames:
+        site, frame, priority = frames.pop(0)
+        crossings.append((site, priority))
+        if delivery := routers[site].receive_frame(frame):
+            deliveries.append((site, delivery[0], bytes(delivery[1])))
+    assert crossings == [(1, 2), (2, 5), (4, 2), (3, 9)]
+    assert deliveries == [(2, 0, b"diff"), (4, 0, b"diff"), (3, 0, b"diff")]
+
+
+def test_deeply_nested_route_is_rejected():
+    branch = msgspec.msgpack.encode([1, 1, False, []])[:-1] + b"\x91"
+    frame = b"\x95\x00\xc2\xc2\x91" + branch * 100_000
+    with pytest.raises(InvalidMessageError):
+        Router(0, lambda *frame: None).receive_frame(frame)

@@ -1,0 +1,126 @@
+from itertools import combinations
+
+import pytest
+
+from parallax_walk.protocol.acceptor import (
+    AcceptorState,
+    accept_proposal,
+    learn_commit,
+    promise_ballot,
+)
+from parallax_walk.protocol.candidate import create_ballot, has_quorum, select_chain
+from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.read_index import is_published_step_confirmed
+from parallax_walk.protocol.records import (
+    INITIAL_BALLOT,
+    Holder,
+    Kind,
+    Version,
+    Voter,
+    get_quorum_size,
+)
+from tests.protocol.chains import (
+    FIRST_BALLOT,
+    NEXT_VOTERS,
+    SECOND_BALLOT,
+    VOTERS,
+    append_record,
+    commit_entry,
+    create_started_chain,
+)
+
+
+def create_state(chain, ballot=FIRST_BALLOT):
+    return AcceptorState(chain, ballot, ballot)
+
+
+@pytest.mark.parametrize("acceptor_count", range(3, 12))
+def test_two_quorums_share_three_acceptors(acceptor_count):
+    quorum_size = get_quorum_size(acceptor_count)
+    assert 2 * quorum_size - acceptor_count in (3, 4)
+
+
+def test_wiped_store_does_not_count_toward_a_quorum():
+    anchor = create_started_chain().anchor
+    assert has_quorum(anchor, VOTERS[:5])
+    assert not has_quorum(anchor, [*VOTERS[:4], Voter(4, 999)])
+
+
+def test_promise_fences_the_holder():
+    chain = create_started_chain(1)
+    state = promise_ballot(create_state(chain.get_prefix(1)), SECOND_BALLOT)
+    assert accept_proposal(state, Proposal(FIRST_BALLOT, chain), 1) is None
+    assert promise_ballot(state, FIRST_BALLOT) is None
+
+
+def test_delayed_proposal_does_not_shorten_the_accepted_chain():
+    chain = create_started_chain(3)
+    state = create_state(chain)
+    assert accept_proposal(state, Proposal(FIRST_BALLOT, chain.get_prefix(2)), 1) is state
+
+
+def test_new_ballot_is_accepted_only_with_its_regenerate_record():
+    chain = append_record(create_started_chain(2), Kind.REGENERATE, ballot=SECOND_BALLOT)
+    state, proposal = create_state(chain.get_prefix(3)), Proposal(SECOND_BALLOT, chain)
+    assert accept_proposal(state, proposal, 1) is None
+    assert accept_proposal(state, proposal, 3).chain == chain
+
+
+def test_next_term_gets_no_vote_before_the_closing_record_commits():
+    chain = append_record(append_record(create_started_chain(), next_acceptors=NEXT_VOTERS))
+    state, proposal = create_state(chain.get_prefix(1)), Proposal(FIRST_BALLOT, chain)
+    assert accept_proposal(state, proposal, 2) is None
+    committed = commit_entry(chain, 1)
+    state = learn_commit(promise_ballot(state, SECOND_BALLOT), committed)
+    assert state.promised_ballot == INITIAL_BALLOT
+    assert accept_proposal(state, proposal.rebase(committed), 1).chain.tail == chain.tail
+
+
+def test_commit_keeps_the_promise_and_the_accepted_descendants():
+    chain = create_started_chain(3)
+    state = learn_commit(AcceptorState(chain, SECOND_BALLOT, FIRST_BALLOT), commit_entry(chain, 1))
+    assert state.promised_ballot == SECOND_BALLOT
+    assert state.chain.entries == chain.entries[1:]
+
+
+def test_commit_discards_a_conflicting_accepted_chain():
+    base = create_started_chain()
+    committed = commit_entry(append_record(base, Kind.REGENERATE, ballot=SECOND_BALLOT))
+    state = learn_commit(create_state(create_started_chain(3)), committed)
+    assert state == create_state(committed, SECOND_BALLOT)
+
+
+def test_every_quorum_finds_a_committed_record_despite_two_rollbacks():
+    chain = create_started_chain(2)
+    empty = create_state(chain.get_prefix(1))
+    # Five acceptors voted, and two of them were then restored from a backup.
+    states = {voter: create_state(chain) if voter.site < 3 else empty for voter in VOTERS}
+    for quorum in combinations(VOTERS, 5):
+        assert select_chain(empty.chain, {voter: states[voter] for voter in quorum}) == chain
+
+
+def test_higher_ballot_outranks_a_longer_chain():
+    base = create_started_chain()
+    regenerated = append_record(base, Kind.REGENERATE, ballot=SECOND_BALLOT)
+    promises = {
+        VOTERS[0]: create_state(create_started_chain(5)),
+        VOTERS[1]: create_state(regenerated, SECOND_BALLOT),
+    }
+    assert select_chain(base, promises) == regenerated
+
+
+def test_restored_candidate_never_reuses_a_ballot():
+    before, after = (create_ballot(Holder(3, boot_id), [FIRST_BALLOT]) for boot_id in (1, 2))
+    assert before != after
+    assert min(before, after) > FIRST_BALLOT
+
+
+@pytest.mark.parametrize(
+    "changes", [{"published": Version(1, b"", 0)}, {"next_acceptors": NEXT_VOTERS}]
+)
+def test_read_is_not_confirmed_by_acceptors_that_may_know_a_newer_version(changes):
+    committed = create_started_chain()
+    replies = dict.fromkeys(VOTERS[:5], append_record(committed))
+    assert is_published_step_confirmed(committed, replies)
+    replies[VOTERS[0]] = append_record(committed, **changes)
+    assert not is_published_step_confirmed(committed, replies)

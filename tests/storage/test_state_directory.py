@@ -1,0 +1,85 @@
+import sqlite3
+import stat
+from contextlib import closing
+
+import msgspec
+import pytest
+
+from parallax_walk.errors import ConfigurationError, StorageError
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.ledger_reader import read_ledger
+from parallax_walk.storage.state_directory import StateDirectory, ensure_store_id
+from tests.protocol.chains import create_started_chain
+
+ROWS = [LedgerRow(entry.record, None) for entry in create_started_chain(9).entries]
+
+
+def list_slots(path):
+    return [row.record.slot for row in read_ledger(path)]
+
+
+def execute_sql(path, statement):
+    with closing(sqlite3.connect(path / "state.db")) as database, database:
+        database.execute(statement)
+
+
+def test_state_survives_reopening_and_is_private(tmp_path):
+    with closing(StateDirectory(tmp_path)) as store:
+        store.write_batch({"key": b"value"}, ROWS)
+        store.write_blob("blob", b"weights")
+        store_id = store.store_id
+    with closing(StateDirectory(tmp_path)) as store:
+        assert (store.store_id, store.read_value("key")) == (store_id, b"value")
+        assert (store.read_blob("blob"), store.read_rows(1, 100)) == (b"weights", ROWS)
+        assert not any(stat.S_IMODE(path.stat().st_mode) & 0o077 for path in tmp_path.rglob("*"))
+
+
+def test_second_opener_is_refused(tmp_path):
+    with closing(StateDirectory(tmp_path)), pytest.raises(StorageError, match="in use"):
+        StateDirectory(tmp_path)
+
+
+def test_ledger_end_stops_at_a_gap(tmp_path):
+    with closing(StateDirectory(tmp_path)) as store:
+        assert store.write_batch({}, ROWS[:2] + ROWS[4:6] + ROWS[8:]) == 2
+        assert store.write_batch({}, ROWS[2:4]) == 6
+        assert store.skip_ledger_gap(8) == 10
+
+
+def test_retention_bounds_the_ledger(tmp_path):
+    with closing(StateDirectory(tmp_path, ledger_retention_slots=3)) as store:
+        for row in ROWS:
+            store.write_batch({}, [row])
+        assert list_slots(tmp_path) == [7, 8, 9, 10]
+
+
+def test_recovery_replaces_rows_of_older_generations(tmp_path):
+    recovery = LedgerRow(msgspec.structs.replace(ROWS[4].record, generation=1), None)
+    with closing(StateDirectory(tmp_path)) as store:
+        store.write_batch({}, ROWS)
+        store.write_batch({}, [recovery])
+        assert store.truncate_ledger(5, 1) == 5
+        assert store.read_rows(1, 100) == [*ROWS[:4], recovery]
+
+
+@pytest.mark.parametrize("damage", ["value", "header"])
+def test_damaged_database_is_kept_aside_and_the_site_gets_a_new_store_id(tmp_path, damage):
+    with closing(StateDirectory(tmp_path)) as store:
+        store.write_batch({"key": b"value"}, [])
+        old_store_id = store.store_id
+    if damage == "value":
+        execute_sql(tmp_path, "UPDATE state SET value = x'00'")
+    else:
+        (tmp_path / "state.db").write_bytes(b"x" * 8192)
+    with closing(StateDirectory(tmp_path)) as store:
+        assert store.store_id != old_store_id
+        assert store.read_value("key") is None
+    assert len(list(tmp_path.glob("corrupt-*/state.db"))) == 1
+
+
+def test_newer_format_is_refused_and_left_alone(tmp_path):
+    ensure_store_id(tmp_path)
+    execute_sql(tmp_path, "PRAGMA user_version = 99")
+    with pytest.raises(ConfigurationError, match="format 99"):
+        StateDirectory(tmp_path)
+    assert not list(tmp_path.glob("corrupt-*"))
