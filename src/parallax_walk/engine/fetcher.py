@@ -85,10 +85,10 @@ class Fetcher:
         if fetch.is_busy or now < fetch.retry_at or self._is_request_alive(fetch, lineage):
             return None
         stored_hash = next((item for item in lineage if item in self._files), None)
-        genesis_hash = self._context.manifest.genesis.weights_hash
+        is_genesis = lineage[-1] == self._context.manifest.genesis.weights_hash
         if stored_hash is not None:
             self._files.load(stored_hash, self._start_job(fetch, priority))
-        elif lineage[-1] == genesis_hash and self._can_create_initial_weights:
+        elif is_genesis and priority < PUBLICATION_PRIORITY and self._can_create_initial_weights:
             self._context.host.run_compute(
                 self._create_initial_weights, self._start_job(fetch, priority)
             )

@@ -50,6 +50,7 @@ class Follower:
         if tail.hash == self._upcoming_hash:
             priorities.append(TOKEN_PRIORITY + self._distance)
         is_acceptor = voter in tail.child_acceptors or voter in chain.anchor.child_acceptors
+        self._weights.cache.is_acceptor = is_acceptor
         if is_acceptor and self._replica.is_caught_up:
             priorities.append(ACCEPTOR_PRIORITY)
             self._store_weights(chain)

@@ -8,6 +8,8 @@ from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
 from parallax_walk.engine.neighbors import Neighbors
 from parallax_walk.engine.publisher import Publisher
 from parallax_walk.engine.replica import Replica
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol.records import Record
 
 ROUTINE_INTERVAL_S = 2.0
 UNCHANGED_INTERVAL_S = 6.0
@@ -30,7 +32,7 @@ class Gossip:
         self._neighbors = neighbors
         self._link_state = link_state
         self._get_signed_manifest = get_signed_manifest
-        self._sent_at = self._checked_at = float("-inf")
+        self._sent_at = self._checked_at = self._learned_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
         self._manifest_sent_at: dict[int, float] = {}
@@ -49,15 +51,17 @@ class Gossip:
         self._context.network.send_to_neighbors(neighbors, status)
 
     def poll(self) -> None:
-        context, replica, anchor = self._context, self._replica, self._replica.anchor
+        context, replica, now = self._context, self._replica, self._context.get_time()
+        if now - self._learned_at >= ROUTINE_INTERVAL_S or not replica.is_caught_up:
+            self._learned_at = now
+            self._learn_newest_certificate()
+        anchor = replica.anchor
         if not replica.is_caught_up and self._has_caught_up():
             replica.is_caught_up = True
             context.log_event("caught_up", slot=anchor.slot)
             context.request_poll()
         urgent_state = (
-            anchor.staged.step,
-            anchor.published.step,
-            anchor.epoch,
+            _get_milestones(anchor),
             replica.is_caught_up or anchor.slot,
             context.manifest.serial,
             self._publisher.versions,
@@ -65,11 +69,22 @@ class Gossip:
         routine_state = (anchor.slot, replica.ledger_end)
         is_changed = routine_state != self._sent_routine_state
         interval_s = ROUTINE_INTERVAL_S if is_changed else UNCHANGED_INTERVAL_S
-        now = context.get_time()
         if urgent_state != self._sent_urgent_state or now - self._sent_at >= interval_s:
             self._sent_urgent_state, self._sent_routine_state = urgent_state, routine_state
             self._sent_at = now
             self.send_status(self._neighbors.list_live())
+
+    def _learn_newest_certificate(self) -> None:
+        """Verify one certificate per interval, instead of one per neighbor."""
+        statuses = self._neighbors.list_statuses()
+        if statuses:
+            neighbor, status = max(statuses, key=lambda item: item[1].committed.anchor.position)
+            if status.committed.anchor.position > self._replica.anchor.position:
+                try:
+                    self._replica.learn(status.committed)
+                except InvalidMessageError as error:
+                    self._neighbors.statuses[neighbor] = None
+                    self._context.log_event("message_rejected", neighbor=neighbor, cause=str(error))
 
     def _has_caught_up(self) -> bool:
         """Return whether this site knows as much as a caught-up neighbor, or as a majority."""
@@ -88,7 +103,13 @@ class Gossip:
 
     def _receive_status(self, origin: int, status: NeighborStatus) -> None:
         context, now = self._context, self._context.get_time()
-        self._replica.learn(status.committed)
+        if not status.committed.entries:
+            raise InvalidMessageError("a neighbor's status has no committed record")
+        is_urgent = _get_milestones(status.committed.anchor) != _get_milestones(
+            self._replica.anchor
+        )
+        if is_urgent or not self._replica.is_caught_up:
+            self._replica.learn(status.committed)
         if origin not in self._neighbors.statuses:
             return
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
@@ -113,3 +134,8 @@ class Gossip:
             self._manifest_sent_at[neighbor] = now
             message = ManifestUpdate(self._get_signed_manifest())
             self._context.network.send_to_neighbors([neighbor], message)
+
+
+def _get_milestones(record: Record) -> tuple[int, ...]:
+    """Return the fields whose changes spread at once instead of at the routine interval."""
+    return record.epoch, record.staged.step, record.published.step

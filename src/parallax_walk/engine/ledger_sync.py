@@ -9,7 +9,7 @@ from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
 
-REQUEST_INTERVAL_S = 2.0
+REQUEST_INTERVAL_S = 3.0
 MAX_ROW_COUNT = 256
 # After this long without progress, rows before a recovery record count as lost.
 RECOVERY_GAP_TIMEOUT_S = 30.0

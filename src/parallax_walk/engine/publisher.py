@@ -106,6 +106,7 @@ class Publisher:
                 continue
             if files.has_snapshot(version.weights_hash) and files.is_verified(version.weights_hash):
                 self._add_version(version)
+                self._weights.cache.discard_if_unused(version.weights_hash)
             elif entry := self.require_weights(version):
                 files.save(entry, as_snapshot=True)
 

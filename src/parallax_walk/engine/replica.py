@@ -14,7 +14,7 @@ from parallax_walk.protocol.verification import check_chain, verify_certificate
 from parallax_walk.storage.layout import ACCEPTOR_KEY
 
 # Changes that no reply depends on are written at most this often.
-LAZY_WRITE_INTERVAL_S = 2.0
+LAZY_WRITE_INTERVAL_S = 5.0
 WRITE_RETRY_INTERVAL_S = 1.0
 MAX_UNWRITTEN_ROW_COUNT = 4096
 

@@ -7,8 +7,9 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.errors import CorruptDataError
 
-MEMORY_BUDGET_BYTES = 48 << 20
-MIN_ENTRY_COUNT, MAX_ENTRY_COUNT = 2, 24
+# An acceptor keeps more versions, because other sites ask it for them.
+MEMORY_BUDGET_BYTES, ACCEPTOR_MEMORY_BUDGET_BYTES = 16 << 20, 64 << 20
+MIN_ENTRY_COUNT, MAX_ENTRY_COUNT = 3, 24
 IDLE_TIMEOUT_S = 5.0
 
 
@@ -44,6 +45,11 @@ class WeightCache:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._entries: dict[bytes, CachedWeights] = {}
+        self.is_acceptor = False
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._entries
 
     def __contains__(self, weights_hash: bytes) -> bool:
         return weights_hash in self._entries
@@ -61,10 +67,16 @@ class WeightCache:
     def add(self, entry: CachedWeights) -> None:
         self._entries.setdefault(entry.weights.weights_hash, entry)
         self.get(entry.weights.weights_hash)
-        capacity = MEMORY_BUDGET_BYTES // entry.weights.nbytes
+        budget = ACCEPTOR_MEMORY_BUDGET_BYTES if self.is_acceptor else MEMORY_BUDGET_BYTES
+        capacity = budget // entry.weights.nbytes
         while len(self._entries) > max(MIN_ENTRY_COUNT, min(capacity, MAX_ENTRY_COUNT)):
             del self._entries[next(iter(self._entries))]
         self._context.request_poll()
+
+    def discard_if_unused(self, weights_hash: bytes) -> None:
+        """Free the entry if it is the only one, as it is on a site that the token is far from."""
+        if not self.is_acceptor and list(self._entries) == [weights_hash]:
+            self._entries.clear()
 
     def poll(self) -> None:
         deadline = self._context.get_time() - IDLE_TIMEOUT_S

@@ -16,6 +16,7 @@ from parallax_walk.engine.site import Site
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.logs import configure_logging
+from parallax_walk.node.memory import configure_allocator, release_memory_when_idle
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.state_directory import StateDirectory
@@ -33,6 +34,7 @@ def run_node(config: NodeConfig) -> None:
     """Run one site until SIGTERM or SIGINT, then hand on its duties and return."""
     configure_logging(config.site_id)
     os.umask(0o077)
+    configure_allocator()
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     uvloop.run(_serve_until_stopped(config))
 
@@ -57,6 +59,8 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         for service in (host.trainer, host.links, api):
             stack.push_async_callback(service.close)
             await service.start()
+        release = asyncio.create_task(release_memory_when_idle(lambda: site.weights.cache.is_empty))
+        stack.callback(release.cancel)
         await stop_requested.wait()
         await _drain_site(site)
 
