@@ -43,4 +43,7 @@ genesis hashes. After a release, any change to `Record` needs a new format versi
   restored from an old backup could then sign past the current serial and silently undo a
   revocation or a removal. Nodes now refuse a manifest that drops either, or a key.
 - A removal closes the site's links at once. One manifest that removes three acceptors would stop
-  the walk until a recovery, so `push` limits the live sites removed at a time.
+  the walk until a recovery, so `push` limits the live sites removed at a time. Its first
+  version always allowed one removal, and skipped the check during a pause. On real clusters of 4,
+  5, 6 and 7 sites, one removal stalled the 4-site walk for good (a quorum is 4 of 4), so the limit is
+  now the number of spare acceptors, which can be zero.

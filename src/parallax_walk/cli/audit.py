@@ -13,7 +13,9 @@ if TYPE_CHECKING:
 
 
 def audit_ledger(
-    path: Annotated[Path, typer.Argument(exists=True, help="A node.toml or a state directory.")],
+    path: Annotated[
+        Path, typer.Argument(exists=True, help="A node.toml, its directory, or a state directory.")
+    ],
     ca_file: Annotated[
         Path | None,
         typer.Option(help="The consortium's CA. Default: from node.toml, or PATH/../ca.crt."),
@@ -24,6 +26,8 @@ def audit_ledger(
     from parallax_walk.admin.audit import audit_state_directory
     from parallax_walk.config.loading import load_node_config, read_text_file
 
+    if (path / "node.toml").exists():
+        path /= "node.toml"
     if path.is_dir():
         state_directory, manifest_files = path, []
         ca_file = ca_file or path.resolve().parent / "ca.crt"
