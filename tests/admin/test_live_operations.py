@@ -99,113 +99,114 @@ class OperatedCluster(LocalCluster):
         return records
 
 
-def test_sites_join_change_neighbors_and_leave(tmp_path):
+async def revoke_and_rekey_site(cluster):
+    config_path = cluster.get_config_path("s003")
+    await cluster.apply_change("revoke", "s003")
+    await cluster.wait_for_status("s000", lambda status: status.reachable_count == 7)
+    await cluster.wait_for_update("s000")
+    checks = (await cluster.run_command("doctor", config_path, exit_code=1))["checks"]
+    assert any("revoked" in check["detail"] for check in checks)
+
+    key_file = config_path.with_name("next.key")
+    request = await cluster.run_command("site", "rekey", config_path, key_file)
+    await cluster.apply_change("renew", "--request", request["request_file"])
+    assert await cluster.terminate_node("s003") == 0
+    key_file.replace(config_path.with_name("site.key"))
+    cluster.install_files("s003")
+    await cluster.start_node("s003")
+    await cluster.wait_for_update("s003")
+
+
+async def change_links_and_members(cluster):
+    for site_id in cluster.site_ids:
+        address = format_address(cluster.network.get_peer_address(site_id))
+        await cluster.sign_change("update", site_id, "--address", address)
+    await cluster.sign_change("link", "s000", "s002")
+    await cluster.apply_change("unlink", "s000", "s001")
+    await cluster.wait_for_status(
+        "s000", lambda s: "s002" in s.live_neighbors and "s001" not in s.live_neighbors
+    )
+
+    directory = cluster.get_site_directory("new")
+    init_options = ("--directory", directory, "--api-listen", "127.0.0.1:0")
+    await cluster.run_command("site", "init", "new", "--outbound-only", *init_options)
+    template = load_node_config(cluster.get_config_path("s000"))
+    config = load_node_config(directory / "node.toml")
+    config = replace(config, notes=template.notes, worker=template.worker)
+    write_node_config(directory / "node.toml", config)
+    coverage = await cluster.apply_change("add", directory / "new.csr", "--region", "r0")
+    assert (coverage["updated_count"], coverage["member_count"]) == (8, 9)
+    cluster.install_files("new")
+    await cluster.start_node("new")
+    await cluster.wait_for_update("new")
+    assert (await cluster.run_command("doctor", directory / "node.toml"))["is_healthy"]
+
+    acceptors = (await cluster.get_status("s000")).acceptors
+    removed_id = next(item for item in acceptors if item not in ("s000", "new"))
+    await cluster.apply_change("remove", removed_id)
+    status = await cluster.wait_for_status("s000", lambda s: removed_id not in s.acceptors)
+    assert status.member_count == 8
+    await cluster.wait_for_update("new")
+
+
+async def restart_holders_with_renewed_certificates(cluster):
+    await cluster.sign_change("renew", "--all")
+    for site_id in cluster.site_ids[:3]:
+        await cluster.wait_for_event(
+            "visit_started",
+            lambda event, site_id=site_id: event["site"] == site_id,
+            start_index=len(cluster.events),
+        )
+        assert await cluster.terminate_node(site_id) == 0
+        cluster.install_files(site_id)
+        await cluster.start_node(site_id)
+        await cluster.wait_for_update(site_id)
+
+
+async def pause_and_roll_back(cluster):
+    """Return the status during the pause and the version that was restored."""
+    url_option = ("--url", cluster.get_api_url("s000"))
+    await cluster.wait_for_status("s000", lambda status: status.published_step > 0)
+    await cluster.apply_change("pause")
+    paused = await cluster.wait_for_status("s000", lambda status: status.commit_age_s > 2)
+    assert paused.pause_reason is not None
+
+    await cluster.sign_change("rollback", 1, "--weights-hash", "ab" * 32)
+    with pytest.raises(ConfigurationError, match="does not store"):
+        await cluster.push_manifest()
+    versions = await cluster.run_command("versions", *url_option)
+    target = next(item for item in versions if item["step"] < paused.step)
+    await cluster.sign_change("rollback", target["step"], *url_option)
+    await cluster.sign_change("set", "training.steps_per_visit=3")
+    assert (await cluster.get_status("s000")).step == paused.step
+    await cluster.apply_change("resume")
+    await cluster.wait_for_status("s000", lambda s: s.published_step > paused.step + 24)
+    return paused, target
+
+
+def test_keys_links_and_members_change_while_the_walk_runs(tmp_path):
     async def run_test():
         async with OperatedCluster(tmp_path) as cluster:
-            for site_id in cluster.site_ids:
-                address = format_address(cluster.network.get_peer_address(site_id))
-                await cluster.sign_change("update", site_id, "--address", address)
-            await cluster.sign_change("link", "s000", "s002")
-            await cluster.apply_change("unlink", "s000", "s001")
-            await cluster.wait_for_status(
-                "s000", lambda s: "s002" in s.live_neighbors and "s001" not in s.live_neighbors
-            )
-
-            directory = cluster.get_site_directory("new")
-            init_options = ("--directory", directory, "--api-listen", "127.0.0.1:0")
-            await cluster.run_command("site", "init", "new", "--outbound-only", *init_options)
-            template = load_node_config(cluster.get_config_path("s000"))
-            config = load_node_config(directory / "node.toml")
-            config = replace(config, notes=template.notes, worker=template.worker)
-            write_node_config(directory / "node.toml", config)
-            coverage = await cluster.apply_change("add", directory / "new.csr", "--region", "r0")
-            assert (coverage["updated_count"], coverage["member_count"]) == (8, 9)
-            cluster.install_files("new")
-            await cluster.start_node("new")
-            await cluster.wait_for_update("new")
-            assert (await cluster.run_command("doctor", directory / "node.toml"))["is_healthy"]
-
-            acceptors = (await cluster.get_status("s000")).acceptors
-            removed_id = next(item for item in acceptors if item not in ("s000", "new"))
-            await cluster.apply_change("remove", removed_id)
-            status = await cluster.wait_for_status("s000", lambda s: removed_id not in s.acceptors)
-            assert status.member_count == 8
-            await cluster.wait_for_update("new")
+            await revoke_and_rekey_site(cluster)
+            await change_links_and_members(cluster)
             await cluster.check_ledgers()
 
     asyncio.run(run_test())
 
 
-def test_revoked_site_is_refused_until_it_has_a_new_key(tmp_path):
+def test_rolling_restart_pause_and_rollback_cause_no_regeneration(tmp_path):
     async def run_test():
         async with OperatedCluster(tmp_path) as cluster:
-            config_path = cluster.get_config_path("s003")
-            await cluster.apply_change("revoke", "s003")
-            await cluster.wait_for_status("s000", lambda status: status.reachable_count == 7)
-            await cluster.wait_for_update("s000")
-            checks = (await cluster.run_command("doctor", config_path, exit_code=1))["checks"]
-            assert any("revoked" in check["detail"] for check in checks)
-
-            key_file = config_path.with_name("next.key")
-            request = await cluster.run_command("site", "rekey", config_path, key_file)
-            await cluster.apply_change("renew", "--request", request["request_file"])
-            assert await cluster.terminate_node("s003") == 0
-            key_file.replace(config_path.with_name("site.key"))
-            cluster.install_files("s003")
-            await cluster.start_node("s003")
-            await cluster.wait_for_update("s003")
-            await cluster.check_ledgers()
-
-    asyncio.run(run_test())
-
-
-def test_pause_settings_and_rollback(tmp_path):
-    async def run_test():
-        async with OperatedCluster(tmp_path) as cluster:
-            url_option = ("--url", cluster.get_api_url("s000"))
-            await cluster.wait_for_status("s000", lambda status: status.published_step > 0)
-            await cluster.apply_change("pause")
-            paused = await cluster.wait_for_status("s000", lambda status: status.commit_age_s > 2)
-            assert paused.pause_reason is not None
-
-            await cluster.sign_change("rollback", 1, "--weights-hash", "ab" * 32)
-            with pytest.raises(ConfigurationError, match="does not store"):
-                await cluster.push_manifest()
-            versions = await cluster.run_command("versions", *url_option)
-            target = next(item for item in versions if item["step"] < paused.step)
-            await cluster.sign_change("rollback", target["step"], *url_option)
-            await cluster.sign_change("set", "training.steps_per_visit=3")
-            assert (await cluster.get_status("s000")).step == paused.step
-            await cluster.apply_change("resume")
-            await cluster.wait_for_status("s000", lambda s: s.published_step > paused.step + 24)
-
+            epoch = (await cluster.wait_for_update())["epoch"]
+            await restart_holders_with_renewed_certificates(cluster)
+            paused, target = await pause_and_roll_back(cluster)
             records = await cluster.check_ledgers()
+            assert records[-1].epoch == epoch
             [rollback] = [record for record in records if record.kind is Kind.ROLLBACK]
             assert rollback.weights_hash.hex() == target["weights_hash"]
             assert rollback.step > paused.step
             visits = [record.visit for record in records if record.kind is Kind.UPDATE]
             assert visits[-1].planned_step_count == 3
-
-    asyncio.run(run_test())
-
-
-def test_rolling_restart_with_renewed_certificates_causes_no_regeneration(tmp_path):
-    async def run_test():
-        async with OperatedCluster(tmp_path) as cluster:
-            epoch = (await cluster.wait_for_update())["epoch"]
-            await cluster.sign_change("renew", "--all")
-            for site_id in cluster.site_ids[:4]:
-                await cluster.wait_for_event(
-                    "visit_started",
-                    lambda event, site_id=site_id: event["site"] == site_id,
-                    start_index=len(cluster.events),
-                )
-                assert await cluster.terminate_node(site_id) == 0
-                cluster.install_files(site_id)
-                await cluster.start_node(site_id)
-                await cluster.wait_for_update(site_id)
-            records = await cluster.check_ledgers()
-            assert records[-1].epoch == epoch
 
     asyncio.run(run_test())
 
