@@ -88,6 +88,8 @@ def test_invalid_requests_fail_alone(fork_server):
         for options, message in [
             ({"prompt": "x" * 5000}, "5001 tokens"),
             ({"prompt": "x" * 10**6}, "1000000 characters"),
+            ({"prompt": "x", "seed": 2**64}, "64 bits"),
+            ({"prompt": "\ud800"}, "Unicode"),
             ({}, "either a prompt or messages"),
             ({"prompt": "x", "max_tokens": 0}, "max_tokens"),
             ({"prompt": "x", "temperature": float("nan")}, "temperature"),

@@ -25,6 +25,11 @@ from tests.training.worker_setup import (
 )
 
 
+@pytest.fixture(autouse=True)
+def keep_idle_workers(monkeypatch):
+    monkeypatch.setattr(trainer_client, "IDLE_TIMEOUT_S", TIMEOUT_S)
+
+
 async def train_and_replay(trainer, weights, settings=SETTINGS, step=0, deadline_s=TIMEOUT_S):
     result = await trainer.train(weights, settings, step, 4 * step, deadline_s)
     expected = replay_visit(
@@ -110,7 +115,6 @@ def test_dead_or_hung_worker_fails_the_visit_and_is_replaced(fork_server, monkey
             assert trainer.error is None
             await train_and_replay(trainer, INITIAL_WEIGHTS)
 
-    monkeypatch.setattr(trainer_client, "IDLE_TIMEOUT_S", TIMEOUT_S)
     asyncio.run(run())
 
 
@@ -121,6 +125,23 @@ def test_diverged_visit_is_refused_and_the_worker_survives(fork_server):
             with pytest.raises(WorkerError, match=r"not finite|nan"):
                 await trainer.train(Weights(INITIAL_WEIGHTS.values + 1, 1e30), diverged, 0, 0, 99)
             assert trainer.is_ready
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
+def test_worker_out_of_memory_fails_the_visit_and_is_replaced(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            await fork_server.wait_for_worker_count(0)
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            (worker,) = fork_server.list_workers()
+            limit = worker.memory_info().vms + (64 << 20)
+            worker.rlimit(psutil.RLIMIT_AS, (limit, limit))
+            oversized = replace(SETTINGS, batch_size=1024, sequence_length=512)
+            with pytest.raises(WorkerError, match="out of memory"):
+                await trainer.train(INITIAL_WEIGHTS, oversized, 0, 0, TIMEOUT_S)
+            await wait_until(lambda: trainer.is_ready and not worker.is_running())
             await train_and_replay(trainer, INITIAL_WEIGHTS)
 
     asyncio.run(run())

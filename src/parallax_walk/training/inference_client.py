@@ -128,7 +128,12 @@ class InferenceClient:
         is_finished = False
         try:
             await session.load_version(weights)
-            session.connection.send(Generate(request_id, weights.weights_hash, request))
+            try:
+                session.connection.send(Generate(request_id, weights.weights_hash, request))
+            except (OverflowError, UnicodeEncodeError):
+                raise ConfigurationError(
+                    "the request has an integer beyond 64 bits, or text that is not valid Unicode"
+                ) from None
             while not is_finished:
                 item = await stream.queue.get()
                 if isinstance(item, ParallaxError):

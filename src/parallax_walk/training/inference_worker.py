@@ -117,6 +117,9 @@ class InferenceWorker:
                 self._active_hash = batch.weights_hash
             self._channel.send(Generated(batch.decode_step()))
         except Exception as error:
+            if "CUDA error" in str(error):
+                # The CUDA context stays unusable, so the process must be replaced.
+                raise
             for completion in batch.completions:
                 self._channel.send(Failed(describe_exception(error), completion.request_id))
             return

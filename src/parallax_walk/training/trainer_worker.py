@@ -8,13 +8,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, WorkerError
+from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError, WorkerError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import Batch, create_held_out_batches, create_step_batches
 from parallax_walk.training.visit import VisitState, compute_mean_loss, warm_up_training
-from parallax_walk.training.worker_channel import WorkerChannel, describe_exception
+from parallax_walk.training.worker_channel import WorkerChannel
 from parallax_walk.training.worker_messages import (
     Cancel,
     Failed,
@@ -126,10 +126,11 @@ class TrainerWorker:
                 self._model, parent, request.weights.grid_step, request.settings, request.step
             )
             reply = self._run_visit(request, state, start, private)
-        except Exception as error:
+        except ParallaxError as error:
+            # Any other exception ends the worker, which frees its memory and resets CUDA.
             self._model.clear_gradients()
             is_budget_spent = isinstance(error, PrivacyBudgetError)
-            self._channel.send(Failed(describe_exception(error), is_budget_spent=is_budget_spent))
+            self._channel.send(Failed(str(error), is_budget_spent=is_budget_spent))
             return
         finally:
             self._prepared, self._step_batches = None, []

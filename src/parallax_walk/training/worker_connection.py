@@ -21,6 +21,7 @@ from parallax_walk.training.worker_messages import (
     Started,
     WeightBuffer,
     encode_frame,
+    get_pid_namespace,
     pop_message,
 )
 
@@ -123,9 +124,11 @@ class WorkerConnection:
 
     def _dispatch_message(self, message: Message) -> None:
         if isinstance(message, Started):
-            # Unlike a process id, the descriptor can never refer to another process.
-            self._process_descriptor = os.pidfd_open(message.process_id)
-            self._resources.callback(os.close, self._process_descriptor)
+            # A worker in another container cannot be signaled; it exits at end of file.
+            if message.pid_namespace == get_pid_namespace():
+                # Unlike a process id, the descriptor can never refer to a later process.
+                self._process_descriptor = os.pidfd_open(message.process_id)
+                self._resources.callback(os.close, self._process_descriptor)
         elif isinstance(message, Readiness) and message.error is not None:
             self.fail(message.error)
         else:
@@ -135,7 +138,7 @@ class WorkerConnection:
 def _spawn_worker(connection: socket.socket) -> subprocess.Popen[bytes]:
     # Libraries may quote notes in warnings and tracebacks, so the worker's output is discarded.
     return subprocess.Popen(
-        [sys.executable, "-m", "parallax_walk.training.worker_main"],
+        [sys.executable, "-P", "-m", "parallax_walk.training.worker_main"],
         stdin=connection.fileno(),
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,

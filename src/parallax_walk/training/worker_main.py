@@ -10,7 +10,13 @@ from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.inference_worker import InferenceWorker
 from parallax_walk.training.trainer_worker import TrainerWorker
 from parallax_walk.training.worker_channel import WorkerChannel, describe_exception
-from parallax_walk.training.worker_messages import Hello, Readiness, Started, WeightBuffer
+from parallax_walk.training.worker_messages import (
+    Hello,
+    Readiness,
+    Started,
+    WeightBuffer,
+    get_pid_namespace,
+)
 
 _INFERENCE_NICENESS = 10
 _PR_SET_PDEATHSIG = 1
@@ -24,7 +30,7 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
     channel = WorkerChannel(connection)
     hello = channel.receive()
     assert isinstance(hello, Hello)
-    channel.send(Started(os.getpid()))
+    channel.send(Started(os.getpid(), get_pid_namespace()))
     try:
         if hello.role == "inference":
             os.nice(_INFERENCE_NICENESS)

@@ -37,6 +37,7 @@ class Hello(Message, frozen=True):
 
 class Started(Message, frozen=True):
     process_id: int
+    pid_namespace: str
 
 
 class Readiness(Message, frozen=True):
@@ -123,6 +124,10 @@ _decoder = msgspec.msgpack.Decoder(
     | Cancel
     | Failed
 )
+
+
+def get_pid_namespace() -> str:
+    return os.readlink("/proc/self/ns/pid")
 
 
 def encode_frame(message: Message) -> bytes:
