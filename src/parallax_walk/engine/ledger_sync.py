@@ -1,16 +1,17 @@
 """Copying the ledger from neighbors. The protocol never waits for it."""
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import LedgerRequest, LedgerRows
+from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
 from parallax_walk.engine.neighbors import Neighbors
 from parallax_walk.engine.replica import Replica
 from parallax_walk.errors import InvalidMessageError, ParallaxError
-from parallax_walk.overlay.router import LEDGER_PRIORITY
+from parallax_walk.overlay.router import CONTROL_PRIORITY, LEDGER_PRIORITY
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
 
 REQUEST_INTERVAL_S = 3.0
 MAX_ROW_COUNT = 256
+NEIGHBOR_TIMEOUT_S = 10.0
 # After this long without progress, rows before a recovery record count as lost.
 RECOVERY_GAP_TIMEOUT_S = 30.0
 
@@ -57,11 +58,29 @@ class LedgerSync:
             and now - self._progress[1] > RECOVERY_GAP_TIMEOUT_S
         ):
             self._skip_gap(recovery.record.slot - 1)
+        elif replica.ledger_end < replica.anchor.slot and (sources := self._list_distant_sources()):
+            self._request_rows(context.random.choice(sources))
 
-    def _request_rows(self, neighbor: int) -> None:
+    def _list_distant_sources(self) -> list[int]:
+        """Return the acceptors if a neighbor that cannot write may be holding the ledger back."""
+        context = self._context
+        durable = context.topology.get_view().durable
+        if context.get_time() - self._progress[1] < NEIGHBOR_TIMEOUT_S:
+            return []
+        if context.site not in durable or not self._neighbors.has_any_outside(durable):
+            return []
+        acceptors = {voter.site for voter in self._replica.anchor.child_acceptors}
+        return sorted(acceptors & durable - {context.site})
+
+    def _request_rows(self, source: int) -> None:
         self._requested_at = self._context.get_time()
-        request = LedgerRequest(self._replica.ledger_end + 1)
-        self._context.network.send_to_neighbors([neighbor], request)
+        self._send_message(source, LedgerRequest(self._replica.ledger_end + 1), CONTROL_PRIORITY)
+
+    def _send_message(self, site: int, message: Message, priority: int) -> None:
+        if site in self._neighbors.statuses:
+            self._context.network.send_to_neighbors([site], message, priority)
+        else:
+            self._context.network.send_bulk(site, message, priority)
 
     def _skip_gap(self, slot: int) -> None:
         host = self._context.host
@@ -79,7 +98,7 @@ class LedgerSync:
                 self._context.log_event("ledger_unreadable", cause=str(result))
                 return
             message = LedgerRows(request.first_slot, [r for r in result if r.record.slot <= end])
-            self._context.network.send_to_neighbors([origin], message, LEDGER_PRIORITY)
+            self._send_message(origin, message, LEDGER_PRIORITY)
 
         if 0 < request.first_slot <= end:
             host.run_io(lambda: host.store.read_rows(request.first_slot, MAX_ROW_COUNT), send_rows)

@@ -11,5 +11,8 @@ class Neighbors:
     def list_live(self) -> list[int]:
         return sorted(self.statuses)
 
+    def has_any_outside(self, sites: frozenset[int]) -> bool:
+        return not sites.issuperset(self.statuses)
+
     def list_statuses(self) -> list[tuple[int, NeighborStatus]]:
         return [(site, status) for site, status in self.statuses.items() if status is not None]

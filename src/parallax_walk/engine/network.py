@@ -61,6 +61,11 @@ class Network:
     def send(self, destination: int, message: Message) -> None:
         self.multicast((destination,), message)
 
+    def send_bulk(self, destination: int, message: Message, priority: int) -> None:
+        payload = encode_message(message)
+        for branch in self.plan_multicast({destination: priority}, len(payload)):
+            self._router.send(branch, payload, is_control=False)
+
     def multicast(self, destinations: Iterable[int], message: Message) -> None:
         """Send a control message on the fastest paths. Unreachable sites are left out."""
         priorities = dict.fromkeys(sorted(destinations), CONTROL_PRIORITY)

@@ -89,6 +89,10 @@ class Publisher:
             neighbors = [site for site, status in statuses if version.step in status.version_steps]
             # The acceptors seed a version, and may need to get it from each other.
             is_seed = self._context.voter in self._replica.anchor.child_acceptors
+            # A neighbor that cannot write does not pass versions on.
+            durable = self._context.topology.get_view().durable
+            if version == self._replica.anchor.published:
+                is_seed = is_seed or self._neighbors.has_any_outside(durable)
             return [neighbors, get_acceptor_sites(self._replica.committed) if is_seed else []]
 
         return self._weights.fetcher.require(
