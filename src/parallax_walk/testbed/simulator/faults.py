@@ -12,6 +12,7 @@ from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.links import Endpoint, MessageFaults
 from parallax_walk.testbed.simulator.schedule import SimulatedFault, Target
 from parallax_walk.testbed.simulator.simulation import CrashPoint, Simulation
+from parallax_walk.walk.state import decode_walk_state
 
 MAX_DAMAGED_SITE_COUNT = 2
 DAMAGING_KINDS = ("wipe", "restore", "corrupt_database", "corrupt_blobs")
@@ -91,8 +92,17 @@ class FaultInjector:
             undo()
 
     def _fire_triggered_faults(self, now: float, site: int, event: str, fields: Mapping) -> None:
-        for fault in [fault for fault in self._armed if fault.trigger == event]:
+        events = [event]
+        if (
+            event == "proposed"
+            and self._simulation.hosts[site].engine.replica.latest.chain.tail.closes_term
+        ):
+            events.append("closing_proposed")
+        for fault in [fault for fault in self._armed if fault.trigger in events]:
             self._armed.remove(fault)
+            if fault.repeat_count:
+                repeat = replace(fault, repeat_count=fault.repeat_count - 1)
+                self._loop.call_later(2 * self._random.random(), None, self._armed.append, repeat)
             delay_s = self._random.choice([0, 0.01, 0.1]) * self._random.random()
             self._loop.call_later(delay_s, None, self.fire_fault, fault, site)
 
@@ -106,11 +116,19 @@ class FaultInjector:
         acceptors = [voter.site for voter in record.child_acceptors]
         if holder is None:
             holder = record.next_holder.site if record.next_holder else acceptors[-1]
+        entry = self._simulation.hosts[holder].engine.replica.latest.chain.entries[-1]
+        route = [
+            site
+            for site in dict.fromkeys(decode_walk_state(entry.walk_state).route)
+            if site != holder
+        ]
         match target:
             case "holder":
                 return [holder]
             case "receiver":
-                return [self._simulation.get_receiver(holder)]
+                return route[:1] or [holder]
+            case "route":
+                return [holder, *route[: random.randint(1, 4)]]
             case "previous":
                 return [record.author]
             case "acceptor":

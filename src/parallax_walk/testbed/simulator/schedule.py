@@ -35,17 +35,29 @@ FaultKind = Literal[
     "remove_site",
 ]
 Target = Literal[
-    "holder", "receiver", "previous", "acceptor", "acceptors", "site", "sites", "region", "all"
+    "holder",
+    "receiver",
+    "previous",
+    "route",
+    "acceptor",
+    "acceptors",
+    "site",
+    "sites",
+    "region",
+    "all",
 ]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
 PERMANENT_KINDS = (
     *("kill", "power_loss", "pause", "disk_full", "hung_trainer", "crash_on_token"),
     *("partition", "one_way_partition", "partial_partition"),
 )
+# Every schedule includes two of these, so that its other faults meet regenerations.
+TOKEN_LOSS_KINDS: tuple[FaultKind, ...] = ("kill", "crash_point", "partition", "message_faults")
 TARGET_WEIGHTS: dict[Target, int] = {
     "holder": 5,
     "receiver": 2,
     "previous": 1,
+    "route": 3,
     "acceptor": 3,
     "acceptors": 3,
     "site": 1,
@@ -53,14 +65,21 @@ TARGET_WEIGHTS: dict[Target, int] = {
     "region": 2,
     "all": 1,
 }
-TRIGGERS = ("visit_started", "proposed", "saved", "regeneration_started", "regenerated")
+TRIGGERS = (
+    "visit_started",
+    "proposed",
+    "closing_proposed",
+    "saved",
+    "regeneration_started",
+    "regenerated",
+)
 
 
 class SimulatedFault(msgspec.Struct, frozen=True):
     """`duration_s` None is permanent.
 
     With `trigger`, the fault fires just after the first such event from `at_s` on, and the site
-    that logged the event takes the role of "holder".
+    that logged the event takes the role of "holder". It then fires `repeat_count` more times.
     """
 
     at_s: float
@@ -68,6 +87,7 @@ class SimulatedFault(msgspec.Struct, frozen=True):
     target: Target
     duration_s: float | None
     trigger: str | None = None
+    repeat_count: int = 0
 
 
 class Schedule(msgspec.Struct, frozen=True):
@@ -109,12 +129,15 @@ def draw_schedule(
     )
     walk = WalkSettings(
         policy=random.choices(get_args(Policy), [18, 1, 1])[0],
-        placement=random.choices(get_args(Placement), [3, 1])[0],
+        placement=random.choices(get_args(Placement), [2, 1])[0],
         publish_interval_s=random.choice([1.0, 3.0, 10.0]) * (1 + site_count // LARGE_SITE_COUNT),
         visit_deadline_s=random.choice([2.0, 6.0]),
         max_slots_in_flight=random.choice([1, 4, 16, 16]),
     )
-    drawn_kinds = tuple(random.sample(FAULT_KINDS, random.randint(2, 10)))
+    drawn_kinds = (
+        *random.sample(FAULT_KINDS, random.randint(2, 8)),
+        *random.sample(TOKEN_LOSS_KINDS, 2),
+    )
     faults = _draw_faults(random, kinds or drawn_kinds, duration_s)
     # Large adapters make diffs of several chunks, which a fault can interrupt.
     is_large = site_count < LARGE_SITE_COUNT and random.random() < 0.04
@@ -159,7 +182,7 @@ def _draw_faults(
     random: Random, kinds: tuple[FaultKind, ...], duration_s: float
 ) -> tuple[SimulatedFault, ...]:
     faults: list[SimulatedFault] = []
-    for _ in range(random.randint(2, 14)):
+    for _ in range(random.randint(3, 16)):
         kind = random.choice(kinds)
         target = random.choices(list(TARGET_WEIGHTS), list(TARGET_WEIGHTS.values()))[0]
         at_s = random.uniform(0, duration_s)
@@ -168,10 +191,15 @@ def _draw_faults(
             at_s = min(
                 duration_s, faults[-1].at_s + random.choice([0.05, 0.5, 3]) * random.random()
             )
-        is_permanent = kind in PERMANENT_KINDS and random.random() < 0.12
-        length_s = random.choice([0.3, 2, 5, 10]) * random.uniform(0.3, 1.2)
-        trigger = random.choice(TRIGGERS) if random.random() < 0.4 else None
+        is_permanent = kind in PERMANENT_KINDS and random.random() < 0.08
+        length_s = random.choice([0.1, 0.5, 2, 4, 8]) * random.uniform(0.3, 1.2)
+        trigger = random.choice(TRIGGERS) if random.random() < 0.5 else None
+        if trigger is not None:
+            at_s *= 0.7
+        repeat_count = random.choice([0, 0, 2, 6]) if trigger and length_s < 6 else 0
         faults.append(
-            SimulatedFault(at_s, kind, target, None if is_permanent else length_s, trigger)
+            SimulatedFault(
+                at_s, kind, target, None if is_permanent else length_s, trigger, repeat_count
+            )
         )
     return tuple(sorted(faults, key=lambda fault: fault.at_s))

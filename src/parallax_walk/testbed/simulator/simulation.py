@@ -22,7 +22,6 @@ from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.links import SimulatedLinks
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.walk.placement import choose_initial_acceptors
-from parallax_walk.walk.state import decode_walk_state
 from parallax_walk.walk.static_view import create_static_view
 
 # Arguments: simulated time, site index, event name, fields.
@@ -104,11 +103,6 @@ class Simulation:
         )
         if host.is_alive and host.backlog is None:
             self.loop.call_later(0, host, _install_if_newer, host, signed_manifest)
-
-    def get_receiver(self, holder: int) -> int:
-        """Return the site after `holder` on the newest route that it knows."""
-        entry = self.hosts[holder].engine.replica.latest.chain.entries[-1]
-        return next((s for s in decode_walk_state(entry.walk_state).route if s != holder), holder)
 
     def record_event(self, site: int, event: str, fields: Mapping[str, Any]) -> None:
         self.event_counts[event] += 1

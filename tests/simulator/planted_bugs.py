@@ -1,0 +1,134 @@
+"""Bugs that the simulator must catch. Each is installed with monkeypatch."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from parallax_walk.engine import acceptor_role, holder_role, reads, regenerator
+from parallax_walk.engine.publisher import Publisher
+from parallax_walk.engine.receiver_role import ReceiverRole
+from parallax_walk.engine.replica import Replica
+from parallax_walk.engine.watchdog import Watchdog
+from parallax_walk.engine.weight_files import WeightFiles
+from parallax_walk.protocol import candidate, handoff, verification
+from parallax_walk.protocol.acceptor import accept_proposal
+from parallax_walk.protocol.records import INITIAL_BALLOT
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.walk import policies
+
+
+class PlantedBug(NamedTuple):
+    """`fault_kinds` are those that expose the bug. `pattern` matches the expected violation."""
+
+    install: Callable
+    fault_kinds: tuple[str, ...]
+    pattern: str
+
+
+def skip_fsync(monkeypatch):
+    monkeypatch.setattr(SimulatedDisk, "sync", lambda disk: None)
+
+
+def shrink_quorum(monkeypatch):
+    for module in (candidate, handoff, verification):
+        monkeypatch.setattr(module, "get_quorum_size", lambda count: count // 2 + 1)
+
+
+def disable_fencing(monkeypatch):
+    def accept_any_ballot(state, proposal, index):
+        unfenced = replace(state, promised_ballot=INITIAL_BALLOT)
+        accepted = accept_proposal(unfenced, proposal, index)
+        if accepted is unfenced:
+            return state
+        return accepted and replace(
+            accepted, promised_ballot=max(state.promised_ballot, proposal.ballot)
+        )
+
+    monkeypatch.setattr(acceptor_role, "accept_proposal", accept_any_ballot)
+
+
+def acknowledge_before_commit(monkeypatch):
+    expect_save = ReceiverRole.expect_save
+
+    def expect_committed_save(receiver, record, *args):
+        expect_save(receiver, record, *args)
+        if record.hash in receiver._pending:
+            receiver._pending[record.hash].is_committed = True
+
+    monkeypatch.setattr(ReceiverRole, "expect_save", expect_committed_save)
+
+
+def ignore_accepted_records(monkeypatch):
+    monkeypatch.setattr(regenerator, "select_chain", lambda committed, _: committed.get_prefix(1))
+
+
+def let_wiped_site_vote(monkeypatch):
+    initialize = Replica.__init__
+
+    def claim_genesis_store(replica, context):
+        initialize(replica, context)
+        for voter in context.manifest.genesis.child_acceptors:
+            if voter.site == context.site:
+                context.voter = voter
+
+    monkeypatch.setattr(Replica, "__init__", claim_genesis_store)
+
+
+def vote_before_write(monkeypatch):
+    call_when_stored = Replica.call_when_stored
+
+    def call_at_once(replica, callback):
+        call_when_stored(replica, lambda: None)
+        callback()
+
+    monkeypatch.setattr(Replica, "call_when_stored", call_at_once)
+
+
+def vote_without_weights(monkeypatch):
+    is_verified = WeightFiles.is_verified
+    monkeypatch.setattr(
+        WeightFiles,
+        "is_verified",
+        lambda files, key: is_verified(files, key) or files.is_queued(key),
+    )
+
+
+def serve_unpublished_version(monkeypatch):
+    monkeypatch.setattr(Publisher, "list_published", lambda publisher: publisher.versions)
+
+
+def skip_read_index(monkeypatch):
+    monkeypatch.setattr(reads, "is_published_step_confirmed", lambda *args: True)
+
+
+def repeat_training_data(monkeypatch):
+    monkeypatch.setattr(holder_role, "add_steps", lambda state, site, step_count: state)
+
+
+def starve_last_site(monkeypatch):
+    create_site_mask = policies.create_site_mask
+    monkeypatch.setattr(
+        policies, "create_site_mask", lambda sites: create_site_mask(sites - {6}) or 1 << 6
+    )
+
+
+def never_suspect_holder(monkeypatch):
+    monkeypatch.setattr(Watchdog, "is_suspicious", lambda watchdog: not watchdog.get_watched())
+
+
+PLANTED_BUGS = [
+    PlantedBug(skip_fsync, ("power_loss",), "P2: .* unsynced"),
+    PlantedBug(shrink_quorum, ("partition",), "P1: .* without a quorum"),
+    PlantedBug(disable_fencing, ("message_faults", "pause", "partition"), "P1: .* promise|P4"),
+    PlantedBug(acknowledge_before_commit, ("kill",), "P2: .* not chosen"),
+    PlantedBug(ignore_accepted_records, ("kill", "crash_point"), "P4: "),
+    PlantedBug(let_wiped_site_vote, ("wipe",), "P1: .* does not name its store"),
+    PlantedBug(vote_before_write, ("power_loss",), "P2: .* unsynced"),
+    PlantedBug(vote_without_weights, ("slow_disk",), "P2: .* without synced weights"),
+    PlantedBug(serve_unpublished_version, ("kill",), "P3: .* unpublished"),
+    PlantedBug(skip_read_index, ("partition",), "P3: .* served step"),
+    PlantedBug(repeat_training_data, ("kill",), "P2: replaying"),
+    PlantedBug(starve_last_site, ("clock_jump",), "P5: "),
+    PlantedBug(never_suspect_holder, ("kill",), "liveness: no update"),
+]

@@ -1,0 +1,62 @@
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.testbed.simulator.runner import run_schedule
+from parallax_walk.testbed.simulator.schedule import FAULT_KINDS, draw_schedule
+
+
+def run_simulate_command(*arguments, hash_seed="0"):
+    program = "from parallax_walk.cli.app import main; main()"
+    return subprocess.run(
+        [sys.executable, "-c", program, "simulate", *arguments],
+        capture_output=True,
+        text=True,
+        env=os.environ | {"PYTHONHASHSEED": hash_seed},
+    )
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_mixed_faults_violate_nothing(seed):
+    assert run_schedule(draw_schedule(seed)).violation is None
+
+
+@pytest.mark.parametrize("kind", FAULT_KINDS)
+def test_each_fault_kind_fires_and_violates_nothing(kind):
+    result = run_schedule(draw_schedule(FAULT_KINDS.index(kind), 9, (kind,)))
+    assert result.violation is None
+    assert result.fault_counts[kind] > 0
+
+
+@pytest.mark.parametrize("site_count", [1, 2, 5, 20])
+def test_walk_without_faults_never_regenerates(site_count):
+    result = run_schedule(replace(draw_schedule(3, site_count), faults=()))
+    assert (result.violation, result.is_paused, result.regeneration_count) == (None, False, 0)
+    assert result.update_count >= site_count
+    assert result.read_count > 0
+
+
+def test_trace_is_the_same_in_every_process():
+    first, second = (
+        run_simulate_command("--seed", "4", "--sites", "8", "--trace", hash_seed=hash_seed)
+        for hash_seed in ("1", "2")
+    )
+    assert first.returncode == 0
+    assert first.stderr == second.stderr
+    assert {"fault", "saved"} <= {json.loads(line)["event"] for line in first.stderr.splitlines()}
+
+
+def test_command_summarizes_parallel_schedules():
+    process = run_simulate_command("--count", "2", "--jobs", "2", "--sites", "7", "--json")
+    summary = json.loads(process.stdout)
+    assert (process.returncode, summary["schedules"], summary["violations"]) == (0, 2, [])
+
+
+def test_trace_of_several_schedules_is_refused():
+    process = run_simulate_command("--count", "2", "--trace")
+    assert process.returncode == 1
+    assert "--trace replays one seed" in process.stderr
