@@ -139,6 +139,12 @@ class Publisher:
             self._generation = anchor.generation
             last_step = anchor.published.step if anchor.kind is Kind.RECOVER else -math.inf
             self._set_versions([item for item in self.versions if item.step <= last_step])
+        staged_step, published_step = self._announced_steps
+        if published_step < staged_step < anchor.staged.step and all(
+            record.published.step != staged_step for record in records
+        ):
+            # As far as this site knows, a later version replaced it before it was published.
+            self._set_versions([item for item in self.versions if item.step != staged_step])
         for record in records:
             staged_step, published_step = self._announced_steps
             self._announced_steps = (record.staged.step, record.published.step)

@@ -124,8 +124,8 @@ class Regenerator:
             return
         chain = self._select_chain(attempt)
         if chain is not None and self._require_weights(attempt, chain):
-            self._propose(chain, ballot)
             self._end_attempt()
+            self._propose(chain, ballot)
             return
         progress_at = max(attempt.progress_at, self._weights.inbox.get_progress_time())
         timeout_s = self._get_timeout_s()

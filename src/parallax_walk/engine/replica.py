@@ -8,8 +8,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Commit
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.acceptor import AcceptorState, learn_commit
-from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
-from parallax_walk.protocol.records import Entry, Kind, LedgerRow, Record
+from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain, get_term_id
+from parallax_walk.protocol.records import INITIAL_BALLOT, Entry, Kind, LedgerRow, Record
 from parallax_walk.protocol.verification import check_chain, verify_certificate
 from parallax_walk.storage.layout import ACCEPTOR_KEY
 
@@ -98,11 +98,12 @@ class Replica:
         accepted = Proposal(self.state.accepted_ballot, self.state.chain)
         latest = self.latest.rebase(committed)
         self.latest = latest if latest is not None and latest.rank >= accepted.rank else accepted
-        self.uncommitted = {
-            record_hash: entry
-            for record_hash, entry in self.uncommitted.items()
-            if entry.record.position > anchor.position
-        }
+        # Entries are listed parents first. Those that do not descend from the anchor have lost.
+        entries, self.uncommitted = self.uncommitted, {}
+        for record_hash, entry in entries.items():
+            parent_hash = entry.record.parent_hash
+            if parent_hash == anchor.hash or parent_hash in self.uncommitted:
+                self.uncommitted[record_hash] = entry
         for listener in self.commit_listeners:
             listener([*records, anchor])
         self._context.request_poll()
@@ -158,7 +159,11 @@ class Replica:
         ancestor_hashes = {anchor.parent_hash}
         records = []
         candidates = sorted(self.uncommitted.values(), key=lambda entry: -entry.record.slot)
-        line = (anchor.generation, anchor.term, anchor.ballot)
+        # Competing records that close a term each have children in the next initial ballot. All
+        # candidates descend from the old anchor, so they share a line only if that opened the term.
+        is_term_known = get_term_id(self.anchor) == (anchor.generation, anchor.term)
+        is_single_line = is_term_known or anchor.ballot != INITIAL_BALLOT
+        line = (anchor.generation, anchor.term, anchor.ballot) if is_single_line else None
         for entry in candidates:
             record = entry.record
             # The records of one ballot form a single line, so gaps within it do not matter.
