@@ -1,0 +1,74 @@
+"""Engine bugs that fault schedules found, reduced so that they do not depend on a seed."""
+
+from msgspec.structs import replace
+
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.handoff import create_child
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Kind, Version
+from parallax_walk.testbed.simulator.liveness import check_liveness
+from parallax_walk.testbed.simulator.schedule import draw_schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+
+def create_simulation(site_count):
+    simulation = Simulation(replace(draw_schedule(3, site_count), faults=()))
+    simulation.start()
+    return simulation
+
+
+def create_detached_engine():
+    """Return an engine that does not run, and whose commits the checker does not see."""
+    engine = create_simulation(7).hosts[0].engine
+    engine.replica.commit_listeners.pop()
+    return engine
+
+
+def create_chain(entry):
+    return Chain(Certificate(INITIAL_BALLOT, ()), (entry,))
+
+
+def test_children_of_a_losing_closing_record_are_not_committed():
+    replica = create_detached_engine().replica
+    committed_records = []
+    replica.commit_listeners.append(committed_records.extend)
+
+    def create_branch(ballot):
+        chain = replica.committed
+        for kind, changes in [
+            (Kind.REGENERATE, {"ballot": ballot}),
+            (Kind.SKIP, {"next_acceptors": chain.anchor.child_acceptors}),
+            (Kind.SKIP, {}),
+        ]:
+            chain = chain.append_entry(create_child(chain.tail, kind, ballot.site, b"", **changes))
+        return chain
+
+    losing, winning = create_branch(Ballot(1, 1, 1)), create_branch(Ballot(2, 2, 2))
+    replica.observe(Proposal(Ballot(1, 1, 1), losing))
+    anchor = create_child(winning.tail, Kind.SKIP, 2, b"")
+    replica.commit(create_chain(anchor))
+    assert committed_records == [anchor.record]
+
+
+def test_version_that_was_staged_and_replaced_is_never_served():
+    engine = create_detached_engine()
+    abandoned, published = Version(1, b"abandoned", 0), Version(2, b"published", 0)
+    first = create_child(engine.replica.anchor, Kind.UPDATE, 0, b"", staged=abandoned)
+    engine.replica.commit(create_chain(first))
+    engine.publisher.versions = [abandoned]
+    second = create_child(first.record, Kind.UPDATE, 0, b"", staged=published, published=published)
+    engine.replica.commit(create_chain(second))
+    assert engine.publisher.list_published() == []
+
+
+def test_site_behind_full_disks_gets_versions_and_the_ledger():
+    simulation = create_simulation(30)
+    simulation.loop.run_for(3)
+    acceptors = dict(simulation.checker.chosen[-1].child_acceptors)
+    endpoints = simulation.links.endpoints
+    site = min(range(30), key=lambda site: len(acceptors.keys() & {site, *endpoints[site]}))
+    for neighbor in endpoints[site]:
+        simulation.machines[neighbor].disk.is_full = True
+    simulation.loop.run_for(12)
+    published = simulation.checker.chosen[-1].published
+    assert check_liveness(simulation, set(endpoints[site]))
+    assert simulation.hosts[site].engine.publisher.list_published()[-1].step >= published.step > 0
