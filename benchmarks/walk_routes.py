@@ -33,7 +33,7 @@ VARIANTS = {
     "sweep, no pending-neighbor penalty": ("sweep", True, {"PENDING_NEIGHBOR_PENALTY": 0.0}),
     "sweep, relay penalty 0.1": ("sweep", True, {"RELAY_PENALTY": 0.1}),
     "sweep, relay penalty 2": ("sweep", True, {"RELAY_PENALTY": 2.0}),
-    "sweep, region limit 4": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 4}),
+    "sweep, region limit 3": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 3}),
     "sweep, region limit 12": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 12}),
     "sweep, no region limit": ("sweep", True, {"MAX_REGION_RUN_LENGTH": NO_LIMIT}),
     "metropolis": ("metropolis", True, {}),
@@ -141,11 +141,11 @@ def main():
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
     topologies = {
-        "consortium": (load_scenario_view("consortium"), 1_000_000),
-        "consortium-tiny": (load_scenario_view("consortium-tiny"), 31_000),
-        "uneven-600": (generate_view([380, 120, 60, 25, 10, 5], 0.0), 1_000_000),
-        "hubs-600": (generate_view([60] * 10, 0.9), 1_000_000),
-        "large-2000": (generate_view([250] * 8, 0.3), 1_000_000),
+        "consortium": (load_scenario_view("consortium"), 450_000),
+        "consortium-tiny": (load_scenario_view("consortium-tiny"), 14_000),
+        "uneven-600": (generate_view([380, 120, 60, 25, 10, 5], 0.0), 450_000),
+        "hubs-600": (generate_view([60] * 10, 0.9), 450_000),
+        "large-2000": (generate_view([250] * 8, 0.3), 450_000),
     }
     for topology, (view, diff_bytes) in topologies.items():
         find_path = create_path_finder(view, diff_bytes)

@@ -11,7 +11,7 @@ from random import Random
 from parallax_walk.walk.view import NetworkView
 
 # Consecutive visits in one region. Longer runs make the adapter forget other regions' topics.
-MAX_REGION_RUN_LENGTH = 12
+MAX_REGION_RUN_LENGTH = 6
 # Sites expanded by the search after it has found its first candidate.
 SEARCH_EXPANSION_COUNT = 40
 # The share of a candidate's own minimum transfer time that its score omits: every route pays it.

@@ -1,0 +1,158 @@
+"""Measures placement policies and regional outages in the simulator, on a scenario's network.
+
+Usage: python benchmarks/simulate_outages.py {cut,loss,throughput} SCENARIO [options]
+cut: isolates the holder's region for 15 s, repeatedly. loss: destroys one region per run.
+Times are simulated, and the nodes' CPU time counts as zero except for a model of the codec.
+"""
+
+import argparse
+import gc
+import json
+import statistics
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.testbed.scenario import Readers, load_scenario
+from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
+from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+OUTAGE_S = 15.0
+TARGET_STALL_S = 10.0
+
+
+def start_walk(arguments, seed):
+    """Return a running simulation and the list of its (time, site, event, fields)."""
+    gc.set_threshold(GC_THRESHOLD)
+    scenario = replace(load_scenario(arguments.scenario), readers=Readers())
+    walk = WalkSettings(
+        placement=arguments.placement,
+        publish_interval_s=scenario.publish_interval_s,
+        start_site_count=len(scenario.sites),
+    )
+    simulation = Simulation(Schedule(seed, scenario, walk, parameter_count=arguments.parameters))
+    events = []
+    simulation.listeners.append(lambda *event: events.append(event))
+    simulation.start()
+    simulation.loop.run_until(lambda: simulation.event_counts["saved"] >= 5, 120)
+    return simulation, events
+
+
+def list_region_sites(simulation, site):
+    regions = simulation.static_view.regions
+    return {other for other, region in enumerate(regions) if region == regions[site]}
+
+
+def get_holder(simulation):
+    return next(reversed(simulation.checker.proposed.values())).next_holder.site
+
+
+def observe_outage(simulation, events, region):
+    """Run for OUTAGE_S after `region` has been separated, and describe what followed."""
+    checker, start = simulation.checker, simulation.loop.now
+    epoch, known_hashes = checker.chosen[-1].epoch, set(checker.proposed)
+    events.clear()
+    simulation.loop.run_for(OUTAGE_S)
+    new_records = [record for record in checker.chosen if record.hash not in known_hashes]
+    resumed_slots = {record.slot for record in new_records if record.author not in region}
+    save_times = [
+        now - start
+        for now, site, event, fields in events
+        if event == "saved" and site not in region and fields["slot"] in resumed_slots
+    ]
+    return {
+        "stall_s": min(save_times, default=None),
+        "new_epochs": checker.chosen[-1].epoch - epoch,
+        "candidates": len(
+            {site for _, site, event, _ in events if event == "regeneration_started"}
+        ),
+        "small_side_commits": sum(record.author in region for record in new_records),
+    }
+
+
+def measure_cuts(arguments, seed):
+    simulation, events = start_walk(arguments, seed)
+    results = []
+    for _ in range(arguments.cuts):
+        simulation.loop.run_for(simulation.random.uniform(8, 12))
+        region = list_region_sites(simulation, get_holder(simulation))
+        outbound = simulation.links.list_crossing(region)
+        directions = outbound + [endpoint.peer for endpoint in outbound]
+        simulation.links.set_cut(directions, True)
+        results.append(observe_outage(simulation, events, region))
+        simulation.links.set_cut(directions, False)
+    return results
+
+
+def measure_loss(arguments, seed):
+    simulation, events = start_walk(arguments, seed)
+    simulation.loop.run_for(simulation.random.uniform(5, 25))
+    region = list_region_sites(simulation, get_holder(simulation))
+    saved_slot = max(simulation.checker.saved_slots)
+    for site in sorted(region):
+        simulation.stop_site(site, is_silent=True)
+    copy_count = sum(
+        any(
+            has_synced_weights(machine.disk, record.weights_hash)
+            for record in simulation.checker.chosen[saved_slot:]
+        )
+        for machine in simulation.machines
+        if machine.site not in region
+    )
+    return [observe_outage(simulation, events, region) | {"surviving_copies": copy_count}]
+
+
+def measure_throughput(arguments, seed):
+    simulation, _ = start_walk(arguments, seed)
+    loop, chosen, update_count = simulation.loop, simulation.checker.chosen, len(simulation.hosts)
+    start, start_bytes, first = loop.now, simulation.links.sent_bytes, chosen[-1]
+    loop.run_until(lambda: chosen[-1].step >= first.step + update_count, 36_000)
+    updates = [record for record in chosen[first.slot + 1 :] if record.visit]
+    return [
+        {
+            "ceiling_share": sum(record.visit.train_s for record in updates) / (loop.now - start),
+            "bytes_per_update": (simulation.links.sent_bytes - start_bytes) / len(updates),
+            "diff_bytes": statistics.mean(record.diff_size for record in updates),
+            "hops_per_update": statistics.mean(record.hop_count for record in updates),
+            "new_epochs": chosen[-1].epoch,
+        }
+    ]
+
+
+def summarize_results(results):
+    summary = {"trial_count": len(results)}
+    for name in results[0]:
+        values = sorted(result[name] for result in results if result[name] is not None)
+        if values:
+            quantiles = (values[0], statistics.median(values), values[-1])
+            summary[f"{name}_min_median_max"] = [round(value, 3) for value in quantiles]
+        if name == "stall_s":
+            summary["resumed_count"] = len(values)
+            summary["resumed_within_target_count"] = sum(s <= TARGET_STALL_S for s in values)
+    return summary
+
+
+def main():
+    experiments = {"cut": measure_cuts, "loss": measure_loss, "throughput": measure_throughput}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("experiment", choices=experiments)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--placement", choices=["spread", "route"], default="spread")
+    parser.add_argument("--parameters", type=int, default=16, help="size of the adapter")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--cuts", type=int, default=10, help="cuts in each run")
+    parser.add_argument("--jobs", type=int, default=3)
+    arguments = parser.parse_args()
+    measure = partial(experiments[arguments.experiment], arguments)
+    with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as pool:
+        results = [result for run in pool.map(measure, range(arguments.runs)) for result in run]
+    print(json.dumps({"summary": summarize_results(results), "trials": results}))
+
+
+if __name__ == "__main__":
+    main()
