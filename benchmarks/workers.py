@@ -20,6 +20,7 @@ from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.training import model_spec
 from parallax_walk.training.fork_server import run_fork_server
@@ -115,7 +116,8 @@ async def measure_workers(model, settings, socket_path, arguments):
     notes = NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=20000))
     config = NodeConfig("benchmark", notes, worker=worker)
     weights, report = await measure_visits(config, model, settings, arguments)
-    report |= await measure_reads(config, model, weights, arguments.analysts)
+    if arguments.analysts:
+        report |= await measure_reads(config, model, weights, arguments.analysts)
     if socket_path is not None:
         report |= await measure_forks(config, model)
     shape = [settings.steps_per_visit, settings.batch_size, settings.sequence_length]
@@ -138,7 +140,7 @@ def main():
     arguments = parser.parse_args()
     if arguments.model:
         model = model_spec.create_model_spec(arguments.model, arguments.rank, dtype=arguments.dtype)
-        settings = TrainingSettings()
+        settings = TrainingSettings(privacy=PrivacySettings(enabled=False))
     else:
         model = model_spec.create_tiny_model_spec(arguments.adapter_mb)
         settings = model_spec.create_tiny_training_settings(
