@@ -53,4 +53,4 @@ def test_walk_state_must_match_its_hash():
 
 
 def test_record_encoding_is_stable():
-    assert RECORD.hash.hex() == "0567ef7012a757ef9aa3a361f953f7529cd85a25fe611611e6219bb15446b2b0"
+    assert RECORD.hash.hex() == "fd5a30b3993e35644467c12e9a4d76518facb02143bc712e2f7243612ec9f316"

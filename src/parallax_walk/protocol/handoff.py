@@ -32,7 +32,6 @@ def create_child(
         "acceptors": parent.child_acceptors,
         "next_acceptors": None,
         "term_start_slot": parent.slot if parent.closes_term else parent.term_start_slot,
-        "term_start_hash": parent.hash if parent.closes_term else parent.term_start_hash,
         "hop_count": 0,
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,

@@ -102,9 +102,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     # Running estimates over recent visits.
     typical_visit_ms: int = 0
     recent_loss: float | None = None
-    # Slot and hash of the record that closed the previous term.
+    # Slot of the record that closed the previous term.
     term_start_slot: int = 0
-    term_start_hash: bytes = b""
     # Links between the author and the next holder.
     hop_count: int = 0
 
@@ -116,14 +115,6 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def position(self) -> tuple[int, int]:
         """The sort key of committed records: the recovery generation precedes the slot."""
         return self.generation, self.slot
-
-    @property
-    def line(self) -> tuple[bytes, Ballot]:
-        """Of two records with the same `line`, the earlier is an ancestor of the later.
-
-        The term number would not do: rival closing records each have speculative children.
-        """
-        return self.term_start_hash, self.ballot
 
     @property
     def closes_term(self) -> bool:
