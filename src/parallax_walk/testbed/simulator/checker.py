@@ -9,7 +9,15 @@ import msgspec
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
-from parallax_walk.protocol.records import Ballot, Kind, LedgerRow, Record, Version, Voter
+from parallax_walk.protocol.records import (
+    Ballot,
+    Certificate,
+    Kind,
+    LedgerRow,
+    Record,
+    Version,
+    Voter,
+)
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.checker import check_chain
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
@@ -59,6 +67,7 @@ class Checker:
         self._weights = initial_weights
         self._versions = {(0, manifest.genesis.weights_hash)}
         self._published = {manifest.genesis.published}
+        self._rows: dict[tuple[int, Certificate | None], LedgerRow] = {}
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
         self._data_positions: Counter[int] = Counter()
@@ -100,15 +109,18 @@ class Checker:
 
     def check_batch(
         self, site: int, disk: SimulatedDisk, values: Mapping[str, bytes], rows: Sequence[LedgerRow]
-    ) -> None:
-        """Check the ledger rows, and that the acceptor state keeps its stored promise."""
+    ) -> list[LedgerRow]:
+        """Check a write, and return its rows as objects that all disks share, to save memory."""
         for row in rows:
             slot = row.record.slot
             if slot >= len(self.chosen) or self.chosen[slot] != row.record:
                 raise ViolationError(f"P4: site {site} stored an uncommitted row in slot {slot}")
-        if ACCEPTOR_KEY not in disk.values:
-            return
-        old, new = (_STATE_DECODER.decode(item[ACCEPTOR_KEY]) for item in (disk.values, values))
+        stored, written = disk.values.get(ACCEPTOR_KEY), values[ACCEPTOR_KEY]
+        if stored is not None and stored != written:
+            self._check_promise(site, _STATE_DECODER.decode(stored), _STATE_DECODER.decode(written))
+        return [self._rows.setdefault((row.record.slot, row.certificate), row) for row in rows]
+
+    def _check_promise(self, site: int, old: AcceptorState, new: AcceptorState) -> None:
         if get_term_id(old.chain.anchor) != get_term_id(new.chain.anchor):
             return
         is_newly_accepted = new.chain.uncommitted_count and new.chain.tail != old.chain.tail

@@ -7,6 +7,9 @@ from random import Random
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
 
+# Sees each batch before it is written, and returns the rows to store in place of equal ones.
+BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[LedgerRow]]
+
 
 class SimulatedDisk:
     """The host calls `sync` between running an I/O function and reporting its result."""
@@ -21,7 +24,7 @@ class SimulatedDisk:
         self.synced_values: dict[str, bytes] = {}
         self.unsynced_blob_names: set[str] = set()
         self.is_full = False
-        self.observe_batch: Callable[[Mapping[str, bytes], Sequence[LedgerRow]], None] | None = None
+        self.observe_batch: BatchObserver = lambda values, rows: rows
         self._synced_ledger_end = 0
         self._replaced_rows: dict[int, LedgerRow | None] = {}
 
@@ -65,8 +68,7 @@ class SimulatedDisk:
 
     def write_batch(self, values: Mapping[str, bytes], rows: Sequence[LedgerRow]) -> int:
         self._check_space()
-        if self.observe_batch is not None:
-            self.observe_batch(values, rows)
+        rows = self.observe_batch(values, rows)
         self.values = {**self.values, **values}
         for row in rows:
             stored = self.rows.get(row.record.slot)
@@ -79,7 +81,7 @@ class SimulatedDisk:
         return self.ledger_end
 
     def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
-        slots = sorted(slot for slot in self.rows if slot >= first_slot)
+        slots = sorted([slot for slot in self.rows if slot >= first_slot])
         return [self.rows[slot] for slot in slots[:limit]]
 
     def skip_ledger_gap(self, slot: int) -> int:

@@ -148,13 +148,13 @@ class FaultInjector:
                 return random.sample(all_sites, len(regions))
 
     def _admit_damage(self, site: int) -> bool:
-        """Count a site as damaged until its disk is past all it lost and it has been replaced."""
+        """Count a site as damaged until its ledger is past all it lost and its store can vote."""
         simulation = self._simulation
         committee = simulation.checker.chosen[-1].child_acceptors
         for damaged, (slot, voter) in list(self._damage.items()):
             disk = simulation.machines[damaged].disk
             is_usable = voter.store_id == disk.store_id or voter not in committee
-            if is_usable and max(disk.rows, default=0) > slot and disk.values is disk.synced_values:
+            if is_usable and disk.ledger_end > slot and disk.values is disk.synced_values:
                 del self._damage[damaged]
         lost_sites = {site, *self._damage, *self._permanent_targets.intersection(dict(committee))}
         if len(lost_sites) > MAX_DAMAGED_SITE_COUNT:
