@@ -2,7 +2,7 @@
 
 Usage: python benchmarks/simulate_outages.py {cut,loss,throughput} SCENARIO [options]
 cut: isolates the holder's region for 15 s, repeatedly. loss: destroys one region per run.
-Times are simulated, and the nodes' CPU time counts as zero except for a model of the codec.
+Times are simulated. There are no readers or versions, and CPU time is zero except for the codec.
 """
 
 import argparse
@@ -22,6 +22,7 @@ from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 
+NO_PUBLICATION_INTERVAL_S = 1e6
 OUTAGE_S = 15.0
 TARGET_STALL_S = 10.0
 
@@ -32,7 +33,7 @@ def start_walk(arguments, seed):
     scenario = replace(load_scenario(arguments.scenario), readers=Readers())
     walk = WalkSettings(
         placement=arguments.placement,
-        publish_interval_s=scenario.publish_interval_s,
+        publish_interval_s=NO_PUBLICATION_INTERVAL_S,
         start_site_count=len(scenario.sites),
     )
     simulation = Simulation(Schedule(seed, scenario, walk, parameter_count=arguments.parameters))

@@ -72,3 +72,15 @@ def test_site_behind_full_disks_gets_versions_and_the_ledger():
     published = simulation.checker.chosen[-1].published
     assert check_liveness(simulation, set(endpoints[site]))
     assert simulation.hosts[site].engine.publisher.list_published()[-1].step >= published.step > 0
+
+
+def test_ledger_keeps_up_with_route_placement():
+    schedule = draw_schedule(0, 100)
+    scenario = replace(schedule.scenario, train_ms=120)
+    walk = replace(schedule.walk, policy="sweep", placement="route", publish_interval_s=100)
+    simulation = Simulation(replace(schedule, scenario=scenario, walk=walk, faults=()))
+    simulation.start()
+    simulation.loop.run_for(20)
+    slot = simulation.checker.chosen[-1].slot
+    simulation.loop.run_for(20)
+    assert max(machine.disk.ledger_end for machine in simulation.machines) >= slot

@@ -1,4 +1,8 @@
-"""Copying the ledger from neighbors. The protocol never waits for it."""
+"""Copying the ledger from neighbors. The protocol never waits for it.
+
+Neighbors pass on only the gapless prefix. Where the committee has moved on faster than that, the
+rows are scattered, and a former acceptor collects them from one committee after the other.
+"""
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
@@ -23,6 +27,10 @@ class LedgerSync:
         self._neighbors = neighbors
         self._requested_at = float("-inf")
         self._progress = (replica.ledger_end, context.get_time())
+        # The slot at which a collection ends, its last record, and the sites still to be asked.
+        self._collection_end = 0
+        self._collected: Record | None = None
+        self._collection_sources: list[int] = []
         context.network.subscribe(LedgerRequest, self._receive_request)
         context.network.subscribe(LedgerRows, self._receive_rows)
 
@@ -58,19 +66,40 @@ class LedgerSync:
             and now - self._progress[1] > RECOVERY_GAP_TIMEOUT_S
         ):
             self._skip_gap(recovery.record.slot - 1)
-        elif replica.ledger_end < replica.anchor.slot and (sources := self._list_distant_sources()):
-            self._request_rows(context.random.choice(sources))
+        elif context.voter not in replica.anchor.child_acceptors and not replica.storage_error:
+            self._collection_end = replica.anchor.slot
+            self._collect_rows(is_continuation=False)
 
-    def _list_distant_sources(self) -> list[int]:
-        """Return the acceptors if a neighbor that cannot write may be holding the ledger back."""
-        context = self._context
-        durable = context.topology.get_view().durable
-        if context.get_time() - self._progress[1] < NEIGHBOR_TIMEOUT_S:
-            return []
-        if context.site not in durable or not self._neighbors.has_any_outside(durable):
-            return []
-        acceptors = {voter.site for voter in self._replica.anchor.child_acceptors}
-        return sorted(acceptors & durable - {context.site})
+    def _collect_rows(self, is_continuation: bool) -> None:
+        """Ask the acceptors of the first missing slot for their rows."""
+        context, end = self._context, self._replica.ledger_end
+
+        def find_sources(result: list[LedgerRow] | ParallaxError) -> None:
+            if isinstance(result, ParallaxError) or (end and not result):
+                return
+            last = result[0].record if end else context.manifest.genesis
+            durable = context.topology.get_view().durable
+            # A neighbor that cannot write does not pass rows on.
+            is_blocked = context.get_time() - self._progress[
+                1
+            ] > NEIGHBOR_TIMEOUT_S and self._neighbors.has_any_outside(durable)
+            if is_continuation or is_blocked or context.voter in last.acceptors:
+                voters = (
+                    {*last.child_acceptors, *self._replica.anchor.child_acceptors}
+                    if is_blocked
+                    else set(last.child_acceptors)
+                )
+                sites = {voter.site for voter in voters} & durable - {context.site}
+                self._collected = last
+                self._collection_sources = context.random.sample(sorted(sites), len(sites))
+                self._ask_next_source()
+
+        if end < self._collection_end:
+            context.host.run_io(lambda: context.host.store.read_rows(end, 1), find_sources)
+
+    def _ask_next_source(self) -> None:
+        if self._collection_sources:
+            self._request_rows(self._collection_sources.pop())
 
     def _request_rows(self, source: int) -> None:
         self._requested_at = self._context.get_time()
@@ -97,15 +126,32 @@ class LedgerSync:
             if isinstance(result, ParallaxError):
                 self._context.log_event("ledger_unreadable", cause=str(result))
                 return
-            message = LedgerRows(request.first_slot, [r for r in result if r.record.slot <= end])
-            self._send_message(origin, message, LEDGER_PRIORITY)
+            # Within the prefix, rows that start late tell the requester to skip a gap.
+            if request.first_slot <= end:
+                rows = [row for row in result if row.record.slot <= end]
+            else:
+                rows = [
+                    row
+                    for slot, row in enumerate(result, request.first_slot)
+                    if row.record.slot == slot
+                ]
+            self._send_message(origin, LedgerRows(request.first_slot, rows), LEDGER_PRIORITY)
 
-        if 0 < request.first_slot <= end:
+        if 0 < request.first_slot <= self._replica.anchor.slot + MAX_ROW_COUNT:
             host.run_io(lambda: host.store.read_rows(request.first_slot, MAX_ROW_COUNT), send_rows)
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
         replica, recovery = self._replica, self._context.manifest.recovery
-        if message.first_slot > replica.ledger_end + 1 or not message.rows:
+        parent = self._collected
+        if parent is not None and parent.slot + 1 != message.first_slot:
+            parent = None
+        if message.first_slot > replica.ledger_end + 1:
+            return
+        first = message.rows[0].record if message.rows else None
+        if first is None or (
+            parent and first.slot == parent.slot + 1 and first.parent_hash != parent.hash
+        ):
+            self._ask_next_source()
             return
         rows: list[LedgerRow] = []
         for row in message.rows:
@@ -129,5 +175,8 @@ class LedgerSync:
         replica.add_rows(rows)
         if len(rows) == MAX_ROW_COUNT:
             replica.call_when_stored(lambda: self._request_rows(origin))
+        elif parent and rows:
+            self._collected, self._collection_sources = None, []
+            replica.call_when_stored(lambda: self._collect_rows(is_continuation=True))
         else:
             replica.call_when_stored(self._context.request_poll)
