@@ -236,6 +236,9 @@ def test_worker_is_not_ready_from_a_spent_budget_until_the_limit_is_raised(fork_
             raised = replace(SETTINGS, privacy=replace(PRIVACY, epsilon=8))
             trainer.update_settings(raised)
             assert (trainer.is_ready, trainer.error) == (True, None)
+            with pytest.raises(WorkerError, match="budget is spent"):
+                await train_once(trainer)
+            assert trainer.is_ready
             assert (await train_once(trainer, raised)).visit.step_count == 4
 
     asyncio.run(run())

@@ -13,6 +13,7 @@ from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.weights import IntegerArray, Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.worker_connection import (
@@ -71,7 +72,8 @@ class TrainerClient:
         self._release_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
         self._worker_state: tuple[bool, str | None] = (False, None)
-        self._settings: TrainingSettings | None = None
+        self._privacy: PrivacySettings | None = None
+        self._visit_privacy: PrivacySettings | None = None
         self._budget_error: str | None = None
 
     async def start(self) -> None:
@@ -80,8 +82,8 @@ class TrainerClient:
 
     def update_settings(self, settings: TrainingSettings) -> None:
         """Call with each new manifest. Other privacy settings can make a spent budget usable."""
-        previous, self._settings = self._settings, settings
-        if self._budget_error is not None and previous and previous.privacy != settings.privacy:
+        self._privacy = settings.privacy
+        if self._budget_error is not None and self._privacy != self._visit_privacy:
             self._budget_error = None
             self._set_state(*self._worker_state)
 
@@ -164,7 +166,7 @@ class TrainerClient:
             )
             if is_cancelled.is_set():
                 raise WorkerError("the visit was cancelled")
-            self.update_settings(settings)
+            self._visit_privacy = settings.privacy
             connection.send(Train(shared, settings, step, data_position, deadline))
             self._prepared = None
             watchdog = asyncio.get_running_loop().call_later(
@@ -233,7 +235,8 @@ class TrainerClient:
                 self._reply.set_result(message)
             elif isinstance(message, Failed):
                 self._reply.set_exception(WorkerError(message.error))
-                if message.is_budget_spent:
+                # A refusal under settings that a new manifest has replaced is obsolete.
+                if message.is_budget_spent and self._privacy in (None, self._visit_privacy):
                     self._budget_error = message.error
                     self._set_state(*self._worker_state)
 

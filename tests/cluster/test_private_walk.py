@@ -1,0 +1,42 @@
+"""Differential privacy on real node processes."""
+
+import asyncio
+
+from tests.admin.test_live_operations import OperatedCluster
+
+
+async def wait_for_charge(cluster, site_id):
+    event = await cluster.wait_for_event(
+        "privacy_charged", lambda event: event["site"] == site_id, start_index=len(cluster.events)
+    )
+    return event["epsilon"]
+
+
+def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):
+    async def run():
+        async with OperatedCluster(tmp_path) as cluster:
+            await cluster.wait_for_update()
+            # One step costs more than this epsilon.
+            await cluster.apply_change(
+                "set",
+                "training.privacy.enabled=true",
+                "training.privacy.expected_batch_size=2",
+                "training.privacy.epsilon=0.5",
+            )
+            status = await cluster.wait_for_status(
+                "s000", lambda status: "ready to train" in (status.pause_reason or "")
+            )
+            assert "budget is spent" in status.trainer_error
+            await cluster.apply_change("set", "training.privacy.epsilon=8")
+            epsilon = await wait_for_charge(cluster, "s003")
+            await cluster.kill_node("s003")
+            cluster.wipe_state("s003")
+            await cluster.start_node("s003")
+            assert await wait_for_charge(cluster, "s003") > epsilon
+            await cluster.wait_for_update("s003")
+            records = await cluster.check_ledgers()
+        losses = [record.visit.loss for record in records if record.visit]
+        assert losses[0] is not None
+        assert losses[-1] is None
+
+    asyncio.run(run())
