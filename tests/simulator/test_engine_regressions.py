@@ -76,11 +76,13 @@ def test_site_behind_full_disks_gets_versions_and_the_ledger():
 
 def test_ledger_keeps_up_with_route_placement():
     schedule = draw_schedule(0, 100)
-    scenario = replace(schedule.scenario, train_ms=120)
+    scenario = replace(schedule.scenario, train_ms=20)
     walk = replace(schedule.walk, policy="sweep", placement="route", publish_interval_s=100)
     simulation = Simulation(replace(schedule, scenario=scenario, walk=walk, faults=()))
     simulation.start()
-    simulation.loop.run_for(20)
+    simulation.loop.run_for(15)
     slot = simulation.checker.chosen[-1].slot
-    simulation.loop.run_for(20)
+    for machine in simulation.machines:
+        machine.is_trainer_hung = True
+    simulation.loop.run_for(25)
     assert max(machine.disk.ledger_end for machine in simulation.machines) >= slot
