@@ -64,6 +64,13 @@ class DiffInbox:
                 break
 
     def expect_diff(self, weights_hash: bytes, base_hash: bytes, author: int, size: int) -> None:
+        """Expect a new transmission. A visit that is repeated produces the same `weights_hash`."""
+        diff = self._diffs.get(weights_hash)
+        if diff is not None and self._is_stalled(diff):
+            del self._diffs[weights_hash]
+        self._add_diff(weights_hash, base_hash, author, size)
+
+    def _add_diff(self, weights_hash: bytes, base_hash: bytes, author: int, size: int) -> None:
         if weights_hash not in self._diffs and weights_hash not in self._cache:
             now = self._context.get_time()
             self._diffs[weights_hash] = IncomingDiff(base_hash, author, size, now)
@@ -73,7 +80,7 @@ class DiffInbox:
     def receive_chunk(self, author: int, chunk: WeightsChunk) -> None:
         if chunk.base_hash is None:
             return
-        self.expect_diff(chunk.weights_hash, chunk.base_hash, author, chunk.count * len(chunk.data))
+        self._add_diff(chunk.weights_hash, chunk.base_hash, author, chunk.count * len(chunk.data))
         diff = self._diffs.get(chunk.weights_hash)
         if diff is None or (diff.author, diff.base_hash) != (author, chunk.base_hash):
             return

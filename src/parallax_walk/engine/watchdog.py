@@ -62,16 +62,19 @@ class Watchdog:
             self.restart_timeout()
         if watched is None:
             return True
+        progress_at = max(self._progress_at, self._inbox.get_progress_time())
+        idle_s = self._context.get_time() - progress_at
+        # This precedes the wait for a diff, because the stopped process may have been its relay.
+        if idle_s > STOPPED_GRACE_S and not self._context.topology.is_running(watched):
+            return True
         if self._inbox.is_expecting(tail.weights_hash):
             return False
         if tail.hash in self._resigned_hashes and self.get_candidate_ballot() is None:
             return True
-        progress_at = max(self._progress_at, self._inbox.get_progress_time())
-        idle_s = self._context.get_time() - progress_at
         if idle_s > self._silence_timeout_s:
             self._has_timed_out = True
             return True
-        return idle_s > STOPPED_GRACE_S and not self._context.topology.is_running(watched)
+        return False
 
     def _receive_resignation(self, origin: int, message: Resign) -> None:
         self._resigned_hashes = message.record_hashes
