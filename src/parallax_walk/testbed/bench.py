@@ -32,6 +32,7 @@ async def run_bench(
     options: ClusterOptions | None = None,
     keep_state: bool = False,
     show_progress: Callable[[str], None] = lambda message: None,
+    injector_type: type[FaultInjector] = FaultInjector,
 ) -> dict[str, Any]:
     """Return the report. State directories are inside `output_directory`, on the same disk."""
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -46,7 +47,9 @@ async def run_bench(
             async with cluster:
                 start_time = cluster.log.start_time
                 assert start_time is not None
-                reads, faults, usage = await apply_load(cluster, start_time, show_progress)
+                reads, faults, usage = await apply_load(
+                    cluster, start_time, show_progress, injector_type
+                )
         show_progress("checking the history and evaluating the model")
         history = create_history(cluster.events, start_time, reads, faults)
         ledger = merge_ledgers(map(cluster.get_state_directory, cluster.site_ids))
@@ -61,11 +64,14 @@ async def run_bench(
 
 
 async def apply_load(
-    cluster: LocalCluster, start_time: float, show_progress: Callable[[str], None]
+    cluster: LocalCluster,
+    start_time: float,
+    show_progress: Callable[[str], None],
+    injector_type: type[FaultInjector] = FaultInjector,
 ) -> tuple[list[Read], list[FiredFault], Usage]:
     scenario = cluster.scenario
     reads: list[Read] = []
-    injector = FaultInjector(cluster, start_time)
+    injector = injector_type(cluster, start_time)
     api_urls = {site_id: cluster.get_api_url(site_id) for site_id in cluster.site_ids}
     background = asyncio.gather(
         injector.run_schedule(),
