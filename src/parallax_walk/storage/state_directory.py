@@ -20,14 +20,32 @@ logger = logging.getLogger(__name__)
 STATE_FORMAT_VERSION = 1
 DATABASE_NAME = "state.db"
 BLOB_DIRECTORY_NAME = "weights"
+# SQLite silently drops the transactions after a damaged frame of its write-ahead log. This file
+# counts them too. It is written after each commit without fsync, so it may lag but never lead.
+WRITE_COUNT_NAME = f"{DATABASE_NAME}-count"
+# Errors of the machine. Any other error while a database is opened means that it is damaged.
+_ENVIRONMENT_ERROR_CODES = {
+    getattr(sqlite3, f"SQLITE_{name}")
+    for name in ("BUSY", "CANTOPEN", "FULL", "IOERR", "LOCKED", "PERM", "PROTOCOL", "READONLY")
+}
 
+# The last column of every table is a checksum of the others.
 _SCHEMA = """
-CREATE TABLE identity (store_id INTEGER NOT NULL, ledger_end INTEGER NOT NULL);
+CREATE TABLE identity (
+    store_id INTEGER NOT NULL, ledger_end INTEGER NOT NULL, write_count INTEGER NOT NULL,
+    checksum BLOB NOT NULL
+);
 CREATE TABLE state (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL);
 CREATE TABLE ledger (
-    slot INTEGER PRIMARY KEY, generation INTEGER NOT NULL, hash BLOB NOT NULL, row BLOB NOT NULL
+    slot INTEGER PRIMARY KEY, generation INTEGER NOT NULL, hash BLOB NOT NULL, row BLOB NOT NULL,
+    checksum BLOB NOT NULL
 );
 """
+_CHECKSUMMED_COLUMNS = {
+    "identity": "store_id, ledger_end, write_count",
+    "state": "key, value",
+    "ledger": "slot, generation, hash, row",
+}
 _ROW_DECODER = msgspec.msgpack.Decoder(LedgerRow)
 
 
@@ -39,6 +57,10 @@ def decode_row(slot: int, record_hash: bytes, data: bytes) -> LedgerRow:
     if row.record.hash != record_hash:
         raise CorruptDataError(f"ledger slot {slot} does not match its stored hash")
     return row
+
+
+def append_checksum(*columns: object) -> tuple[object, ...]:
+    return (*columns, compute_hash(msgspec.msgpack.encode(columns))[:8])
 
 
 def check_format_version(database: sqlite3.Connection, path: Path) -> int:
@@ -61,6 +83,10 @@ def ensure_store_id(state_directory: Path) -> int:
 class StateDirectory:
     """Implements `Store`. One process opens it at a time, and one thread uses it at a time."""
 
+    store_id: int
+    _ledger_end: int
+    _write_count: int
+
     def __init__(self, path: Path, ledger_retention_slots: int | None = None) -> None:
         self._path = path
         self._blob_directory = path / BLOB_DIRECTORY_NAME
@@ -78,14 +104,15 @@ class StateDirectory:
                 partial_file.unlink()
             try:
                 self._open_database()
-            except sqlite3.OperationalError:
-                raise
-            except (sqlite3.DatabaseError, CorruptDataError) as error:
+            except (sqlite3.DatabaseError, CorruptDataError, UnicodeDecodeError) as error:
+                if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES:
+                    raise
                 self._quarantine_database(error)
                 self._open_database()
 
     def close(self) -> None:
         self._database.close()
+        os.close(self._count_descriptor)
         os.close(self._directory_descriptor)
 
     def read_value(self, key: str) -> bytes | None:
@@ -97,14 +124,14 @@ class StateDirectory:
         with self._update_ledger_end():
             self._database.executemany(
                 "REPLACE INTO state VALUES (?, ?, ?)",
-                [(key, value, compute_hash(value)) for key, value in values.items()],
+                [append_checksum(key, value) for key, value in values.items()],
             )
             self._database.executemany(
-                "INSERT INTO ledger VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
-                "generation = excluded.generation, hash = excluded.hash, row = excluded.row "
-                "WHERE excluded.generation > generation",
+                "INSERT INTO ledger VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
+                "generation = excluded.generation, hash = excluded.hash, row = excluded.row, "
+                "checksum = excluded.checksum WHERE excluded.generation > generation",
                 [
-                    (
+                    append_checksum(
                         row.record.slot,
                         row.record.generation,
                         row.record.hash,
@@ -182,21 +209,43 @@ class StateDirectory:
         database.execute("PRAGMA synchronous = FULL")
         database.execute("PRAGMA journal_size_limit = 8388608")
         if version == 0:
-            database.executescript(
-                f"BEGIN; {_SCHEMA} INSERT INTO identity VALUES ({secrets.randbits(53)}, 0);"
-                f"PRAGMA user_version = {STATE_FORMAT_VERSION}; COMMIT;"
-            )
-        for key, value, checksum in database.execute("SELECT * FROM state").fetchall():
-            if not isinstance(value, bytes) or compute_hash(value) != checksum:
-                raise CorruptDataError(f"the checksum of value {key!r} does not match")
-        self.store_id: int = database.execute("SELECT store_id FROM identity").fetchone()[0]
-        self._ledger_end: int = database.execute("SELECT ledger_end FROM identity").fetchone()[0]
+            with database:
+                database.executescript(f"BEGIN; {_SCHEMA}")
+                self._write_identity(secrets.randbits(53), 0, 0)
+                database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
+        self._verify_database()
+        self._count_descriptor = os.open(self._path / WRITE_COUNT_NAME, os.O_WRONLY)
         # A crash may have left renames, or the directories themselves, unsynced.
         os.fsync(self._directory_descriptor)
         for directory in (self._path, self._path.parent):
             descriptor = os.open(directory, os.O_RDONLY)
             os.fsync(descriptor)
             os.close(descriptor)
+
+    def _verify_database(self) -> None:
+        """Load the identity, or raise CorruptDataError if any stored byte or commit is lost."""
+        database, count_path = self._database, self._path / WRITE_COUNT_NAME
+        (result,) = database.execute("PRAGMA integrity_check(1)").fetchone()
+        if result != "ok":
+            raise CorruptDataError(f"the integrity check reports: {result}")
+        for table, columns in _CHECKSUMMED_COLUMNS.items():
+            with closing(database.execute(f"SELECT {columns}, checksum FROM {table}")) as rows:
+                if any(row != append_checksum(*row[:-1]) for row in rows):
+                    raise CorruptDataError(f"a checksum in table {table} does not match")
+        query = "SELECT store_id, ledger_end, write_count FROM identity"
+        identity = database.execute(query).fetchone()
+        count_path.touch(mode=0o600)
+        expected_count = int.from_bytes(count_path.read_bytes())
+        if identity is None or identity[2] < expected_count:
+            raise CorruptDataError(f"the database lacks some of its {expected_count} transactions")
+        self.store_id, self._ledger_end, self._write_count = identity
+
+    def _write_identity(self, store_id: int, ledger_end: int, write_count: int) -> None:
+        self._database.execute(
+            "REPLACE INTO identity (rowid, store_id, ledger_end, write_count, checksum) "
+            "VALUES (1, ?, ?, ?, ?)",
+            append_checksum(store_id, ledger_end, write_count),
+        )
 
     def _quarantine_database(self, error: Exception) -> None:
         """Move a damaged database aside. Its replacement votes under a new store id."""
@@ -213,17 +262,16 @@ class StateDirectory:
         with self._translate_errors():
             with self._database:
                 yield
-                stored_end = self._database.execute("SELECT ledger_end FROM identity").fetchone()[0]
-                end = stored_end
+                end = self._database.execute("SELECT ledger_end FROM identity").fetchone()[0]
                 query = "SELECT slot FROM ledger WHERE slot > ? ORDER BY slot"
                 with closing(self._database.execute(query, (end,))) as slots:
                     for (slot,) in slots:
                         if slot != end + 1:
                             break
                         end = slot
-                if end != stored_end:
-                    self._database.execute("UPDATE identity SET ledger_end = ?", (end,))
-            self._ledger_end = end
+                self._write_identity(self.store_id, end, self._write_count + 1)
+            self._ledger_end, self._write_count = end, self._write_count + 1
+            os.pwrite(self._count_descriptor, self._write_count.to_bytes(8), 0)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
