@@ -153,6 +153,9 @@ class LedgerSync:
         ):
             self._ask_next_source()
             return
+        # Skipping a gap beyond the newest certificate would make retention delete the ledger.
+        if first.slot > max(message.first_slot, replica.anchor.slot):
+            return
         rows: list[LedgerRow] = []
         for row in message.rows:
             record = row.record

@@ -16,6 +16,8 @@ BATCH_INTERVAL_PER_ITEM_S = 0.004
 # A neighbor's database may differ for this long before it gets a full copy.
 RESYNC_DELAY_S = 5.0
 MAX_SITE_COUNT = 1 << 16
+# Keeps the digest, a sum over all sites, within the 64 bits of a msgpack integer.
+MAX_SEQUENCE = 1 << 46
 
 
 class LinkState:
@@ -59,6 +61,8 @@ class LinkState:
         is_changed = False
         for advertisement in message.advertisements:
             site = advertisement.site
+            if not 0 <= advertisement.sequence < MAX_SEQUENCE:
+                continue
             if site == self._own.site:
                 # An advertisement of an earlier process must be outbid.
                 if advertisement.sequence >= self._own.sequence and advertisement != self._own:

@@ -192,7 +192,8 @@ class Replica:
                 if self.storage_error is None:
                     self._context.log_event("storage_failed", cause=str(result))
                 self.storage_error = str(result)
-                self._values, self._rows = values | self._values, rows + self._rows
+                self._values = values | self._values
+                self._rows = (rows + self._rows)[:MAX_UNWRITTEN_ROW_COUNT]
                 self._write_callbacks.clear()
             else:
                 self.storage_error, self._stored_state, self.ledger_end = None, state, result

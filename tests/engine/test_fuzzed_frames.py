@@ -1,0 +1,169 @@
+"""Seeded fuzzing of the engine's decoders and handlers, with mutations of captured traffic."""
+
+from collections import defaultdict
+from contextlib import suppress
+from random import Random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.engine import messages
+from parallax_walk.engine.replica import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.errors import ConfigurationError, InvalidMessageError
+from parallax_walk.overlay.router import Envelope
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.liveness import check_liveness
+from parallax_walk.testbed.simulator.schedule import draw_schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+SITE_COUNT = 8
+INTEGERS = (-(2**63), -1, 0, 1, SITE_COUNT, 1000, 2**31, 2**63 - 1, 2**64 - 1)
+FLOATS = (float("nan"), float("inf"), -1.0, 0.0)
+MUTATION_COUNT = 40
+
+
+class FuzzedNetwork:
+    """A simulation that keeps the frames of each message type, from a run with a regeneration."""
+
+    def __init__(self, monkeypatch, seed):
+        self.random = Random(seed)
+        self.simulation = simulation = Simulation(replace(draw_schedule(3, SITE_COUNT), faults=()))
+        self.frames = defaultdict(list)
+        send_frame, check_event = simulation.links.send_frame, simulation.checker.check_event
+
+        def capture_frame(site, neighbor, frame, priority):
+            with suppress(msgspec.DecodeError, InvalidMessageError):
+                payload = msgspec.msgpack.decode(frame, type=Envelope).payload
+                self.frames[type(messages.decode_message(payload))].append((site, neighbor, frame))
+            send_frame(site, neighbor, frame, priority)
+
+        def verify_manifest(host, signed_manifest):
+            if signed_manifest not in simulation.manifests:
+                raise ConfigurationError("the signature is invalid")
+            return simulation.manifests[signed_manifest]
+
+        monkeypatch.setattr(SimulatedHost, "verify_manifest", verify_manifest)
+
+        def check_expected_event(host, event, fields):
+            if not event.endswith("_rejected"):
+                check_event(host, event, fields)
+
+        simulation.links.send_frame = capture_frame
+        simulation.checker.check_event = check_expected_event
+        simulation.start()
+        simulation.loop.run_for(3)
+        holder = simulation.checker.chosen[-1].next_holder.site
+        simulation.stop_site(holder, is_silent=False)
+        simulation.loop.run_for(3)
+        simulation.start_site(holder)
+        simulation.sign_manifest(replace(simulation.manifest, serial=2))
+        simulation.install_newest_manifest()
+        simulation.send_read(0, None)
+        simulation.hosts[0].engine.recovery_planner.plan_recovery(lambda result: None)
+        simulation.loop.run_for(5)
+
+    def choose_frame(self, message_type):
+        return self.random.choice(self.frames[message_type][-20:])
+
+    def deliver_frame(self, sender, receiver, frame):
+        self.simulation.hosts[receiver].engine.receive_frame(sender, frame)
+        self.simulation.loop.run_for(0.002)
+
+    def deliver_message(self, sender, receiver, message):
+        envelope = Envelope(sender, True, True, [], memoryview(messages.encode_message(message)))
+        self.deliver_frame(sender, receiver, msgspec.msgpack.encode(envelope))
+
+
+def mutate_value(value, random):
+    """Return a copy of a decoded value in which one part is replaced by one of the same type."""
+    if isinstance(value, list):
+        if not value or random.random() < 0.1:
+            return random.choice(([], value * 2, value[1:], value[::-1]))
+        index = random.randrange(len(value))
+        return [*value[:index], mutate_value(value[index], random), *value[index + 1 :]]
+    if isinstance(value, bool):
+        return not value
+    if isinstance(value, int):
+        return random.choice((*INTEGERS, max(0, value - 1), min(value + 1, 2**64 - 1)))
+    if isinstance(value, float):
+        return random.choice(FLOATS)
+    if isinstance(value, bytes):
+        return random.choice((b"", value[:-1], value + b"\0", random.randbytes(len(value))))
+    return random.choice((None, 0, "skip", "recover", "genesis"))
+
+
+def mutate_message(frame, random):
+    envelope = msgspec.msgpack.decode(frame, type=Envelope)
+    tag, *fields = msgspec.msgpack.decode(envelope.payload)
+    payload = msgspec.msgpack.encode([tag, *mutate_value(fields, random)])
+    return msgspec.msgpack.encode(Envelope(envelope.origin, True, True, [], memoryview(payload)))
+
+
+def test_truncated_frames_and_payloads_are_rejected(monkeypatch):
+    network = FuzzedNetwork(monkeypatch, seed=0)
+    counts, delivered_count = network.simulation.event_counts, 0
+    for message_type in list(network.frames):
+        for _ in range(10):
+            sender, receiver, frame = network.choose_frame(message_type)
+            payload = msgspec.msgpack.decode(frame, type=Envelope).payload
+            prefix = payload[: network.random.randrange(len(payload))]
+            for truncated in (
+                frame[: network.random.randrange(len(frame))],
+                msgspec.msgpack.encode(Envelope(sender, True, True, [], prefix)),
+            ):
+                network.deliver_frame(sender, receiver, truncated)
+                delivered_count += 1
+    assert counts["message_rejected"] == delivered_count
+    assert check_liveness(network.simulation, set())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_nonsensical_messages_raise_no_exception_and_the_walk_continues(monkeypatch, seed):
+    network = FuzzedNetwork(monkeypatch, seed)
+    simulation = network.simulation
+    assert len(network.frames) >= len(messages.Message.__subclasses__()) - 3
+    # Sites trust the ledger rows of their neighbors, so forged rows have a test of their own.
+    for message_type in [item for item in network.frames if item is not messages.LedgerRows]:
+        for _ in range(MUTATION_COUNT):
+            sender, receiver, frame = network.choose_frame(message_type)
+            network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
+    assert simulation.event_counts["message_rejected"] > 0
+    assert check_liveness(simulation, set())
+
+
+def test_forged_ledger_rows_do_not_stop_the_walk_or_skip_the_ledger(monkeypatch):
+    network = FuzzedNetwork(monkeypatch, seed=0)
+    simulation = network.simulation
+    for machine in simulation.machines:
+        machine.disk.observe_batch = lambda values, rows: rows
+    for _ in range(MUTATION_COUNT):
+        sender, receiver, frame = network.choose_frame(messages.LedgerRows)
+        network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
+    row = LedgerRow(replace(simulation.checker.chosen[1], slot=2**31), None)
+    network.deliver_message(1, 0, messages.LedgerRows(1, [row]))
+    saved_count = simulation.event_counts["saved"]
+    simulation.loop.run_for(5)
+    assert simulation.event_counts["saved"] > saved_count
+    assert simulation.machines[0].disk.ledger_end < len(simulation.checker.chosen)
+
+
+def test_advertisement_with_a_huge_sequence_is_ignored(monkeypatch):
+    network = FuzzedNetwork(monkeypatch, seed=0)
+    known = network.simulation.hosts[0].engine.context.topology.advertisements
+    forged = [replace(known[site], sequence=2**64 - 1) for site in (0, 2)]
+    network.deliver_message(1, 0, messages.Advertisements(forged))
+    assert check_liveness(network.simulation, set())
+
+
+def test_rows_that_await_a_failing_disk_are_bounded(monkeypatch):
+    simulation = FuzzedNetwork(monkeypatch, seed=0).simulation
+    replica = simulation.hosts[0].engine.replica
+    simulation.machines[0].disk.is_full = True
+    for _ in range(4):
+        replica.call_when_stored(lambda: None)
+        replica.add_rows([LedgerRow(replica.anchor, None)] * MAX_UNWRITTEN_ROW_COUNT)
+        simulation.loop.run_for(0.1)
+    assert replica.storage_error is not None
+    assert len(replica._rows) <= MAX_UNWRITTEN_ROW_COUNT
