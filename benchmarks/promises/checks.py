@@ -1,0 +1,288 @@
+"""Holds the recorded history and the final disks against each promise."""
+
+import bisect
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.weights import Weights, create_initial_weights, split_tensors
+from parallax_walk.admin.authority import Authority
+from parallax_walk.config.loading import load_node_config
+from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.records import LedgerRow, Record, encode_vote
+from parallax_walk.storage.ledger_reader import read_ledger
+from promises.clients import digest_tensors
+from promises.cluster import CheckedCluster
+from promises.history import MARKER, History, Read
+
+QUORUM_SIZE = 5
+# Four newest versions, the best, the staged and the rollback target; a snapshot with 24 diffs.
+MAX_WEIGHT_FILE_COUNT = 7 + 25
+MAX_DESCRIPTOR_COUNT = 100
+QUORUM_CLIENTS = ("http_read", "openai_stream", "http_export")
+
+
+class Checks:
+    def __init__(self, cluster: CheckedCluster, history: History) -> None:
+        self.cluster, self.history, self.check = cluster, history, history.check_condition
+        authority = Authority(cluster.authority_directory)
+        paths = sorted((authority.directory / "manifests").iterdir())
+        manifests = [authority.verify_manifest(path.read_bytes()) for path in paths]
+        self.manifests = {manifest.serial: manifest for manifest in manifests}
+        self.manifest = manifests[-1]
+        self.site_ids = [site.site_id for site in self.manifest.sites]
+        self.answers = [read for read in history.reads if read.step is not None]
+        self.saves = [event for event in cluster.events if event["event"] == "saved"]
+        self.records: list[Record] = [self.manifest.genesis]
+        self.counts: dict[str, float] = {"saved_count": len(self.saves)}
+
+    def check_ledgers(self) -> None:
+        """P1, P4: all ledgers that ever existed agree, and quorums signed them."""
+        records: dict[int, Record] = {}
+        certified: dict[bytes, LedgerRow] = {}
+        ledgers = list(self.history.destroyed_ledgers)
+        for site_id in self.cluster.nodes:
+            try:
+                rows = list(read_ledger(self.cluster.get_state_directory(site_id)))
+            except ParallaxError as error:
+                self.history.add_violation("damaged database", f"{site_id}: {error}")
+                continue
+            ledgers.append({row.record.slot: row.record.hash for row in rows})
+            records |= {row.record.slot: row.record for row in rows}
+            certified |= {msgspec.msgpack.encode(row): row for row in rows if row.certificate}
+        for ledger in ledgers:
+            for slot, record_hash in ledger.items():
+                is_same = slot in records and records[slot].hash == record_hash
+                self.check(is_same, "P4", f"ledgers disagree on slot {slot}")
+        while len(self.records) in records:
+            self.records.append(records[len(self.records)])
+        for row in certified.values():
+            signer_count = len({vote.site for vote in self._list_valid_votes(row)})
+            self.check(signer_count >= QUORUM_SIZE, "P1", f"slot {row.record.slot} lacks votes")
+        certified_slots = {row.record.slot for row in certified.values()}
+        for record in self.records[1:]:
+            is_covered = record.next_acceptors is None or record.slot in certified_slots
+            self.check(is_covered, "P1", f"closing slot {record.slot} has no certificate")
+        self.counts["slot_count"] = len(self.records) - 1
+        self.counts["regeneration_count"] = self.records[-1].epoch
+
+    def _list_valid_votes(self, row: LedgerRow) -> list:
+        votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
+        for vote in row.certificate.votes:
+            for key in self.manifest.sites[vote.site].public_keys:
+                try:
+                    Ed25519PublicKey.from_public_bytes(key).verify(vote.value, data)
+                except InvalidSignature:
+                    continue
+                votes += [vote] if vote.site in dict(row.record.acceptors) else []
+        return votes
+
+    def check_chain(self) -> None:
+        """P1 to P3: one line of holders, each visit once, and versions from that line."""
+        positions: Counter[int] = Counter()
+        weights_hashes = {0: self.records[0].weights_hash}
+        for parent, record in pairwise(self.records):
+            label, manifest = f"slot {record.slot}", self.manifests[record.manifest_serial]
+            is_linked = record.parent_hash == blake3(msgspec.msgpack.encode(parent)).digest()
+            self.check(is_linked, "P4", f"{label} does not name its parent")
+            self.check(record.acceptors == (parent.next_acceptors or parent.acceptors), "P1", label)
+            self.check(record.epoch - parent.epoch == (record.kind == "regenerate"), "P1", label)
+            if record.kind != "regenerate" and parent.next_holder is not None:
+                self.check(record.author == parent.next_holder.site, "P1", f"author of {label}")
+            is_step = record.kind in ("update", "rollback")
+            self.check(record.step - parent.step == is_step, "P2", f"step of {label}")
+            self.check(is_step or record.weights_hash == parent.weights_hash, "P2", label)
+            weights_hashes[record.step] = record.weights_hash
+            published = record.published
+            self.check(published.step >= parent.published.step, "P3", f"publication in {label}")
+            self.check(weights_hashes.get(published.step) == published.weights_hash, "P3", label)
+            if record.kind == "update":
+                is_next = record.visit.data_position == positions[record.author]
+                self.check(is_next, "P2", f"{label} repeats or skips data of its author")
+                positions[record.author] = record.visit.data_position + record.visit.step_count
+                self.check(not manifest.walk.paused, "pause", f"{label} trains during a pause")
+                is_member = not manifest.sites[record.author].removed
+                self.check(is_member, "removal", f"{label} is from a removed site")
+        if self.history.final_slot is not None:
+            rollbacks = [item.weights_hash for item in self.records if item.kind == "rollback"]
+            self.check(rollbacks == self.history.rollback_hashes, "rollback", "orders != records")
+
+    def check_saves(self) -> None:
+        """P2: every acknowledgment is in the final ledger, once."""
+        for slot, count in Counter(save["slot"] for save in self.saves).items():
+            self.check(count == 1, "P2", f"slot {slot} was acknowledged {count} times")
+        for save in self.saves:
+            if save["slot"] >= len(self.records):
+                # After a liveness violation, the ledgers have not converged.
+                self.check(self.history.final_slot is None, "P2", f"lost: {save}")
+                continue
+            record = self.records[save["slot"]]
+            actual = [save[name] for name in ("epoch", "step", "weights_hash", "author", "site")]
+            sites = [self.site_ids[record.author], self.site_ids[record.next_holder.site]]
+            expected = [record.epoch, record.step, record.weights_hash.hex(), *sites]
+            self.check(actual == expected, "P2", f"the ledger has {expected} for {save}")
+
+    def check_replay(self) -> None:
+        """P2: training each committed visit once gives the ledger's weights and the exports."""
+        import torch
+
+        from parallax_walk.training.replay import replay_visit
+
+        torch.set_num_threads(1)
+        model, training = self.manifest.model, self.manifest.training
+        notes = [load_node_config(self.cluster.get_config_path(s)).notes for s in self.site_ids]
+        weights = create_initial_weights(model, training)
+        by_hash, by_step = {weights.weights_hash: weights}, {0: weights}
+        for record in self.records[1:]:
+            if record.kind == "update":
+                inputs = (record.step - 1, record.visit.data_position, record.visit.step_count)
+                weights = replay_visit(weights, model, training, notes[record.author], *inputs)
+            elif record.kind == "rollback":
+                weights = by_hash[record.weights_hash]
+            if weights.weights_hash != record.weights_hash:
+                self.history.add_violation("P2", f"the replay diverges at slot {record.slot}")
+                return
+            by_hash[record.weights_hash] = by_step[record.step] = weights
+        self.counts["replayed_step_count"] = self.records[-1].step
+        for read in self.answers:
+            if read.request == "export" and (weights := by_step.get(read.step)):
+                values = weights.values.astype(np.float32) * np.float32(weights.grid_step)
+                tensors = {spec.name: view for spec, view in split_tensors(values, model)}
+                self.check(read.content == digest_tensors(tensors), "export", str(read))
+
+    def check_reads(self) -> None:
+        """P3, and the promises of docs/analyst-guide.md."""
+        published = {item.published.step: item.published.weights_hash for item in self.records}
+        contents = defaultdict(set)
+        for read in self.answers:
+            if read.step <= max(published) or self.history.final_slot is not None:
+                self.check(read.step in published, "P3", f"unpublished: {read}")
+                expected_hashes = (None, published.get(read.step, b"").hex())
+                self.check(read.weights_hash in expected_hashes, "P3", f"wrong hash: {read}")
+            self.check(read.step >= (read.min_step or 0), "P3", f"below min_step: {read}")
+            self.check(read.pinned_step in (None, read.step), "pinned read", str(read))
+            if read.content is not None:
+                contents[read.step, read.request].add(read.content)
+        for key, texts in contents.items():
+            self.check(len(texts) == 1, "one version", f"greedy answers to {key}: {texts}")
+        # A quorum read is at least as new as any answer that any client got before it started.
+        self._check_order(self.answers, [r for r in self.answers if r.client in QUORUM_CLIENTS])
+        client_answers = [read for read in self.answers if read.client == "client_read"]
+        self._check_order(client_answers, client_answers)
+        for read in self.history.reads:
+            self.check(read.status in (None, 200, 404, 429, 503), "API errors", str(read))
+            is_refused = read.must_succeed and "version_unavailable" in read.error
+            self.check(not is_refused, "local read", str(read))
+
+    def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
+        earlier_reads = sorted(earlier_reads, key=lambda read: read.finished_at)
+        times = [read.finished_at for read in earlier_reads]
+        newest_steps = [0, *accumulate((read.step for read in earlier_reads), max)]
+        for read in later_reads:
+            step = newest_steps[bisect.bisect_left(times, read.started_at)]
+            self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
+
+    def check_visit_gaps(self) -> None:
+        """P5: a site's count of updates restarts only while a fault affects that site."""
+        member_count = len(self.site_ids)
+        bound, max_gap = max(2 * member_count - 1, member_count + 16), 0
+        first_slot = self.history.faults[0].first_slot if self.history.faults else 0
+        for index, site_id in enumerate(self.site_ids):
+            exempt_slots = set()
+            neighbors = {
+                self.site_ids[link.a + link.b - index]
+                for link in self.manifest.links
+                if index in (link.a, link.b)
+            }
+            for fault in self.history.faults:
+                episode = [f for f in self.history.faults if f.first_slot == fault.first_slot]
+                is_isolated = neighbors <= {site for item in episode for site in item.sites}
+                if site_id in fault.sites or is_isolated:
+                    last_slot = fault.last_slot or len(self.records)
+                    exempt_slots.update(range(fault.first_slot, last_slot + 1))
+            gap = 0
+            for record in self.records[first_slot + 1 :]:
+                sites = self.manifests[record.manifest_serial].sites
+                if record.slot in exempt_slots or index >= len(sites) or sites[index].removed:
+                    gap = 0
+                elif record.kind == "update":
+                    gap += 1
+                    max_gap = max(max_gap, gap)
+                    self.check(gap != bound + 1, "P5", f"{site_id} waits at slot {record.slot}")
+                    gap *= record.author != index
+        self.counts |= {"max_visit_gap": max_gap, "visit_gap_bound": bound}
+
+    def check_privacy(self) -> None:
+        """P6: the marker, which every note contains, is in no frame, log, error or state file."""
+        event_counts = Counter(event["event"] for event in self.cluster.events)
+        self.counts["scanned_frame_count"] = 1000 * event_counts["thousand_frames_scanned"]
+        self.check(self.counts["scanned_frame_count"], "P6", "no frame was scanned")
+        self.check(not event_counts["marker_in_frame"], "P6", "a frame contains the marker")
+        errors = [read.error for read in self.history.reads]
+        for text in (str(self.cluster.events), *self.history.metrics_pages, *errors):
+            self.check(MARKER not in text, "P6", "a log, metric or error contains the marker")
+        for path in self.cluster.directory.glob("sites/*/state/**/*"):
+            self.check(path.is_dir() or MARKER.encode() not in path.read_bytes(), "P6", str(path))
+
+    def check_processes(self) -> None:
+        """No node crashes or prints a traceback, except to refuse a start on a full disk."""
+        previous: dict[str, dict] = {}
+        for event in self.cluster.events:
+            site_id = event["site"]
+            if event["event"] == "node_crashed":
+                is_refusal = "state directory" in str(previous.get(site_id))
+                self.check(is_refusal, "no crash", f"{event} after {previous.get(site_id)}")
+            self.check("Traceback" not in str(event), "no crash", str(event)[-1500:])
+            previous[site_id] = event
+        self.counts["max_resident_mb"] = round(max(self.history.resident_mb, default=0))
+        count = max(self.history.descriptor_counts, default=0)
+        self.check(count <= MAX_DESCRIPTOR_COUNT, "resources", f"{count} file descriptors")
+
+    def check_disks(self) -> None:
+        """The final weights are on a quorum of disks, and the retention rule holds."""
+        if self.history.final_slot is None:
+            return
+        copy_count = 0
+        for site_id in self.cluster.members:
+            directory = self.cluster.get_state_directory(site_id)
+            count = len(list((directory / "weights").iterdir()))
+            self.check(count <= MAX_WEIGHT_FILE_COUNT, "resources", f"{site_id}: {count} files")
+            self.check(not directory.stat().st_mode & 0o077, "private state", site_id)
+            weights = load_weights(directory / "weights", self.records[-1].weights_hash.hex())
+            if self.site_ids.index(site_id) in dict(self.records[-1].acceptors):
+                copy_count += weights is not None
+        self.check(copy_count >= QUORUM_SIZE, "P2", f"{copy_count} acceptors store the weights")
+
+
+def load_weights(directory: Path, weights_hash: str) -> Weights | None:
+    for path in directory.glob(f"{weights_hash}.*"):
+        base = None if path.suffix == ".full" else load_weights(directory, path.suffix[1:])
+        try:
+            weights = decode_weights(path.read_bytes(), base)
+        except ParallaxError:
+            continue
+        if weights.weights_hash.hex() == weights_hash:
+            return weights
+    return None
+
+
+def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]:
+    """Add violations to `history`, and return counts of what was checked."""
+    checks = Checks(cluster, history)
+    checks.check_ledgers()
+    checks.check_chain()
+    checks.check_saves()
+    checks.check_reads()
+    checks.check_visit_gaps()
+    checks.check_privacy()
+    checks.check_processes()
+    checks.check_disks()
+    checks.check_replay()
+    return checks.counts

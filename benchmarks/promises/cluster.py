@@ -1,0 +1,239 @@
+"""A local cluster with changing members, operator commands, and the liveness checks."""
+
+import asyncio
+import json
+import shutil
+import sys
+import time
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from itertools import cycle
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import aiohttp
+import psutil
+from msgspec.structs import replace
+
+from parallax_walk.admin.authority import Authority
+from parallax_walk.storage.ledger_reader import read_ledger_hashes
+from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+from parallax_walk.testbed.scenario import create_scenario
+from promises.history import MARKER, History
+
+LIVENESS_TIMEOUT_S = 120.0
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=20)
+REQUEST_ERRORS = (aiohttp.ClientError, TimeoutError)
+# Unpinned weight files must be deleted "within seconds".
+COLLECTION_DELAY_S = 10.0
+
+
+class LivenessError(Exception):
+    pass
+
+
+class CommandError(Exception):
+    pass
+
+
+class CheckedCluster(LocalCluster):
+    def __init__(self, directory: Path, seed: int, site_count: int, history: History) -> None:
+        random = Random(seed)
+        scenario = create_scenario(site_count, adapter_mb=0.05, train_ms=60.0, seed=seed)
+        links = tuple(replace(link, rtt_ms=random.choice((0, 4, 30))) for link in scenario.links)
+        options = ClusterOptions(
+            marker=MARKER,
+            proxy_all_links=True,
+            node_entry_point="promises.scanning_node:run_scanning_node",
+        )
+        super().__init__(replace(scenario, links=links), directory, options)
+        self.history = history
+        self.members = list(self.site_ids)
+        self.authority_directory = self.directory / "authority"
+        self.added_api_urls: dict[str, str] = {}
+        # The neighbors of each added site. Its links have no proxy.
+        self.added_neighbors: dict[str, list[str]] = {}
+        self.site_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.operator_lock = asyncio.Lock()
+        # Increases whenever a site's process or files are changed.
+        self.change_counts: Counter[str] = Counter()
+        # The store id and slot on disk just before each database was damaged.
+        self.damaged_databases: dict[str, tuple[int, int]] = {}
+        # The number of state directories that the current episode may still lose or roll back.
+        self.loss_budget = 0
+        self.acceptors: list[str] = []
+        self.saved_slot = 0
+        self.log.listeners.append(self._track_saved_slot)
+
+    def get_api_url(self, site_id: str) -> str:
+        return self.added_api_urls.get(site_id) or super().get_api_url(site_id)
+
+    async def fetch_json(self, site_id: str, route: str, body: object = None) -> Any:
+        method, url = "GET" if body is None else "POST", self.get_api_url(site_id) + route
+        async with aiohttp.request(
+            method, url, json=body, timeout=REQUEST_TIMEOUT, raise_for_status=True
+        ) as response:
+            return await response.json()
+
+    async def restart_site(
+        self, site_id: str, downtime_s: float, edit_files: Callable[[], None] = lambda: None
+    ) -> None:
+        async with self.site_locks[site_id]:
+            self.change_counts[site_id] += 1
+            await self.kill_node(site_id)
+            edit_files()
+        await asyncio.sleep(downtime_s)
+        await self.ensure_running(site_id)
+
+    async def ensure_running(self, site_id: str) -> None:
+        async with self.site_locks[site_id]:
+            if not self.is_node_running(site_id):
+                self.change_counts[site_id] += 1
+                await self.start_node(site_id)
+
+    async def run_command(self, *arguments: object) -> Any:
+        process = await asyncio.create_subprocess_exec(
+            Path(sys.executable).with_name("parallax"),
+            *map(str, arguments),
+            "--json",
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        output, errors = await process.communicate()
+        if process.returncode:
+            raise CommandError(f"{arguments}: {errors.decode()[-400:]}{output.decode()[-400:]}")
+        return json.loads(output)
+
+    async def sign_change(self, *arguments: object) -> None:
+        await self.run_command("consortium", *arguments, "--authority", self.authority_directory)
+
+    async def apply_change(self, *arguments: object) -> None:
+        await self.sign_change(*arguments)
+        await self.push_manifest(self.members)
+
+    async def push_manifest(self, site_ids: list[str]) -> None:
+        """Try the sites in turn while faults or safety checks refuse the newest manifest."""
+        targets, manifest_file = cycle(site_ids), self.authority_directory / "manifest.json"
+
+        async def try_push() -> bool:
+            url = self.get_api_url(next(targets))
+            await self.run_command("consortium", "push", manifest_file, "--url", url)
+            return True
+
+        await self.retry_until(try_push, "the push of a manifest")
+
+    def install_files(self, site_id: str, *names: str) -> None:
+        for name in names:
+            source = f"certificates/{site_id}.crt" if name == "site.crt" else name
+            temporary_path = self.get_site_directory(site_id) / "incoming"
+            shutil.copyfile(self.authority_directory / source, temporary_path)
+            temporary_path.replace(temporary_path.with_name(name))
+
+    async def retry_until(self, probe: Callable[[], Awaitable[object]], description: str) -> None:
+        deadline, cause = time.monotonic() + LIVENESS_TIMEOUT_S, "the condition is false"
+        while time.monotonic() < deadline:
+            self.check_services()
+            try:
+                if await probe():
+                    return
+            except (*REQUEST_ERRORS, CommandError) as error:
+                cause = repr(error)
+            await asyncio.sleep(0.2)
+        raise LivenessError(f"{description} took over {LIVENESS_TIMEOUT_S:g} s: {cause}")
+
+    async def wait_for_recovery(self) -> None:
+        """Require new work from every member, fresh reads everywhere and an intact committee."""
+        started_at, first_index, first_slot = time.monotonic(), len(self.events), self.saved_slot
+        serial = Authority(self.authority_directory).load_manifest().serial
+        store_ids = {}
+
+        async def check_site(site_id: str) -> None:
+            async def is_healthy() -> bool:
+                status = await self.fetch_json(site_id, "/admin/status")
+                store_ids[site_id] = status["store_id"]
+                return (
+                    status["pause_reason"] is status["storage_error"] is None
+                    and status["manifest_serial"] == serial
+                    and status["slot"] > first_slot
+                )
+
+            async def has_new_update() -> bool:
+                events = self.events[first_index:]
+                return any(e["event"] == "saved" and e["author"] == site_id for e in events)
+
+            await self.retry_until(is_healthy, f"a healthy status at {site_id}")
+            await self.retry_until(has_new_update, f"a saved update of {site_id}")
+            body = {"prompt": "a", "max_tokens": 1}
+            await self.retry_until(
+                lambda: self.fetch_json(site_id, "/v1/completions", body), f"a read at {site_id}"
+            )
+
+        async def has_intact_committee() -> bool:
+            manifest = Authority(self.authority_directory).load_manifest()
+            status = await self.fetch_json(self.members[0], "/admin/status")
+            route = f"/admin/ledger?first_slot={max(1, status['slot'] - 30)}&limit=60"
+            items = await self.fetch_json(self.members[0], route)
+            self.acceptors = status["acceptors"]
+            return bool(items) and all(
+                store_ids.get(manifest.sites[site].site_id) == store_id
+                for site, store_id in items[-1]["record"][9]
+            )
+
+        await asyncio.gather(*map(check_site, self.members))
+        self.history.recovery_durations_s.append(time.monotonic() - started_at)
+        await self.retry_until(has_intact_committee, "the replacement of wiped acceptors")
+        for site_id, (store_id, slot) in self.damaged_databases.items():
+            starts = [
+                e for e in self.events if (e["event"], e["site"]) == ("node_started", site_id)
+            ]
+            self.history.check_condition(
+                store_ids.get(site_id) != store_id or starts[-1]["slot"] >= slot,
+                "damaged database",
+                f"{site_id} kept its store id and went from slot {slot} to {starts[-1]['slot']}",
+            )
+        self.damaged_databases.clear()
+
+    async def pause_and_converge(self) -> None:
+        await self.apply_change("pause")
+
+        async def has_converged() -> bool:
+            statuses = [await self.fetch_json(site, "/admin/status") for site in self.members]
+            slot = statuses[0]["slot"]
+            if any(
+                (item["slot"], item["published_step"]) != (slot, item["step"])
+                or item["commit_age_s"] < COLLECTION_DELAY_S
+                for item in statuses
+            ):
+                return False
+            for site_id in self.members:
+                versions = (await self.fetch_json(site_id, "/v1/versions"))["data"]
+                slots = read_ledger_hashes(self.get_state_directory(site_id))
+                if len(slots) < slot or statuses[0]["step"] not in [v["step"] for v in versions]:
+                    return False
+            self.history.final_slot = slot
+            return True
+
+        await self.retry_until(has_converged, "the same ledger and version on every paused site")
+
+    async def record_resources(self) -> None:
+        for site_id in filter(self.is_node_running, self.members):
+            process = psutil.Process(self.nodes[site_id].pid)
+            self.history.resident_mb.append(process.memory_info().rss / 1e6)
+            self.history.descriptor_counts.append(process.num_fds())
+            with suppress(*REQUEST_ERRORS):
+                url = f"{self.get_api_url(site_id)}/metrics"
+                async with aiohttp.request("GET", url, timeout=REQUEST_TIMEOUT) as response:
+                    self.history.metrics_pages.append(await response.text())
+
+    async def write_statuses(self, path: Path) -> None:
+        statuses = {}
+        for site_id in self.members:
+            with suppress(*REQUEST_ERRORS):
+                statuses[site_id] = await self.fetch_json(site_id, "/admin/status")
+        path.write_text(json.dumps(statuses, indent=1))
+
+    def _track_saved_slot(self, event: dict[str, Any]) -> None:
+        if event["event"] == "saved":
+            self.saved_slot = max(self.saved_slot, event["slot"])
