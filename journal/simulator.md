@@ -1,0 +1,48 @@
+# The deterministic simulator
+
+## Problem
+
+Faults on real processes cost seconds each and cannot be replayed, and the Spin model checks the
+rules but not the code. The bugs that matter need several rare events to coincide.
+
+## Design
+
+The shipped engine runs against a simulated `Host`. Choices, and what they replaced:
+
+- **Invariants at the source, not only at the end.** A missing fsync shows in the final ledger only if
+  five acceptors lose power at once. The checker instead sees every signature and asks whether the
+  signer's synced disk backs it, and it counts a record as chosen when a quorum has signed, even if
+  nobody collects the votes. The 13 planted bugs then take seconds to catch.
+- **Faults follow events.** The first generator drew times and targets uniformly: 6 faults and 1.2
+  regenerations per schedule, and one finding in 640 schedules. Faults now also fire, repeatedly, just
+  after a proposal, a term-closing proposal or a regeneration, and can target the next sites on the
+  route. That found two more bugs within 1,200 schedules.
+- **Liveness is judged from the true state.** After the transient faults end, the walk must visit every
+  connected healthy site, unless the permanent faults left no majority or no quorum. Those schedules,
+  mostly of 7 sites, count as paused.
+- **Link liveness uses timers**, not heartbeats, which would be most of the events.
+
+A schedule costs 1.1 to 1.5 CPU-seconds on a loaded machine, above the aim of one. The profile is flat,
+with over 80% inside the engine, so only shorter schedules would help. A 600-site schedule costs about
+3 CPU-minutes; it needed 2.8 GB until the disks shared their ledger rows.
+
+## Bugs found
+
+Each has a test in `tests/simulator/test_engine_regressions.py` that fails without the fix.
+
+| symptom | rate | cause | fix |
+|---|---|---|---|
+| P4: a site committed records of a losing branch | 2 in 2,160 | Two competing records that close a term both have speculative children in the next term's initial ballot, so term and ballot do not identify one line. Code review and a run on separate machines found it too. | Uncommitted records that do not descend from the anchor are dropped, and the shortcut applies to an initial ballot only if the previous anchor opened that term. |
+| P3: a site served a version that was never published | 2 in 2,160 | A staged version that is slow to spread is replaced by a later one. Its step then falls below the published step, which was the only test. | A site drops a staged version that it sees replaced and never saw published. |
+| A healthy site's versions and ledger stopped | 2 in 2,800 | Both spread only between neighbors, and all of its neighbors had full disks. | Such a site asks the acceptors. |
+| The ledger fell behind without limit under `route` placement | the first 600-site schedule | Neighbors pass on only a gapless prefix, which had to travel to each committee in turn: 3 slots a second against 24 committed, at 100 sites. Retention counts from that prefix. | A former acceptor collects rows directly from one committee after the other. The prefix now keeps pace. |
+
+The first bug is not among the planted ones: 75 schedules aimed at it did not reproduce it, so it needs
+the long run.
+
+## One finding was the schedule's fault
+
+Five restores within five seconds, in a consortium of five, erased every copy of one ledger row. The
+generator had counted a restored site as caught up once it had any newer row. It now waits until the
+site's ledger is complete again. The weights and the chain were unaffected. The limit remains that a
+row which no disk holds stops every site's gapless prefix, and with it retention, until a recovery.
