@@ -22,6 +22,7 @@ import msgspec
 
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import ParallaxError
 
 REAP_INTERVAL_S = 0.02
 MAX_MESSAGE_SIZE = 8192
@@ -42,6 +43,8 @@ def run_child(run_node: Callable[[NodeConfig], None], config_path: Path, output:
         os.close(output)
         run_node(load_node_config(config_path))
         exit_code = 0
+    except ParallaxError as error:
+        print(f"error: {error}", file=sys.stderr, flush=True)
     except BaseException:
         traceback.print_exc()
     finally:

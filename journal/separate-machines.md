@@ -1,0 +1,91 @@
+# Testing on separate machines
+
+## Problem
+
+One machine cannot answer two questions. SIGKILL keeps the page cache, so it never tests an fsync.
+And 600 nodes on shared cores, with one kernel and loopback sockets, may be faster or slower than
+600 nodes on a network.
+
+## Method
+
+`parallax multihost` splits a scenario's sites over machines. Each machine runs the same command
+with its index and a common stop time, and the results are merged and checked afterwards by the
+checker of `parallax bench`.
+
+| question | options | choice |
+|---|---|---|
+| control | a coordinator that drives an agent on each machine; independent commands | independent: a power loss also kills the harness, and running the command again is its whole recovery |
+| shaping between machines | the dialer's proxy applies all caps; one proxy on each machine | two proxies, because a site's downlink is shared by links that end on many machines |
+| readers | on every machine; on one | one, without sites: it survives the faults, and the order of reads needs a single clock |
+| time 0 | an agreed start time; the `walk_started` event | the event, so that the first round is complete |
+
+Only the chosen options were built. The machines were virtual, with AMD EPYC cores, a tunneled
+network whose round trip of 2 to 3 ms adds to the scenario's, and a disk that drops unsynced writes
+on a power loss. Their speed can differ by a factor of two. Logs went to a disk that the power
+loss spares. Each figure is from one run.
+
+## Power loss, partitions and slow disks
+
+`scenarios/separate-machines.json`: 24 sites on 24 machines of 2 cores, 6 regions, a 1 MB adapter,
+250 ms visits and 12 readers on a 25th machine. One schedule of about 11 minutes:
+
+- 16 power losses of a whole region, often overlapping, and 5 of all 24 machines. A machine was
+  out for 10 to 19 s, mostly to load torch again.
+- 8 partitions of 10 to 12 s: 3 one-way cuts of a region, 4 cuts of two regions, 1 into halves.
+- 25 s at 20 disk operations per second in one region, then 25 s at 60 everywhere, ending in a
+  power loss of all.
+
+A power loss could not be aimed at a role, so the roles were read from the logs afterwards, to
+within about one visit. In the second run the regional losses hit the holder 5 times and the
+receiver 4 times. Each loss of all machines hit both.
+
+| | a03d819 | c23c14d |
+|---|---|---|
+| saved updates | 1,939 | 1,801 |
+| violations | **35, from one wrong ledger row** | 0 |
+| regenerations | 21 | 23 |
+| stall, regional power loss: median / worst | 1.0 / 1.9 s | 1.0 / 8.0 s |
+| stall, power loss of all: worst, restart included | 14.8 s | 15.6 s |
+| stall, one or two regions cut off: median / worst | 3.1 / 10.8 s | 3.0 / 11.1 s |
+| reads answered at running sites | 99.6% | 99.5% |
+| saves per second with all disks slow (3.6 without) | 3.2 | 2.7 |
+
+The cut into halves paused the walk until it healed. So did, in both runs, a cut of two regions
+that began as a third was restarting. One machine also ran the test suite during the last 80 s of
+the second run.
+
+**The first run found a real bug.** A partition fell just as slot 617 was to close a term. That
+record lost to a regeneration, but its holder's successor had already proposed slot 618 in the next
+term. Three sites later learned a certificate of that term, took the losing record for an ancestor
+because its term and ballot matched, and stored it as committed. The other 21 held the true chain,
+with every saved update. A code review and the simulator found the same bug in the same hour, and
+commit 56ce98e fixed it. The second run repeated the schedule on the fixed code.
+
+**Open: a slow recovery.** In the second run, a regional loss that hit no acceptor, holder or
+receiver still held back commits for 8.0 s, and three receivers waited 3.8, 1.7 and 1.0 s for their
+weights. The likely cause, not confirmed, is a diff lost in a relay and requested again only after a
+timeout.
+
+**The test can fail.** With the state directory's fsyncs removed and SQLite set to
+`synchronous = OFF`, one power loss of all machines sent the walk back to step 0. The checker
+reported 76 steps saved twice and 310 reads that went backwards. It reported no lost update, which
+was a surprise: training and the route are deterministic, so the second pass recomputed the same
+hashes. The check for a step saved twice is therefore not redundant.
+
+## 600 sites
+
+`scenarios/consortium.json` at c23c14d on 24 machines of 4 cores, 25 sites each, for 927 s, with
+its rate caps, delays and 50 readers.
+
+| figure | value |
+|---|---|
+| share of the ceiling over 2 complete rounds | 81.7% (4,840 updates per hour) |
+| overhead per handoff: median / mean / p99 | 104 / 133 / 519 ms |
+| host CPU: mean / busiest machine | 16% / 26% |
+| violations, regenerations | 0, 0 |
+| publication to all sites, worst of 7 versions | 5.1 s |
+| reads answered; p99 | 9,160 of 9,160; 369 ms |
+| bytes per update, publication included | 35.8 MB |
+| median node: share of a core, PSS, RSS | 0.73%, 40 MB, 86 MB |
+| memory of all machines, workers included | 40 GB |
+| held-out loss | 6.55 to 0.99 |
