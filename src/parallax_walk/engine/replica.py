@@ -16,6 +16,8 @@ from parallax_walk.storage.layout import ACCEPTOR_KEY
 # Changes that no reply depends on are written at most this often.
 LAZY_WRITE_INTERVAL_S = 5.0
 WRITE_RETRY_INTERVAL_S = 1.0
+# A disk that takes longer counts as failed until the write completes.
+WRITE_TIMEOUT_S = 30.0
 MAX_UNWRITTEN_ROW_COUNT = 4096
 
 
@@ -47,7 +49,7 @@ class Replica:
         self._rows: list[LedgerRow] = []
         self._write_callbacks: list[Callable[[], None]] = []
         self._is_writing = False
-        self._written_at = context.get_time()
+        self._written_at = self._write_started_at = context.get_time()
         context.network.subscribe(Commit, self._receive_commit)
 
     @property
@@ -147,6 +149,8 @@ class Replica:
             yield chain.tail.staged.weights_hash
 
     def poll(self) -> None:
+        if self._is_writing and self._context.get_time() - self._write_started_at > WRITE_TIMEOUT_S:
+            self._set_storage_error(f"a write has not completed within {WRITE_TIMEOUT_S:g} s")
         interval_s = WRITE_RETRY_INTERVAL_S if self.storage_error else LAZY_WRITE_INTERVAL_S
         if self._context.get_time() - self._written_at >= interval_s and self._is_dirty():
             self._start_write()
@@ -176,6 +180,11 @@ class Replica:
     def _is_dirty(self) -> bool:
         return self.state is not self._stored_state or bool(self._rows or self._values)
 
+    def _set_storage_error(self, cause: str) -> None:
+        if self.storage_error is None:
+            self._context.log_event("storage_failed", cause=cause)
+        self.storage_error = cause
+
     def _start_write(self) -> None:
         if self._is_writing:
             return
@@ -183,15 +192,14 @@ class Replica:
         callbacks = self._write_callbacks
         self._values, self._rows, self._write_callbacks = {}, [], []
         self._is_writing, self._writing_state = True, state
+        self._write_started_at = self._context.get_time()
         batch = values | {ACCEPTOR_KEY: msgspec.msgpack.encode(state)}
 
         def finish_write(result: int | ParallaxError) -> None:
             self._is_writing = False
             self._written_at = self._context.get_time()
             if isinstance(result, ParallaxError):
-                if self.storage_error is None:
-                    self._context.log_event("storage_failed", cause=str(result))
-                self.storage_error = str(result)
+                self._set_storage_error(str(result))
                 self._values = values | self._values
                 self._rows = (rows + self._rows)[:MAX_UNWRITTEN_ROW_COUNT]
                 self._write_callbacks.clear()
