@@ -46,6 +46,7 @@ class Replica:
         self.commit_listeners: list[Callable[[list[Record]], None]] = []
         self._stored_state = self._writing_state = self.state
         self._values: dict[str, bytes] = {}
+        self._writing_values: dict[str, bytes] = {}
         self._rows: list[LedgerRow] = []
         self._write_callbacks: list[Callable[[], None]] = []
         self._is_writing = False
@@ -129,6 +130,9 @@ class Replica:
     def set_value(self, key: str, value: bytes) -> None:
         self._values[key] = value
 
+    def is_value_stored(self, key: str) -> bool:
+        return key not in self._values and not (self._is_writing and key in self._writing_values)
+
     def call_when_stored(self, callback: Callable[[], None]) -> None:
         """Call `callback` once the current state, rows and values are on disk.
 
@@ -191,7 +195,7 @@ class Replica:
         state, values, rows = self.state, self._values, self._rows
         callbacks = self._write_callbacks
         self._values, self._rows, self._write_callbacks = {}, [], []
-        self._is_writing, self._writing_state = True, state
+        self._is_writing, self._writing_state, self._writing_values = True, state, values
         self._write_started_at = self._context.get_time()
         batch = values | {ACCEPTOR_KEY: msgspec.msgpack.encode(state)}
 

@@ -46,6 +46,7 @@ class Site:
         if site_id not in site_ids:
             raise ConfigurationError(f"site_id {site_id!r} is not in manifest {manifest.serial}")
         self._host = host
+        self._stored_manifest_serial = manifest.serial
         self._is_poll_requested = False
         self._tick_at = float("inf")
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
@@ -174,10 +175,12 @@ class Site:
     def _advertise(self) -> None:
         is_available = self.replica.is_caught_up and not self.context.is_draining
         is_durable = is_available and self.storage_error is None
+        if self.replica.is_value_stored(MANIFEST_KEY):
+            self._stored_manifest_serial = self.context.manifest.serial
         self._link_state.advertise(
             is_trainable=is_durable and self._host.is_trainer_ready(),
             is_durable=is_durable,
-            manifest_serial=self.context.manifest.serial,
+            manifest_serial=self._stored_manifest_serial,
         )
 
     def _get_pinned_hashes(self) -> list[bytes]:
