@@ -22,6 +22,7 @@ PEERS = {
     "flare-inline": ("run_flare.py", {"NVFLARE_NP_DOWNLOAD_CHUNK_SIZE": "0"}),
 }
 SYSTEMS = ("parallax", *PEERS)
+DURATION_S = 14
 RUN_TIMEOUT_S = 600
 
 PEER_ENVIRONMENT = {
@@ -48,7 +49,8 @@ def run_command(command: list[object], directory: Path, environment: dict[str, s
 
 def measure_parallax(scenario_file: Path, directory: Path) -> float:
     parallax = Path(sys.executable).with_name("parallax")
-    run_command([parallax, "bench", scenario_file, "--output", directory / "bench"], directory, {})
+    options = ["--duration-s", DURATION_S, "--output", directory / "bench"]
+    run_command([parallax, "bench", scenario_file, *options], directory, {})
     return json.loads((directory / "bench" / "report.json").read_text())["overhead_ms_p50"]
 
 
@@ -56,7 +58,7 @@ def measure_peer(python: Path, peer: str, scenario_file: Path, directory: Path) 
     """Return the median time from the end of one visit to the start of the next, in ms."""
     scenario = json.loads(scenario_file.read_text())
     site_count, visit_s = len(scenario["sites"]), scenario["train_ms"] / 1000
-    round_count = int(scenario["duration_s"] / visit_s / site_count)
+    round_count = int(DURATION_S / visit_s / site_count)
     visit_file = directory / "visits.jsonl"
     visit_file.touch()
     arguments = [site_count, round_count, scenario["adapter_mb"], visit_s, visit_file]

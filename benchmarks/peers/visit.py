@@ -7,7 +7,9 @@ import numpy as np
 
 
 def create_weights(adapter_mb: float) -> np.ndarray:
-    return np.random.default_rng(0).standard_normal(int(adapter_mb * 250_000), dtype=np.float32)
+    weights = np.random.default_rng(0).standard_normal(int(adapter_mb * 250_000), dtype=np.float32)
+    weights[0] = 0
+    return weights
 
 
 def run_visit(weights: np.ndarray, visit_s: float, visit_file: str) -> np.ndarray:
