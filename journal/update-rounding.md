@@ -45,7 +45,7 @@ Normalized columns with a length-preserving threshold. Each visit picks, from a 
 weights, the threshold at which the rounded update's projection on the exact update has its full
 length. At ratio 2.5 that is no better than nearest rounding. It is chosen because a fixed
 threshold fails when the update is smaller than planned: a visit cut short to one of four steps has
-half the size, and at rank 4 or less no weight could reach half a grid step.
+half the size, and at rank 8 or less no weight could reach half a grid step.
 
 Changes larger than any in the sample are clamped. That has no measurable effect on the loss, and
 saves a third of the encoding time (`weight-codec.md`).
