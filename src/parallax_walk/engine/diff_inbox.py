@@ -9,7 +9,8 @@ from parallax_walk.errors import ParallaxError
 
 MAX_DIFF_COUNT = 64
 STALL_TIMEOUT_S = 1.0
-UNREACHABLE_AUTHOR_TIMEOUT_S = 0.2
+# Applies once the author, or any site that may have been a relay, has become unreachable.
+LOST_SITE_TIMEOUT_S = 0.2
 UNUSED_TIMEOUT_S = 30.0
 
 
@@ -39,6 +40,8 @@ class IncomingDiff:
     author: int
     size: int
     updated_at: float
+    # The sites that were reachable when the diff was announced.
+    reachable: frozenset[int]
     assembly: Assembly = field(default_factory=Assembly)
 
 
@@ -56,24 +59,28 @@ class DiffInbox:
         return self._context.get_time() if self._is_decoding else self._progress_at
 
     def note_progress(self, up_to: IncomingDiff | None = None) -> None:
-        """Restart the stall timeouts of `up_to` and of the diffs that may be queued behind it."""
+        """Restart the stall timeouts of `up_to` and of the diffs that may be queued behind it.
+
+        Only its own bytes revive a stalled diff. Otherwise the first chunk of the fetch that
+        replaces it would cancel that fetch.
+        """
         self._progress_at = now = self._context.get_time()
         for diff in reversed(self._diffs.values()):
-            diff.updated_at = now
+            if diff is up_to or not self._is_stalled(diff):
+                diff.updated_at = now
             if diff is up_to:
                 break
 
     def expect_diff(self, weights_hash: bytes, base_hash: bytes, author: int, size: int) -> None:
         """Expect a new transmission. A visit that is repeated produces the same `weights_hash`."""
-        diff = self._diffs.get(weights_hash)
-        if diff is not None and self._is_stalled(diff):
+        if self.has_stalled_diff(weights_hash):
             del self._diffs[weights_hash]
         self._add_diff(weights_hash, base_hash, author, size)
 
     def _add_diff(self, weights_hash: bytes, base_hash: bytes, author: int, size: int) -> None:
         if weights_hash not in self._diffs and weights_hash not in self._cache:
-            now = self._context.get_time()
-            self._diffs[weights_hash] = IncomingDiff(base_hash, author, size, now)
+            now, reachable = self._context.get_time(), self._context.topology.get_view().reachable
+            self._diffs[weights_hash] = IncomingDiff(base_hash, author, size, now, reachable)
             if len(self._diffs) > MAX_DIFF_COUNT:
                 del self._diffs[next(iter(self._diffs))]
 
@@ -106,6 +113,10 @@ class DiffInbox:
         diff = self._diffs.get(weights_hash)
         return diff is not None and not diff.assembly.is_complete and not self._is_stalled(diff)
 
+    def has_stalled_diff(self, weights_hash: bytes) -> bool:
+        diff = self._diffs.get(weights_hash)
+        return diff is not None and self._is_stalled(diff)
+
     def poll(self) -> None:
         if self._is_decoding or not self._diffs:
             return
@@ -121,9 +132,10 @@ class DiffInbox:
         if diff.assembly.is_complete:
             return False
         idle_s = self._context.get_time() - diff.updated_at
-        if idle_s < UNREACHABLE_AUTHOR_TIMEOUT_S:
+        if idle_s < LOST_SITE_TIMEOUT_S:
             return False
-        if diff.author not in self._context.topology.get_view().reachable:
+        reachable = self._context.topology.get_view().reachable
+        if diff.author not in reachable or not diff.reachable <= reachable:
             return True
         return idle_s > STALL_TIMEOUT_S + 3 * diff.size / self._context.network.slowest_bytes_per_s
 

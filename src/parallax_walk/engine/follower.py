@@ -60,6 +60,11 @@ class Follower:
     def _require_tail(self, purpose: str, chain: Chain, priority: int) -> None:
         def find_sources() -> list[list[int]]:
             acceptors, holders = get_acceptor_sites(chain), get_recent_holder_sites(chain)
+            tail, inbox = chain.tail, self._weights.inbox
+            if inbox.has_stalled_diff(inbox.get_lineage(tail.weights_hash)[-1]):
+                # A push that broke off may have reached no acceptor either.
+                receivers = [tail.next_holder.site] if tail.next_holder else []
+                return [[tail.author], receivers, acceptors + holders]
             # Sites that carry the token keep their uplinks free unless the token itself waits.
             return [acceptors + holders] if priority == TOKEN_PRIORITY else [acceptors, holders]
 

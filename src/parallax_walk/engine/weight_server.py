@@ -48,7 +48,10 @@ class WeightServer:
                 self._answer_from_disk(origin, request, weights_hash)
                 return True
         waited_s = self._context.get_time() - received_at
-        is_coming = any(len(self._inbox.get_lineage(item)) > 1 for item in request.weights_hashes)
+        # A diff is of no use without its base, for which this site may be asking `origin`.
+        is_coming = any(
+            self._inbox.get_lineage(item)[-1] in self._cache for item in request.weights_hashes
+        )
         if waited_s < (MAX_WAIT_S if is_coming else MIN_WAIT_S):
             return False
         self._context.network.send(origin, WeightsMissing(request.request_id))
