@@ -1,0 +1,71 @@
+"""Diffs of several chunks that arrive only in part, on a simulated clock."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.diff_inbox import DiffInbox
+from parallax_walk.testbed.scenario import create_scenario
+from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+SITE_COUNT = 16
+
+
+class InterruptedHandoff:
+    """Runs until a handoff, whose diff loses all but its first chunk where `is_dropped_at`."""
+
+    def __init__(self, monkeypatch, seed, mbit_s, is_dropped_at):
+        scenario = create_scenario(SITE_COUNT, train_ms=300)
+        sites = tuple(replace(site, uplink_mbit_s=mbit_s) for site in scenario.sites)
+        links = tuple(replace(link, mbit_s=mbit_s, rtt_ms=10) for link in scenario.links)
+        scenario = replace(scenario, sites=sites, links=links)
+        schedule = Schedule(seed, scenario, WalkSettings(), parameter_count=200_000)
+        self.simulation = simulation = Simulation(schedule)
+        self.record = None
+        self.dropped_count = 0
+        receive_chunk = DiffInbox.receive_chunk
+
+        def filter_chunk(inbox, author, chunk):
+            if self.record is None:
+                tail = simulation.hosts[author].engine.replica.latest.chain.tail
+                self.record = tail if tail.step == 10 else None
+            if (
+                self.record is not None
+                and chunk.weights_hash == self.record.weights_hash
+                and chunk.index > 0
+                and is_dropped_at(inbox._context.site, self.record)
+            ):
+                self.dropped_count += 1
+            else:
+                receive_chunk(inbox, author, chunk)
+
+        monkeypatch.setattr(DiffInbox, "receive_chunk", filter_chunk)
+        simulation.start()
+        while not self.dropped_count and simulation.loop.now < 60:
+            simulation.loop.run_for(0.05)
+        assert self.dropped_count
+
+    def assert_committed_within(self, duration_s):
+        self.simulation.loop.run_for(duration_s)
+        assert self.simulation.checker.chosen[-1].step >= self.record.step + 2
+        assert not self.simulation.event_counts["regeneration_started"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_receiver_fetches_a_diff_that_broke_off(monkeypatch, seed):
+    # At 2 Mb/s the reply spans several polls of the fetcher.
+    handoff = InterruptedHandoff(
+        monkeypatch, seed, 2, lambda site, record: site == record.next_holder.site
+    )
+    handoff.assert_committed_within(10)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_diff_that_only_the_receiver_has_is_committed_after_its_author_stops(monkeypatch, seed):
+    handoff = InterruptedHandoff(
+        monkeypatch, seed, 20, lambda site, record: site != record.next_holder.site
+    )
+    handoff.simulation.loop.run_for(0.2)
+    handoff.simulation.stop_site(handoff.record.author, is_silent=False)
+    handoff.assert_committed_within(2.5)
