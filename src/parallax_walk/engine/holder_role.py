@@ -23,6 +23,7 @@ from parallax_walk.walk.view import NetworkView
 
 STOPPED_AUTHOR_TIMEOUT_S = 0.6
 COMMIT_TIMEOUT_S = 8.0
+MAX_WAIT_TRANSFER_COUNT = 10
 # Planning the handoff takes CPU time, so it waits until the trainer has its request.
 PLANNING_DELAY_S = 0.002
 
@@ -145,10 +146,13 @@ class HolderRole:
         context, parent = self._context, token.parent
         entry = self._weights.cache.get(parent.weights_hash)
         if entry is None:
-            timeout_s = 3 * self._weights.fetcher.get_stall_timeout_s()
+            transfer_s = self._weights.fetcher.get_stall_timeout_s()
+            timeout_s = 3 * transfer_s
             if parent.author not in context.topology.get_view().reachable:
                 timeout_s = STOPPED_AUTHOR_TIMEOUT_S
             progress_at = max(token.received_at, self._weights.inbox.get_progress_time())
+            # Bytes that keep arriving and never amount to the weights must not hold the token.
+            progress_at = min(progress_at, token.received_at + MAX_WAIT_TRANSFER_COUNT * transfer_s)
             if context.get_time() - progress_at > timeout_s:
                 self._resign(token, "the weights did not arrive")
         return entry

@@ -22,6 +22,7 @@ def create_walk_settings(scenario: Scenario, overrides: Mapping[str, Any]) -> Wa
     values = {
         "publish_interval_s": scenario.publish_interval_s,
         "start_site_count": len(scenario.sites),
+        "visit_deadline_s": max(WalkSettings().visit_deadline_s, 10 * scenario.train_ms / 1000),
         **overrides,
     }
     try:
