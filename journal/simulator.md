@@ -22,9 +22,9 @@ The shipped engine runs against a simulated `Host`. Choices, and what they repla
   mostly of 7 sites, count as paused.
 - **Link liveness uses timers**, not heartbeats, which would be most of the events.
 
-A schedule costs 1.1 to 1.5 CPU-seconds on a loaded machine, above the aim of one. The profile is flat,
+A schedule costs 0.9 CPU-seconds, and 1.1 on an overloaded machine. The profile is flat,
 with over 80% inside the engine, so only shorter schedules would help. A 600-site schedule costs about
-3 CPU-minutes; it needed 2.8 GB until the disks shared their ledger rows.
+2 to 3 CPU-minutes; it needed 2.8 GB until the disks shared their ledger rows.
 
 ## Bugs found
 
