@@ -50,7 +50,14 @@ def test_retention_bounds_the_ledger(tmp_path):
     with closing(StateDirectory(tmp_path, ledger_retention_slots=3)) as store:
         for row in ROWS:
             store.write_batch({}, [row])
-        assert list_slots(tmp_path) == [7, 8, 9, 10]
+        assert list_slots(tmp_path) == [8, 9, 10]
+
+
+def test_retention_passes_a_gap_that_is_never_filled(tmp_path):
+    with closing(StateDirectory(tmp_path, ledger_retention_slots=3)) as store:
+        for row in ROWS[:1] + ROWS[2:]:
+            store.write_batch({}, [row])
+        assert (list_slots(tmp_path), store.get_ledger_end()) == ([8, 9, 10], 10)
 
 
 def test_recovery_replaces_rows_of_older_generations(tmp_path):

@@ -141,8 +141,10 @@ class StateDirectory:
                 ],
             )
             if rows and self._retention_slots is not None:
-                horizon = self._ledger_end - self._retention_slots
+                # Counted from the newest row, so that a gap that no site can fill expires too.
+                horizon = max(row.record.slot for row in rows) - self._retention_slots
                 self._database.execute("DELETE FROM ledger WHERE slot <= ?", (horizon,))
+                self._raise_ledger_end(horizon)
         return self._ledger_end
 
     def get_ledger_end(self) -> int:
@@ -158,7 +160,7 @@ class StateDirectory:
 
     def skip_ledger_gap(self, slot: int) -> int:
         with self._update_ledger_end():
-            self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
+            self._raise_ledger_end(slot)
         return self._ledger_end
 
     def truncate_ledger(self, slot: int, generation: int) -> int:
@@ -198,6 +200,9 @@ class StateDirectory:
     def list_blobs(self) -> list[str]:
         with self._translate_errors():
             return sorted(os.listdir(self._blob_directory))
+
+    def _raise_ledger_end(self, slot: int) -> None:
+        self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
 
     def _open_database(self) -> None:
         path = self._path / DATABASE_NAME
