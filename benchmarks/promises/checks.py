@@ -222,7 +222,7 @@ class Checks:
     def check_privacy(self) -> None:
         """P6: the marker, which every note contains, is in no frame, log, error or state file."""
         event_counts = Counter(event["event"] for event in self.cluster.events)
-        self.counts["scanned_frame_count"] = 1000 * event_counts["thousand_frames_scanned"]
+        self.counts["scanned_frame_count"] = 100 * event_counts["hundred_frames_scanned"]
         self.check(self.counts["scanned_frame_count"], "P6", "no frame was scanned")
         self.check(not event_counts["marker_in_frame"], "P6", "a frame contains the marker")
         errors = [read.error for read in self.history.reads]
@@ -237,7 +237,7 @@ class Checks:
         for event in self.cluster.events:
             site_id = event["site"]
             if event["event"] == "node_crashed":
-                is_refusal = "state directory" in str(previous.get(site_id))
+                is_refusal = previous[site_id].get("text", "").startswith("error: state directory")
                 self.check(is_refusal, "no crash", f"{event} after {previous.get(site_id)}")
             self.check("Traceback" not in str(event), "no crash", str(event)[-1500:])
             previous[site_id] = event

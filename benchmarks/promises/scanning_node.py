@@ -16,8 +16,8 @@ def run_scanning_node(config: NodeConfig) -> None:
     def scan_frame(site: Site, neighbor: int, frame: bytes) -> None:
         nonlocal frame_count
         frame_count += 1
-        if frame_count % 1000 == 0:
-            logger.info("thousand_frames_scanned")
+        if frame_count % 100 == 0:
+            logger.info("hundred_frames_scanned")
         if marker in bytes(frame):
             logger.error("marker_in_frame")
         receive_frame(site, neighbor, frame)

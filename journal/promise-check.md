@@ -1,0 +1,97 @@
+# Independent promise check
+
+The simulator and the testbed's checker were written together with the engine, and share its
+assumptions. This check was written from the documents, by a model that wrote none of the product.
+It reuses the testbed's process control, backups and link proxies, and the product's codecs and
+`replay_visit`. Its recorder, faults and checks are its own.
+
+## Promises
+
+| Promise | Source | Check |
+|---|---|---|
+| P1: one token commits | requirements | Each author is the holder that its parent names; only a regeneration raises the epoch; every certificate has five valid signatures; every closing record has one |
+| P2: saved is saved, once | requirements | Each `saved` event occurs once and matches the final ledger; data positions neither repeat nor skip; retraining every visit gives every weights hash; five acceptors store the final weights |
+| P3: monotonic versions | requirements | A read without `min_step` is as new as any answer that any client had before it started; the project's client never goes back across sites and instances; every answer is a published step and hash |
+| P4: never forks | requirements | All ledgers, destroyed ones included, agree slot by slot and form one hash chain |
+| P5: max(2N - 1, N + 16) updates | walk.md | Gaps in the ledger; a site is exempt only in episodes that target it, its neighbors or the links |
+| P6: notes stay home | requirements | A marker in every note is in no decrypted frame, log, final metrics page, HTTP error or state file |
+| The walk resumes by itself; restarted, wiped and restored sites catch up | recovery.md | Within 120 s of each episode every member has a new saved update, answers a quorum read and has the newest manifest, and no wiped acceptor remains |
+| An answer is wholly from one version | analyst-guide.md | All chunks, the header and `model` name one step; greedy text is the same on every site |
+| Pinned reads; `min_step` is served locally | analyst-guide.md | The exact step; a process never refuses a step that it has served |
+| An export is the named version | analyst-guide.md | Its tensors equal the replay's, bit for bit |
+| Documented errors only | api.md | Status 200, 404, 429 or 503 |
+| A damaged database counts as a wipe | protocol.md | The site has a new store id, or its old slot and a readable ledger |
+| Retention; private state | protocol.md | At most 32 weight files, 100 descriptors, mode 0700; every ledger is complete |
+| Pause, rollback, removal | operator-guide.md | No update under a paused manifest or from a removed site; one record per rollback order |
+| Planned changes cause no regeneration | operator-guide.md | In episodes with only restarts, renewals, rollbacks or additions |
+| Renewal and key replacement work live | operator-guide.md | The recovery check above |
+| Bad frames crash no node | network.md | `tests/engine/test_fuzzed_frames.py` |
+| `push` waits until sites have stored the manifest | operator-guide.md | `tests/engine/test_manifest_coverage.py` |
+
+Not checked here: `parallax recover`, API keys and limits, link admission and pacing, note
+preparation, DP budgets, loss of unsynced writes (SIGKILL keeps the page cache), and all speed and
+scale figures. Memory is only sampled at the end: at most 69 MB per node.
+
+## Method
+
+Twelve clients change site at random: stock HTTP, `min_step` and pinned reads, `openai` streams,
+the project's client, and exports. An episode overlaps one to three of 20 fault kinds, aimed at the
+token's sites and the acceptors. At most two sites per episode lose state. The seed fixes kinds,
+delays and durations; the targets depend on where the token is. All runs shared 4 cores of a
+heavily loaded 32 vCPU AMD EPYC machine, so recovery times (at most 25 s) say little about speed.
+
+## Runs
+
+| Commit | Seed | Sites | Episodes | Faults | Saves | Answers | Failed reads | Longest gap / bound | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| e1e57f2 | 1 | 12 | 2 | 5 | 80 | 819 | 31 | 18 / 29 | none |
+| e1e57f2 | 2 | 16 | 14 | 34 | 550 | 5,157 | 341 | 30 / 35 | finding 1, three times |
+| e1e57f2 | 3, file damage only | 12 | 6 | 10 | 270 | 2,708 | 100 | 22 / 28 | finding 1, at least five times |
+| 11fa0dc | 3, file damage only | 12 | 6 | 10 | 366 | 2,901 | 111 | 21 / 28 | none |
+| 11fa0dc | 4 | 12 | 18 | 41 | 1,047 | 4,489 | 421 | 19 / 28 | finding 7 |
+| 61b863e | 2 | 16 | 14 | 34 | 617 | 4,909 | 356 | 29 / 35 | none |
+| 61b863e | 5 | 24 | 10 | 24 | 497 | 4,412 | 151 | 45 / 49 | none |
+| 7830bd8 | 4 | 12 | 18 | 41 | 911 | 4,087 | 537 | 21 / 28 | none |
+| fc0339e | 8 | 14 | 7 | 16 | 456 | 3,297 | 106 | 27 / 31 | none |
+
+Failed reads include those sent to dead, paused, removed and isolated sites. A first trial with
+seed 1 was stopped by a 100 s limit before its checks ran.
+
+Two bugs were planted together in a copy, to see whether the checks can fail. Skipping the quorum
+read was caught (seed 6: step 69 after step 74). Acknowledging before the commit was **not** caught
+in nine episodes, because every acknowledged update went on to be committed. Faults timed to a
+single message need the simulator. One of these runs (seed 7) also reported that no frame
+was scanned: its processes died before the first count at 1,000 frames. The count is now per 100.
+
+## Findings
+
+1. **Database damage was not a wipe.** SQLite drops everything after a damaged frame of its
+   write-ahead log without an error. Sites came back under their old store id with forgotten votes,
+   one at slot 4 instead of 164. Three such acceptors exceed what a quorum tolerates, and nobody
+   would know. Damaged ledger pages and certificates also passed the start. Fixed by a checksum on
+   every row, `integrity_check` at start, and a transaction count in a second file. That file needs
+   no fsync, because a count that lags causes no false alarm. Opening a full ledger of 500,000 rows
+   (411 MB, cached) takes 2.1 s.
+2. **A hung disk was not a failed disk** (from reading, reproduced in the simulator). The site
+   stayed durable, served as an acceptor and reported nothing. A write now times out after 30 s.
+3. **`push` counted a manifest that was only in memory** (reading). A restart on a full disk would
+   have undone a pause or a revocation there. Sites now advertise the stored serial.
+4. **One advertisement with a huge sequence made polls raise for good** (fuzzing), because the
+   digest overflowed msgpack. Such sequences are ignored.
+5. **A ledger row with a huge slot moved the ledger's end there**, after which retention would
+   delete every row (reading). Gaps are skipped only up to the site's certificate.
+6. **Rows awaiting a failing disk had no limit** (reading). They are capped.
+7. **A node that starts on a full disk exits** with `state directory ...: disk I/O error`. That is
+   safe and stays. The reported tracebacks came from the testbed's launcher, which now prints the
+   message as `parallax node` does.
+
+## Left open
+
+Fuzzing (60 seeds) shows three effects of a member that lies, which the fault model excludes:
+
+- A ballot number of 2^64 - 1 blocks regeneration in its term. Any fixed limit has the same edge.
+- A forged advertisement with its owner's current sequence is not corrected, so the owner can miss
+  its turns until it advertises again.
+- The last row of a ledger batch is not verified, so a forged one is stored until an audit reports
+  it. Verifying needs a certified descendant, which scattered rows may lack. For this reason the
+  fuzz test requires of forged rows only that the walk continues and the ledger's end stays valid.
