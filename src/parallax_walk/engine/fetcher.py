@@ -5,8 +5,9 @@ from dataclasses import dataclass, field
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.diff_inbox import Assembly, DiffInbox
+from parallax_walk.engine.diff_inbox import LOST_SITE_TIMEOUT_S, Assembly, DiffInbox
 from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
+from parallax_walk.engine.network import CONTROL_SIZE
 from parallax_walk.engine.weight_cache import CachedWeights, WeightCache, decode_and_verify
 from parallax_walk.engine.weight_files import WeightFiles
 from parallax_walk.errors import CorruptDataError, ParallaxError
@@ -30,6 +31,8 @@ class Request:
     bases: dict[bytes, Weights]
     priority: int
     updated_at: float
+    # The sites on the expected paths of the request and of its reply.
+    path_sites: set[int]
     assembly: Assembly = field(default_factory=Assembly)
 
 
@@ -96,6 +99,9 @@ class Fetcher:
             self._send_request(fetch, lineage, find_sources, priority)
         return None
 
+    def has_failed_source(self, purpose: str) -> bool:
+        return purpose in self._fetches and bool(self._fetches[purpose].failed_sources)
+
     def poll(self) -> None:
         if self._fetches:
             deadline = self._context.get_time() - STALL_TIMEOUT_S
@@ -109,12 +115,16 @@ class Fetcher:
         request = fetch.request
         if request is None:
             return False
-        if request.source in self._context.topology.get_view().reachable:
+        reachable = self._context.topology.get_view().reachable
+        if request.source in reachable:
             # An older version is still a useful base, so a running transfer may finish.
             if not request.assembly.chunks and set(lineage).isdisjoint(request.weights_hashes):
                 fetch.request = None
                 return False
             idle_s = self._context.get_time() - request.updated_at
+            if idle_s > LOST_SITE_TIMEOUT_S and not request.path_sites <= reachable:
+                fetch.request = None
+                return False
             if idle_s < self.get_stall_timeout_s() * 1.5 ** min(fetch.timeout_count, 5):
                 return True
             fetch.timeout_count += 1
@@ -143,7 +153,11 @@ class Fetcher:
         base_count = MAX_BASE_COUNT if priority < PUBLICATION_PRIORITY else 0
         bases = {base.weights_hash: base for base in self._cache.list_newest(base_count)}
         request_id = context.create_id()
-        fetch.request = Request(request_id, source, lineage, bases, priority, context.get_time())
+        paths = (context.network.get_path(source, length) for length in (CONTROL_SIZE, size))
+        path_sites = {site for path in paths for site in path or ()}
+        fetch.request = Request(
+            request_id, source, lineage, bases, priority, context.get_time(), path_sites
+        )
         context.network.send(source, WeightsRequest(request_id, lineage, list(bases), priority))
 
     def _find_fetch(self, request_id: int) -> tuple[Fetch, Request] | None:

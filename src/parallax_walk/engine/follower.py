@@ -60,8 +60,9 @@ class Follower:
     def _require_tail(self, purpose: str, chain: Chain, priority: int) -> None:
         def find_sources() -> list[list[int]]:
             acceptors, holders = get_acceptor_sites(chain), get_recent_holder_sites(chain)
-            tail, inbox = chain.tail, self._weights.inbox
-            if inbox.has_stalled_diff(inbox.get_lineage(tail.weights_hash)[-1]):
+            tail, inbox, fetcher = chain.tail, self._weights.inbox, self._weights.fetcher
+            is_urgent = priority == TOKEN_PRIORITY and fetcher.has_failed_source(purpose)
+            if is_urgent or inbox.has_stalled_diff(inbox.get_lineage(tail.weights_hash)[-1]):
                 # A push that broke off may have reached no acceptor either.
                 receivers = [tail.next_holder.site] if tail.next_holder else []
                 return [[tail.author], receivers, acceptors + holders]
