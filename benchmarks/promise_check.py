@@ -1,6 +1,6 @@
 """Record clients and acknowledgments while real nodes fail, then check every promise.
 
-    python benchmarks/promise_check.py --seed 1 --sites 16 --episodes 20 --output /tmp/promises
+    python benchmarks/promise_check.py --seed 1 --sites 16 --episodes 20 --output promises
 
 An episode runs up to three overlapping faults, undoes them, and requires a full recovery. The
 seed fixes the faults, their delays and their durations. The exit status is 1 on a violation.

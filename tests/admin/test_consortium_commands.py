@@ -78,6 +78,12 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
     run_command("data", "prepare", "notes.csv", "--output", "a/notes")
     assert get_problems(enrolled_site, 0) == {}
 
+    config_file = enrolled_site / "node.toml"
+    config_text = config_file.read_text()
+    config_file.write_text(config_text.replace('# device = "auto"', 'device = "cuda:99"'))
+    assert "worker.device" in get_problems(enrolled_site, 1)["device"]["fix"]
+    config_file.write_text(config_text)
+
     authority = Authority(tmp_path / "authority")
     key = get_newest_key(authority.load_manifest().sites[0])
     for hours, exit_code, expected in ((-1, 1, "expired"), (48, 0, "valid until")):

@@ -79,6 +79,8 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield _run_check("disk", disk_fix, _check_disk, config, manifest)
     model_fix = "copy the consortium's base model, and set worker.model_directory to it"
     yield _run_check("model", model_fix, _check_model, config, manifest)
+    device_fix = "correct worker.device, or install the GPU driver and a CUDA build of torch"
+    yield _run_check("device", device_fix, _check_device, config)
     certificate_fix = "restore key_file with mode 600, and certificate_file from the authority"
     certificate_check = _run_check(
         "certificate", certificate_fix, _check_certificate, config, manifest, site
@@ -160,6 +162,14 @@ def _check_model(config: NodeConfig, manifest: Manifest) -> str:
     directory = find_model_directory(manifest.model, config.worker.model_directory)
     verify_file_hashes(directory, manifest.model.file_hashes)
     return f"{directory} matches the manifest's {len(manifest.model.file_hashes)} file hashes"
+
+
+def _check_device(config: NodeConfig) -> str:
+    import torch
+
+    from parallax_walk.training.adapter_model import select_device
+
+    return f"{select_device(config.worker.device)}, torch {torch.__version__}"
 
 
 def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:

@@ -9,14 +9,13 @@ from typing import Annotated
 
 import typer
 
+from parallax_walk.cli.api_options import JsonOption
 from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.prepare import DEFAULT_HELD_OUT_FRACTION, PrepareReport, prepare_notes
 from parallax_walk.notes.sources import SourceFormat
 from parallax_walk.notes.store import NoteStore
 
 data_app = typer.Typer(help="Prepare this site's notes for training.", no_args_is_help=True)
-
-JsonOption = Annotated[bool, typer.Option("--json", help="Print the report as JSON.")]
 
 
 @data_app.command("prepare")

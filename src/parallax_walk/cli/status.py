@@ -28,7 +28,7 @@ def format_sites(site_ids: list[str]) -> str:
 
 
 def format_status(status: NodeStatus) -> str:
-    trainer_state = "ready" if status.is_trainer_ready else "not ready"
+    trainer_state = "ready" if status.is_trainer_ready else "loading the model"
     neighbor_count = len(status.live_neighbors) + len(status.down_neighbors)
     rows = {
         "site": f"{status.site_id}, {'caught up' if status.is_caught_up else 'catching up'}",

@@ -25,7 +25,7 @@ class AdapterModel:
 
     def __init__(self, spec: ModelSpec, config: WorkerConfig) -> None:
         self.spec = spec
-        self.device = _select_device(config.device)
+        self.device = select_device(config.device)
         if config.thread_count is not None or spec.tiny is not None:
             torch.set_num_threads(config.thread_count or 1)
         self.tokenizer: Tokenizer
@@ -60,7 +60,7 @@ class AdapterModel:
             factor.grad = None
 
 
-def _select_device(name: str) -> torch.device:
+def select_device(name: str) -> torch.device:
     if name == "auto":
         name = "cuda" if torch.cuda.is_available() else "cpu"
     try:

@@ -172,7 +172,9 @@ class TrainerClient:
             watchdog = asyncio.get_running_loop().call_later(
                 deadline + DEADLINE_GRACE_S - time.monotonic(),
                 connection.fail,
-                f"the trainer worker was killed {DEADLINE_GRACE_S} s after the visit deadline",
+                f"the trainer worker was killed {DEADLINE_GRACE_S} s after the visit deadline; "
+                "if this repeats, raise walk.visit_deadline_s, or lower training.batch_size or "
+                "training.sequence_length",
             )
             try:
                 trained = await reply
