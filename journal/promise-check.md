@@ -9,12 +9,12 @@ It reuses the testbed's process control, backups and link proxies, and the produ
 
 | Promise | Source | Check |
 |---|---|---|
-| P1: one token commits | requirements | Each author is the holder that its parent names; only a regeneration raises the epoch; every certificate has five valid signatures; every closing record has one |
-| P2: saved is saved, once | requirements | Each `saved` event occurs once and matches the final ledger; data positions neither repeat nor skip; retraining every visit gives every weights hash; five acceptors store the final weights |
-| P3: monotonic versions | requirements | A read without `min_step` is as new as any answer that any client had before it started; the project's client never goes back across sites and instances; every answer is a published step and hash |
-| P4: never forks | requirements | All ledgers, destroyed ones included, agree slot by slot and form one hash chain |
+| P1: one token commits | protocol | Each author is the holder that its parent names; only a regeneration raises the epoch; every certificate has five valid signatures; every closing record has one |
+| P2: saved is saved, once | protocol | Each `saved` event occurs once and matches the final ledger; data positions neither repeat nor skip; retraining every visit gives every weights hash; five acceptors store the final weights |
+| P3: monotonic versions | protocol | A read without `min_step` is as new as any answer that any client had before it started; the project's client never goes back across sites and instances; every answer is a published step and hash |
+| P4: never forks | protocol | All ledgers, destroyed ones included, agree slot by slot and form one hash chain |
 | P5: max(2N - 1, N + 16) updates | walk.md | Gaps in the ledger; a site is exempt only in episodes that target it, its neighbors or the links |
-| P6: notes stay home | requirements | A marker in every note is in no decrypted frame, log, final metrics page, HTTP error or state file |
+| P6: notes stay home | protocol | A marker in every note is in no decrypted frame, log, final metrics page, HTTP error or state file |
 | The walk resumes by itself; restarted, wiped and restored sites catch up | recovery.md | Within 120 s of each episode every member has a new saved update, answers a quorum read and has the newest manifest, and no wiped acceptor remains |
 | An answer is wholly from one version | analyst-guide.md | All chunks, the header and `model` name one step; greedy text is the same on every site |
 | Pinned reads; `min_step` is served locally | analyst-guide.md | The exact step; a process never refuses a step that it has served |

@@ -60,16 +60,16 @@ async def print_completion(
 
 async def crash_holder(cluster: LocalCluster, console: Console, start_time: float) -> FiredFault:
     """Kill a site at the start of its visit, and restart it after the token has moved on."""
-    victim: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+    holder: asyncio.Future[str] = asyncio.get_running_loop().create_future()
 
     def pause_next_holder(event: Event) -> None:
-        if event["event"] == "visit_started" and not victim.done():
+        if event["event"] == "visit_started" and not holder.done():
             cluster.pause_node(event["site"])
-            victim.set_result(event["site"])
+            holder.set_result(event["site"])
 
     cluster.log.listeners.append(pause_next_holder)
-    await cluster.wait_until(victim.done, "a visit")
-    site_id, kill_time, index = victim.result(), time.time(), len(cluster.events)
+    await cluster.wait_until(holder.done, "a visit")
+    site_id, kill_time, index = holder.result(), time.time(), len(cluster.events)
     await cluster.kill_node(site_id)
     console.print(f"Killed the holder {site_id} in the middle of its visit.", style="bold red")
     event = await cluster.wait_for_event("regenerated", start_index=index)
