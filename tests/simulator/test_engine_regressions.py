@@ -74,6 +74,19 @@ def test_site_behind_full_disks_gets_versions_and_the_ledger():
     assert simulation.hosts[site].engine.publisher.list_published()[-1].step >= published.step > 0
 
 
+def test_permanent_acceptor_behind_full_disks_gets_the_ledger():
+    simulation = create_simulation(10)
+    endpoints = simulation.links.endpoints
+    site = min(range(10), key=lambda site: len(endpoints[site]))
+    for full_site in [site, *endpoints[site]]:
+        simulation.machines[full_site].disk.is_full = True
+        simulation.loop.run_for(3)
+    simulation.machines[site].disk.is_full = False
+    simulation.loop.run_for(5)
+    assert site in dict(simulation.checker.chosen[-1].child_acceptors)
+    assert check_liveness(simulation, set(endpoints[site]))
+
+
 def test_ledger_keeps_up_with_route_placement():
     schedule = draw_schedule(0, 100)
     scenario = replace(schedule.scenario, train_ms=20)

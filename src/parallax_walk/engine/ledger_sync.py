@@ -66,9 +66,18 @@ class LedgerSync:
             and now - self._progress[1] > RECOVERY_GAP_TIMEOUT_S
         ):
             self._skip_gap(recovery.record.slot - 1)
-        elif context.voter not in replica.anchor.child_acceptors and not replica.storage_error:
+        elif not replica.storage_error and (
+            context.voter not in replica.anchor.child_acceptors or self._is_blocked()
+        ):
             self._collection_end = replica.anchor.slot
             self._collect_rows(is_continuation=False)
+
+    def _is_blocked(self) -> bool:
+        """Return whether the ledger has stalled beside a neighbor that cannot write rows."""
+        stalled_s = self._context.get_time() - self._progress[1]
+        return stalled_s > NEIGHBOR_TIMEOUT_S and self._neighbors.has_any_outside(
+            self._context.topology.get_view().durable
+        )
 
     def _collect_rows(self, is_continuation: bool) -> None:
         """Ask the acceptors of the first missing slot for their rows."""
@@ -79,10 +88,7 @@ class LedgerSync:
                 return
             last = result[0].record if end else context.manifest.genesis
             durable = context.topology.get_view().durable
-            # A neighbor that cannot write does not pass rows on.
-            is_blocked = context.get_time() - self._progress[
-                1
-            ] > NEIGHBOR_TIMEOUT_S and self._neighbors.has_any_outside(durable)
+            is_blocked = self._is_blocked()
             if is_continuation or is_blocked or context.voter in last.acceptors:
                 voters = (
                     {*last.child_acceptors, *self._replica.anchor.child_acceptors}
