@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.members import get_newest_key
 from parallax_walk.config.keys import get_certificate_serial, load_certificate
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.state_directory import ensure_store_id
+from parallax_walk.training.privacy_budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import create_consortium, run_command
 
 INIT_COMMAND = ("consortium", "init", "sites.csv", "--requests", ".", "--model", "parallax-tiny")
@@ -101,6 +103,24 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
     problems = get_problems(enrolled_site, 1)
     assert "site rekey" in problems["certificate"]["fix"]
     assert "chmod 700" in problems["disk"]["fix"]
+
+
+def test_doctor_reports_the_privacy_budget(enrolled_site):
+    def get_privacy_check():
+        checks = run_command("doctor", "a/node.toml", exit_code=1)["checks"]
+        return next(check for check in checks if check["name"] == "privacy")
+
+    budget_file = enrolled_site / "privacy-budget.sqlite"
+    assert get_privacy_check()["detail"] == "epsilon 0.00 of 8 is spent"
+    assert not budget_file.exists()
+    mechanism = Mechanism("training", 0.8, 0.01)
+    PrivacyBudget(budget_file).charge_releases(mechanism, PrivacySettings(), 4)
+    assert get_privacy_check()["detail"] == "epsilon 2.53 of 8 is spent"
+    budget_file.write_text("not a database")
+    assert get_privacy_check()["status"] == "failed"
+    run_command("consortium", "set", "training.privacy.enabled=false")
+    shutil.copy("authority/manifest.json", "a")
+    assert get_privacy_check()["status"] == "warning"
 
 
 def test_added_site_gets_neighbors_and_removed_site_keeps_its_index(authority):

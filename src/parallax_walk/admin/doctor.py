@@ -81,6 +81,8 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield _run_check("model", model_fix, _check_model, config, manifest)
     device_fix = "correct worker.device, or install the GPU driver and a CUDA build of torch"
     yield _run_check("device", device_fix, _check_device, config)
+    privacy_fix = "make notes.privacy_budget_file writable by the node's user, or restore it"
+    yield _run_check("privacy", privacy_fix, _check_privacy, config, manifest)
     certificate_fix = "restore key_file with mode 600, and certificate_file from the authority"
     certificate_check = _run_check(
         "certificate", certificate_fix, _check_certificate, config, manifest, site
@@ -170,6 +172,23 @@ def _check_device(config: NodeConfig) -> str:
     from parallax_walk.training.adapter_model import select_device
 
     return f"{select_device(config.worker.device)}, torch {torch.__version__}"
+
+
+def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
+    privacy, budget_file = manifest.training.privacy, Path(config.notes.privacy_budget_file)
+    if not privacy.enabled:
+        fix = "unless the notes are public, ask the authority to set training.privacy.enabled=true"
+        return Check("privacy", "warning", "off: model updates can reveal note text", fix)
+    # SQLite creates its journal next to the file.
+    if not os.access(budget_file.parent, os.W_OK | os.X_OK):
+        raise ConfigurationError(f"{budget_file.parent} is not a writable directory")
+    epsilon = 0.0
+    # Reading a missing file would create it, possibly with another owner than the node's user.
+    if budget_file.exists():
+        from parallax_walk.training.privacy_budget import PrivacyBudget
+
+        epsilon = PrivacyBudget(budget_file).get_epsilon("training", privacy.delta)
+    return f"epsilon {epsilon:.2f} of {privacy.epsilon:g} is spent"
 
 
 def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:

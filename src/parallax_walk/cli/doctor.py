@@ -7,7 +7,7 @@ from parallax_walk.cli.api_options import JsonOption, print_json, print_text
 
 
 def diagnose_site(config_file: ConfigArgument, as_json: JsonOption = False) -> None:
-    """Check the certificate, neighbors, clock, disk, model, device and notes. Exit 1 on failure."""
+    """Check the site's files, notes, model, privacy budget and neighbors. Exit 1 on a failure."""
     from parallax_walk.admin.doctor import run_checks
 
     checks = []
