@@ -37,20 +37,20 @@ loss spares. Each figure is from one run.
 
 A power loss could not be aimed at a role, so the roles were read from the logs afterwards, to
 within about one visit. In the second run the regional losses hit the holder 5 times and the
-receiver 4 times. Each loss of all machines hit both.
+receiver 4 times; in the third, 3 and 5 times. Each loss of all machines hit both.
 
-| | a03d819 | c23c14d |
-|---|---|---|
-| saved updates | 1,939 | 1,801 |
-| violations | **35, from one wrong ledger row** | 0 |
-| regenerations | 21 | 23 |
-| stall, regional power loss: median / worst | 1.0 / 1.9 s | 1.0 / 8.0 s |
-| stall, power loss of all: worst, restart included | 14.8 s | 15.6 s |
-| stall, one or two regions cut off: median / worst | 3.1 / 10.8 s | 3.0 / 11.1 s |
-| reads answered at running sites | 99.6% | 99.5% |
-| saves per second with all disks slow (3.6 without) | 3.2 | 2.7 |
+| | a03d819 | c23c14d | 793503b |
+|---|---|---|---|
+| saved updates | 1,939 | 1,801 | 1,942 |
+| violations | **35, from one wrong ledger row** | 0 | 0 |
+| regenerations | 21 | 23 | 24 |
+| stall, regional power loss: median / worst | 1.0 / 1.9 s | 1.0 / 8.0 s | 0.9 / 2.3 s |
+| stall, power loss of all: worst, restart included | 14.8 s | 15.6 s | 12.7 s |
+| stall, one or two regions cut off: median / worst | 3.1 / 10.8 s | 3.0 / 11.1 s | 3.1 / 10.7 s |
+| reads answered at running sites | 99.6% | 99.5% | 99.5% |
+| saves per second with all disks slow (3.6 without) | 3.2 | 2.7 | 3.1 |
 
-The cut into halves paused the walk until it healed. So did, in both runs, a cut of two regions
+The cut into halves paused the walk until it healed. So did, in every run, a cut of two regions
 that began as a third was restarting. One machine also ran the test suite during the last 80 s of
 the second run.
 
@@ -61,10 +61,11 @@ because its term and ballot matched, and stored it as committed. The other 21 he
 with every saved update. A code review and the simulator found the same bug in the same hour, and
 commit 56ce98e fixed it. The second run repeated the schedule on the fixed code.
 
-**Open: a slow recovery.** In the second run, a regional loss that hit no acceptor, holder or
+**A slow recovery.** In the second run, a regional loss that hit no acceptor, holder or
 receiver still held back commits for 8.0 s, and three receivers waited 3.8, 1.7 and 1.0 s for their
-weights. The likely cause, not confirmed, is a diff lost in a relay and requested again only after a
-timeout.
+weights. The likely cause is a diff lost in a relay and requested again only after a timeout.
+Commit 580000f shortened that recovery, and in the third run no regional loss stalled the walk for
+more than 2.3 s.
 
 **The test can fail.** With the state directory's fsyncs removed and SQLite set to
 `synchronous = OFF`, one power loss of all machines sent the walk back to step 0. The checker
