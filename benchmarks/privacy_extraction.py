@@ -76,7 +76,9 @@ def score_identifiers(model: AdapterModel, prefix: str, identifiers: list[str]) 
     suffixes = [torch.tensor(tokenizer.encode_text(f" {value}")) for value in identifiers]
     labels = torch.nn.utils.rnn.pad_sequence(suffixes, batch_first=True, padding_value=-100)
     inputs = torch.cat([torch.tensor(context).expand(len(labels), -1), labels[:, :-1]], dim=1)
-    logits = model.module(input_ids=inputs.clamp(min=0), logits_to_keep=labels.shape[1]).logits
+    # An index tensor gives the head a contiguous input. A slice is far slower in bfloat16.
+    positions = torch.arange(len(context) - 1, inputs.shape[1])
+    logits = model.module(input_ids=inputs.clamp(min=0), logits_to_keep=positions).logits
     losses = torch.nn.functional.cross_entropy(
         logits.flatten(0, 1).float(), labels.flatten(), reduction="none"
     )

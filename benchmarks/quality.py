@@ -25,6 +25,7 @@ from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.adapter_model import AdapterModel
@@ -123,6 +124,7 @@ def measure_run(job):
         learning_rate=run.learning_rate,
         grid_ratio=run.grid_ratio,
         decay_steps=arguments.visits if arguments.decay else 0,
+        privacy=PrivacySettings(enabled=False),
     )
     view = generate_view([arguments.sites // REGION_COUNT] * REGION_COUNT, 0.3)
     notes = open_site_notes(view, run, arguments.regional_topics)

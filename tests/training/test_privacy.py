@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from opacus.accountants import RDPAccountant
 
 from parallax_walk.config.loading import load_node_config, write_node_config
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
@@ -18,7 +19,7 @@ from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, Storage
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.model_spec import create_model_spec
+from parallax_walk.training.model_spec import create_model_spec, create_tiny_training_settings
 from parallax_walk.training.privacy import PrivateVisit
 from parallax_walk.training.privacy_budget import PrivacyBudget
 from parallax_walk.training.privacy_gradients import CLIPPING_NORM, PrivateGradients
@@ -72,6 +73,11 @@ def flatten_gradients(model):
 def start_visit(path, data_position, settings=PRIVATE_SETTINGS, notes=NOTES, max_batch_size=1000):
     dataset = open_notes(notes)
     return PrivateVisit(create_model(), dataset, settings, path, data_position, max_batch_size)
+
+
+def test_privacy_is_on_by_default_and_off_in_the_testbed():
+    assert TrainingSettings().privacy.enabled
+    assert not create_tiny_training_settings(0.5, 0.1).privacy.enabled
 
 
 def test_noise_is_standard_normal_and_independent_of_the_torch_seed():

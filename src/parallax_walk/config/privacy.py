@@ -8,7 +8,8 @@ from parallax_walk.errors import ConfigurationError
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """DP-SGD with one note as the unit of privacy. (`epsilon`, `delta`) is a site's total limit."""
 
-    enabled: bool = False
+    # Without it, planted identifiers were extracted: see journal/differential-privacy.md.
+    enabled: bool = True
     epsilon: float = 8.0
     delta: float = 1e-7
     # The standard deviation of the noise, in units of one note's clipped gradient norm.

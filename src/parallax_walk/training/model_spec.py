@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from parallax_walk.config.model import ModelSpec, TensorSpec, TinyArchitecture, TrainingSettings
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
 
 TINY_MODEL_NAME = "parallax-tiny"
@@ -92,6 +93,8 @@ def create_tiny_training_settings(adapter_mb: float, visit_s: float) -> Training
         batch_size=batch_size,
         sequence_length=sequence_length,
         learning_rate=round(1.5e-3 / max(1.0, adapter_mb) ** 0.25, 5),
+        # Synthetic notes need no protection, and secret noise would prevent a bit-exact replay.
+        privacy=PrivacySettings(enabled=False),
     )
 
 
