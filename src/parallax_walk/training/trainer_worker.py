@@ -53,6 +53,7 @@ class TrainerWorker:
             raise ConfigurationError("the site has no training notes; run `parallax data prepare`")
         self._requested: Prepare | None = None
         self._prepared: Prepare | None = None
+        self._pending_train: Train | None = None
         self._step_batches: list[list[Batch]] = []
         self._warm_settings: TrainingSettings | None = None
         self._step_s = math.inf
@@ -62,9 +63,10 @@ class TrainerWorker:
     def serve_requests(self) -> None:
         while True:
             # A preparation runs only while no other message is waiting.
-            message = self._channel.receive(None if self._requested is None else 0.0)
+            deadline = None if self._requested is None else 0.0
+            message = self._pending_train or self._channel.receive(deadline)
             if isinstance(message, Train):
-                self._requested = None
+                self._requested = self._pending_train = None
                 self._handle_train(message)
             elif isinstance(message, Prepare):
                 self._requested = message
@@ -83,6 +85,9 @@ class TrainerWorker:
             # DP-SGD samples its notes during the visit. Opacus is imported ahead of it.
             importlib.import_module("parallax_walk.training.privacy")
             step_count = 0
+            # The warm-up's duration limits the batch size. It is measured for each visit, so that
+            # a cold start or a busy period does not reduce all later batches.
+            self._warm_settings = None
         self._step_batches = [
             create_step_batches(self._model, self._notes, settings, request.data_position + index)
             for index in range(min(step_count, _MAX_PREPARED_STEPS))
@@ -142,7 +147,7 @@ class TrainerWorker:
             if private is None:
                 loss = self._measure_held_out_loss(request.settings)
             else:
-                loss = private.release_held_out_loss(self._channel.has_message)
+                loss = private.release_held_out_loss(self._poll_train_request)
             self._channel.send(HeldOutLoss(loss))
 
     def _run_visit(
@@ -198,6 +203,18 @@ class TrainerWorker:
         batch_count = min(settings.steps_per_visit, _MAX_HELD_OUT_BATCHES)
         batches = create_held_out_batches(self._model, self._notes, settings, batch_count)
         return compute_mean_loss(self._model, batches)
+
+    def _poll_train_request(self) -> bool:
+        """Return whether a visit is waiting. A `Prepare` is deferred.
+
+        In a small consortium a site is always on the route, so `Prepare` follows every visit.
+        """
+        while self._pending_train is None and (message := self._channel.receive(0.0)) is not None:
+            if isinstance(message, Train):
+                self._pending_train = message
+            elif isinstance(message, Prepare):
+                self._requested = message
+        return self._pending_train is not None
 
     def _wait_until(self, deadline: float) -> None:
         message: Message | None

@@ -39,10 +39,6 @@ class WorkerChannel:
             self._received += data
         return message
 
-    def has_message(self) -> bool:
-        """Return whether a message has started to arrive, without consuming it."""
-        return bool(self._received) or self._wait_for_data(0.0)
-
     def _wait_for_data(self, deadline: float) -> bool:
         while True:
             remaining_s = max(0.0, deadline - time.monotonic())
