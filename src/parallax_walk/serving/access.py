@@ -63,7 +63,10 @@ class Authenticator:
         scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
         principal = self._principals.get(hash_api_key(api_key.strip()))
         if scheme.lower() != "bearer" or principal is None:
-            message = "the API key is missing or unknown; send it as 'Authorization: Bearer KEY'"
+            message = (
+                "the API key is missing or unknown; send it as 'Authorization: Bearer KEY', "
+                "or set PARALLAX_API_KEY for the parallax command"
+            )
             raise ApiError(401, "invalid_api_key", message)
         return principal
 

@@ -72,6 +72,7 @@ class PrivateVisit:
         )
         while sample_rate * note_count > max(1.0, max_batch_size):
             sample_rate /= 2
+        self.expected_batch_size = sample_rate * note_count
         self._step_mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
         self.max_step_count = self._budget.count_affordable_releases(
             self._step_mechanism, privacy, settings.get_planned_step_count(note_count)

@@ -197,8 +197,8 @@ class TrainerClient:
         else:
             output = np.empty_like(source)
         visit = trained.visit
-        if trained.privacy_epsilon is not None:
-            logger.info("privacy_charged", extra={"fields": {"epsilon": trained.privacy_epsilon}})
+        if (charge := trained.privacy_charge) is not None:
+            logger.info("privacy_charged", extra={"fields": msgspec.structs.asdict(charge)})
         if visit.held_out_loss is None:
             visit = msgspec.structs.replace(visit, held_out_loss=self._held_out_loss)
         self._held_out_loss = None

@@ -22,6 +22,7 @@ from parallax_walk.training.worker_messages import (
     Hello,
     Message,
     Prepare,
+    PrivacyCharge,
     Train,
     Trained,
     WeightBuffer,
@@ -180,7 +181,10 @@ class TrainerWorker:
                 break
             self._wait_until(step_end)
         self._warm_settings = settings
-        epsilon = None if private is None else private.charge_steps(state.step_count)
+        charge = None
+        if private is not None:
+            epsilon = private.charge_steps(state.step_count)
+            charge = PrivacyCharge(epsilon, private.expected_batch_size)
         values = state.round_weights()
         self._wait_until(step_end)
         visit = Visit(
@@ -191,7 +195,7 @@ class TrainerWorker:
             loss=state.mean_loss,
             held_out_loss=held_out_loss,
         )
-        return Trained(self._buffer.write_values(values, state.grid_step), visit, epsilon)
+        return Trained(self._buffer.write_values(values, state.grid_step), visit, charge)
 
     def _get_step_batches(self, request: Train, index: int) -> list[Batch]:
         if index < len(self._step_batches):

@@ -66,11 +66,18 @@ class Train(Message, frozen=True):
     deadline: float
 
 
+class PrivacyCharge(msgspec.Struct, frozen=True):
+    # The site's total, including this visit.
+    epsilon: float
+    # Below the setting at a site with few notes, or one that is too slow for the deadline.
+    expected_batch_size: float
+
+
 class Trained(Message, frozen=True):
     weights: SharedWeights
     visit: Visit
-    # The site's total, including this visit. None if differential privacy is off.
-    privacy_epsilon: float | None = None
+    # None if differential privacy is off.
+    privacy_charge: PrivacyCharge | None = None
 
 
 class HeldOutLoss(Message, frozen=True):
