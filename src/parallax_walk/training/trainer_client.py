@@ -41,6 +41,8 @@ DEADLINE_GRACE_S = 2.0
 # A forked worker is released this long after the last prepare or train call.
 PREPARED_TIMEOUT_S = 15.0
 IDLE_TIMEOUT_S = 3.0
+# `prepare` is called once per handoff, so its timeout is extended by this many padded visits.
+PREPARED_TIMEOUT_VISIT_COUNT = 5
 # Up to these sizes a copy, or hashing and coding, blocks the event loop for under a millisecond.
 _MAX_INLINE_COPY_BYTES = 8 << 20
 _MAX_INLINE_ENCODE_BYTES = 1 << 20
@@ -70,6 +72,9 @@ class TrainerClient:
         self._restart_delay_s = MIN_RESTART_DELAY_S
         self._restart_timer: asyncio.TimerHandle | None = None
         self._release_timer: asyncio.TimerHandle | None = None
+        self._prepared_timeout_s = (
+            PREPARED_TIMEOUT_S + PREPARED_TIMEOUT_VISIT_COUNT * config.worker.min_visit_s
+        )
         self._is_closed = False
         self._worker_state: tuple[bool, str | None] = (False, None)
         self._privacy: PrivacySettings | None = None
@@ -91,7 +96,7 @@ class TrainerClient:
         """Get a worker, its memory and its batches ready for a visit. Idempotent."""
         if not self.is_ready or (connection := self._start_worker()) is None:
             return
-        self._schedule_release(PREPARED_TIMEOUT_S)
+        self._schedule_release(self._prepared_timeout_s)
         message = Prepare(settings, data_position)
         if message != self._prepared:
             self._prepared = message
@@ -185,7 +190,7 @@ class TrainerClient:
         finally:
             self._reply = None
             self._visit_lock.release()
-            self._schedule_release(PREPARED_TIMEOUT_S if self._prepared else IDLE_TIMEOUT_S)
+            self._schedule_release(self._prepared_timeout_s if self._prepared else IDLE_TIMEOUT_S)
 
     async def _collect_result(
         self, connection: WorkerConnection, trained: Trained, parent: Weights
