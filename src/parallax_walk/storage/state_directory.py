@@ -7,7 +7,7 @@ import secrets
 import sqlite3
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -182,24 +182,29 @@ class StateDirectory:
                     file.write(data)
                     file.flush()
                     os.fsync(descriptor)
-                os.replace(partial_path, self._blob_directory / name)
+                os.replace(partial_path, self._get_blob_path(name))
             except OSError:
                 os.unlink(partial_path)
                 raise
             os.fsync(self._directory_descriptor)
 
     def read_blob(self, name: str) -> bytes:
-        with self._translate_errors():
-            return (self._blob_directory / name).read_bytes()
+        with self._translate_errors(), open(self._get_blob_path(name), "rb") as file:
+            return file.read()
 
     def delete_blobs(self, names: Sequence[str]) -> None:
         with self._translate_errors():
             for name in names:
-                (self._blob_directory / name).unlink(missing_ok=True)
+                with suppress(FileNotFoundError):
+                    os.unlink(self._get_blob_path(name))
 
     def list_blobs(self) -> list[str]:
         with self._translate_errors():
             return sorted(os.listdir(self._blob_directory))
+
+    def _get_blob_path(self, name: str) -> str:
+        """Return a string, because pathlib would intern every new `name`, which grows the heap."""
+        return os.path.join(self._blob_directory, name)
 
     def _raise_ledger_end(self, slot: int) -> None:
         self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
