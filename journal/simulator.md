@@ -36,6 +36,7 @@ Each has a test in `tests/simulator/test_engine_regressions.py` that fails witho
 | P3: a site served a version that was never published | 2 in 2,160 | A staged version that is slow to spread is replaced by a later one. Its step then falls below the published step, which was the only test. | A site drops a staged version that it sees replaced and never saw published. |
 | A healthy site's versions and ledger stopped | 2 in 2,800 | Both spread only between neighbors, and all of its neighbors had full disks. | Such a site asks the acceptors. |
 | The ledger fell behind without limit under `route` placement | the first 600-site schedule | Neighbors pass on only a gapless prefix, which had to travel to each committee in turn: 3 slots a second against 24 committed, at 100 sites. Retention counts from that prefix. | A former acceptor collects rows directly from one committee after the other. The prefix now keeps pace. |
+| An acceptor's ledger stopped | 4 in 100,000 | All of its live neighbors had full disks. Only former acceptors asked for rows, and in a small consortium an acceptor never leaves the committee. | A current acceptor asks too, once its ledger has stalled for 10 s. |
 
 The first bug is not among the planted ones: 75 schedules aimed at it did not reproduce it, so it needs
 the long run.
@@ -46,3 +47,12 @@ Five restores within five seconds, in a consortium of five, erased every copy of
 generator had counted a restored site as caught up once it had any newer row. It now waits until the
 site's ledger is complete again. The weights and the chain were unaffected. The limit remains that a
 row which no disk holds stops every site's gapless prefix, and with it retention, until a recovery.
+
+## One finding is open
+
+Seed 156313 saves no update for 60 s. It uses the `simple` policy, and five neighboring sites of 14
+have trainers that hang at every visit. Each offers itself again once its worker has restarted, so the
+random walk moves among them and loses a visit deadline at each step. It leaves them, and saves its
+first update, at 109 s. The sweep gives each such site one turn per round. Excluding a site for
+longer after a hang would also lengthen its wait after a single transient one, so neither the engine
+nor the checker was changed.
