@@ -196,12 +196,14 @@ class Checks:
         first_slot = self.history.faults[0].first_slot if self.history.faults else 0
         for index, site_id in enumerate(self.site_ids):
             exempt_slots = set()
-            neighbors = {
-                self.site_ids[link.a + link.b - index]
-                for link in self.manifest.links
-                if index in (link.a, link.b)
-            }
             for fault in self.history.faults:
+                # Later additions and removals must not change who was a neighbor in the episode.
+                first_record = self.records[min(fault.first_slot, len(self.records) - 1)]
+                neighbors = {
+                    self.site_ids[link.a + link.b - index]
+                    for link in self.manifests[first_record.manifest_serial].links
+                    if index in (link.a, link.b)
+                }
                 episode = [f for f in self.history.faults if f.first_slot == fault.first_slot]
                 is_isolated = neighbors <= {site for item in episode for site in item.sites}
                 if site_id in fault.sites or is_isolated:
