@@ -54,3 +54,19 @@ heartbeat and a first transmission are the same message.
 The starting design sent a stock client's read to the holder. With terms, the acceptors alone can
 answer: five replies without a pending publication or closing record confirm the published step.
 That is one round trip instead of two, and it works while the holder is dead.
+
+## Past terms in an island
+
+The independent check built a fork in the simulator: two acceptors are cut off and replaced, and
+three more of that term are later restored, one at a time, into the same island. Each "catches up"
+from its stale neighbors, and the five are a quorum of the old term.
+
+| Rule | Three restored | Four restored |
+|---|---|---|
+| Catch up from a neighbor only with a reachable majority | safe | fork |
+| Stand as a candidate only with a reachable majority | stale reads | fork |
+| Vote, propose and confirm reads only with a reachable majority | safe | safe |
+
+The last rule is in place. With five restored, one of three seeds still served a stale read; the
+cause was not isolated, and the fault model keeps its limit of two. The rule costs the rest of the
+current round when half of the sites are gone.

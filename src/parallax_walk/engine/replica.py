@@ -59,8 +59,14 @@ class Replica:
 
     @property
     def is_active(self) -> bool:
-        """Whether this site may vote, propose and answer readers."""
-        return self.is_caught_up and self.anchor.generation >= self._context.manifest.generation
+        """Whether this site may vote, propose and confirm reads.
+
+        A minority island may hold a quorum of a past term, made up of stale and restored disks.
+        """
+        if not self.is_caught_up or self.anchor.generation < self._context.manifest.generation:
+            return False
+        view = self._context.topology.get_view()
+        return 2 * len(view.reachable) > len(view.members)
 
     @property
     def is_voting(self) -> bool:

@@ -104,5 +104,5 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
     if not view.trainable:
         return "no reachable site is ready to train", sorted(view.members)
     if 2 * len(view.reachable) <= len(view.members):
-        return f"a new round needs a majority of sites; {reach}", unreachable
+        return f"the walk needs a majority of sites; {reach}", unreachable
     return None, []
