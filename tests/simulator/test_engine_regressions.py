@@ -2,12 +2,14 @@
 
 from msgspec.structs import replace
 
+from parallax_walk.overlay.topology import Advertisement, Topology
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.handoff import create_child
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Kind, Version
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.walk.static_view import create_static_view
 
 
 def create_simulation(site_count):
@@ -99,3 +101,17 @@ def test_ledger_keeps_up_with_route_placement():
         machine.is_trainer_hung = True
     simulation.loop.run_for(25)
     assert max(machine.disk.ledger_end for machine in simulation.machines) >= slot
+
+
+def test_topology_digests_differ_if_each_side_missed_one_advertisement():
+    view = create_static_view(create_simulation(7).manifest)
+    first, second = Topology(0, view), Topology(1, view)
+    older = [Advertisement(site, 1, 5, 5, (0, 0)) for site in (0, 1)]
+    newer = [replace(advertisement, sequence=2) for advertisement in older]
+    for topology, own in zip((first, second), newer, strict=True):
+        for advertisement in (*older, own):
+            topology.merge(advertisement)
+    assert first.digest != second.digest
+    first.merge(newer[1])
+    second.merge(newer[0])
+    assert first.digest == second.digest

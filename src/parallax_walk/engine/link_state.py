@@ -16,7 +16,7 @@ BATCH_INTERVAL_PER_ITEM_S = 0.004
 # A neighbor's database may differ for this long before it gets a full copy.
 RESYNC_DELAY_S = 5.0
 MAX_SITE_COUNT = 1 << 16
-# Keeps the digest, a sum over all sites, within the 64 bits of a msgpack integer.
+# Keeps a sequence that outbids another within the 64 bits of a msgpack integer.
 MAX_SEQUENCE = 1 << 46
 
 

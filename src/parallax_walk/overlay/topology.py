@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 import msgspec
+from blake3 import blake3
 
 from parallax_walk.protocol.records import Holder, Voter
 from parallax_walk.walk.view import NetworkView
@@ -21,6 +22,11 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_trainable: bool = False
     is_durable: bool = False
     manifest_serial: int = 0
+
+
+def _hash_advertisement(advertisement: Advertisement) -> int:
+    key = b"%d %d %d" % (advertisement.site, advertisement.sequence, advertisement.boot_id)
+    return int.from_bytes(blake3(key).digest(length=7))
 
 
 class Topology:
@@ -47,8 +53,8 @@ class Topology:
         if known is not None:
             if (advertisement.sequence, advertisement.boot_id) <= (known.sequence, known.boot_id):
                 return False
-            self.digest -= known.sequence + known.boot_id % 65521
-        self.digest += advertisement.sequence + advertisement.boot_id % 65521
+            self.digest ^= _hash_advertisement(known)
+        self.digest ^= _hash_advertisement(advertisement)
         self.advertisements[site] = advertisement
         self._is_view_stale = True
         old_neighbors = known.neighbors if known else ()
