@@ -37,6 +37,7 @@ Each has a test in `tests/simulator/test_engine_regressions.py` that fails witho
 | A healthy site's versions and ledger stopped | 2 in 2,800 | Both spread only between neighbors, and all of its neighbors had full disks. | Such a site asks the acceptors. |
 | The ledger fell behind without limit under `route` placement | the first 600-site schedule | Neighbors pass on only a gapless prefix, which had to travel to each committee in turn: 3 slots a second against 24 committed, at 100 sites. Retention counts from that prefix. | A former acceptor collects rows directly from one committee after the other. The prefix now keeps pace. |
 | An acceptor's ledger stopped | 4 in 100,000 | All of its live neighbors had full disks. Only former acceptors asked for rows, and in a small consortium an acceptor never leaves the committee. | A current acceptor asks too, once its ledger has stalled for 10 s. |
+| P5: a healthy site got no visit | 1 in about 230,000 | The link-state digest was a sum of sequence numbers. Two sides that had each missed one advertisement had equal sums, and never resynchronized. | The digest is the XOR of a hash of each advertisement. |
 
 The first bug is not among the planted ones: 75 schedules aimed at it did not reproduce it, so it needs
 the long run.
