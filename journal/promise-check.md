@@ -95,3 +95,85 @@ Fuzzing (60 seeds) shows three effects of a member that lies, which the fault mo
 - The last row of a ledger batch is not verified, so a forged one is stored until an audit reports
   it. Verifying needs a certified descendant, which scattered rows may lack. For this reason the
   fuzz test requires of forged rows only that the walk continues and the ledger's end stays valid.
+
+## Second review
+
+A second model, which wrote neither the product nor the check, repeated it on frozen copies with new
+seeds, on 4 cores of the same shared machine. Seeds 10, 11, 13 and 14 restrict `--faults` to the
+kinds listed below. Faults that were drawn but skipped at a limit are not counted.
+
+| Commit | Seed | Sites | Episodes | Faults | Saves | Answers | Failed reads | Longest gap / bound | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 593e01f | 9 | 14 | 7 | 14 | 453 | 2,752 | 180 | 26 / 30 | none |
+| 593e01f | 10 | 14 | 9 | 20 | 1,042 | 2,066 | 182 | 34 / 32 | P5, finding 8 |
+| 593e01f | 11 | 12 | 4 | 7 | 406 | 2,160 | 9 | 26 / 30 | none |
+| 4113d98 | 12 | 14 | 9 | 21 | 602 | 2,585 | 288 | 24 / 30 | none |
+| 4113d98 | 13 | 12 | 7 | 17 | 781 | 3,520 | 174 | 20 / 29 | none |
+| 7c5dbfe | 14 | 14 | 7 | 13 | 789 | 1,673 | 111 | 24 / 32 | none |
+
+- 10: `add_site remove_site renew_certificates replace_key rolling_restart roll_back kill restore partition`
+- 11: `add_site renew_certificates rolling_restart roll_back`; no regeneration occurred
+- 13: `add_site remove_site renew_certificates rolling_restart partition one_way_partition restore kill`
+- 14: `add_site remove_site renew_certificates rolling_restart partition wipe kill kill_candidates`
+
+Together they hold 7 additions, 5 removals, 5 renewals, 4 key replacements and 11 rolling restarts.
+Seed 14, the only run with the new link-state digest, drew no renewal.
+
+### Findings
+
+8. **The P5 report of seed 10 was an error in the check.** Two of s007's four neighbors had been
+   removed, and the other two were down together for 0.6 s, so it was unreachable. It trained at the
+   19th update after its link returned. The check took neighbors from the final manifest, where s007
+   also has a site that was added later. It now uses the episode's manifest. The seed was not rerun:
+   the recorded history gives a longest gap of 25 under the corrected check, which still reports
+   that history with s007's updates reassigned. The correction has had no second reader.
+9. **The fault model, as worded, allowed a fork.** It stopped counting a restored acceptor once any
+   later record had committed, whether or not that site saw it. In the simulator, two acceptors were
+   cut off and replaced, and three more of that term were restored to their side, one at a time. They
+   caught up from the stale neighbors, and the five were a quorum of the old term. The fault model
+   now counts a site until it stores a later certificate itself, and covers past terms.
+   `tests/simulator/test_restore_limit.py` holds both sides of the limit.
+
+   | Runs with a P3 or P4 violation | 593e01f | With the majority rule of 4113d98 |
+   |---|---|---|
+   | 16 sites, 2 restored | 0 of 5 | |
+   | 16 sites, 3 restored that first reach the walk | 0 of 5 | |
+   | 16 sites, 3 restored | 5 of 5 | 0 of 9 |
+   | 16 sites, 4 restored | | 0 of 9 |
+   | 16 sites, 5 restored: an island of 7 | | 3 of 9 |
+   | 9 sites, 3 restored: an island of 5 | | 5 of 5 |
+
+   The three failures with five restored came within 0.1 s of the last restart, while most of the
+   island saw all 16 sites as reachable. The majority rule relies on link state, so it reduces the
+   risk and is no guarantee. At 4113d98, simulator seeds 300000 to 300299 found no violation.
+
+### Changed tests
+
+**The simulator's damage limit (b9c0119).** The new rule admits fewer faults and weakens no check.
+It does exclude a failure that the documents allowed: the loss of every copy of a ledger row, which
+docs/protocol.md now states. Before and after the change, the generator is narrower than the fault
+model: it admits two damaged sites in all, and the model two restored acceptors per term. That is
+also why it never met finding 9. A copy with the earlier release rule and two damaged sites per
+committee ran seeds 0 to 299 with restores, wipes, kills and partitions: 1,575 restore or wipe
+faults, 2 paused schedules and no violation. The same commit skips the promise comparison when the
+acceptor state is unchanged, which loses nothing. Up to 7c5dbfe no later commit changes the generator
+or the checks. 94ada98 stops the walk in the ledger regression test before its assertion, so that
+test bounds the backlog and does not show that the ledger keeps pace with a running walk.
+
+**The retention test (f2099ff)** is as strict. It still compares exact slots, and three rows for
+`ledger_retention_slots=3` is the documented rule, which the old four were not. It fails with the old
+horizon, and with one row more or fewer. The added test also fails if the ledger's end is not raised.
+
+### Promises that this check does not cover
+
+Besides the list under [Promises](#promises):
+
+- The default training path: every run has differential privacy off, and a private visit cannot be
+  replayed. Pretrained models and CUDA.
+- That a renewed certificate is presented, and that a revoked or expired one is refused. Only the
+  recovery afterwards is checked.
+- `link`, `unlink`, `update`, `set`, `rollback --cancel`, and the refusals of `push`.
+- Ledger retention, which these runs never reach and the simulator does not model.
+- `parallax audit`, `doctor`, `/readyz`, the dashboard, chat completions and the best version.
+- The `route` placement, the baseline policies, consortia under 12 sites, clock errors and hung disks.
+- The README's figures.
