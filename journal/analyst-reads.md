@@ -65,3 +65,19 @@ base, and must be redone whenever a pinned read alternates with the newest versi
 A 64 MB download stalled the node's event loop for 26 to 29 ms. The suspect was safetensors holding
 the interpreter lock, but it stalled the loop for under 3 ms on 256 MB. Closing the temporary
 archive in a thread brought the longest stall to 9 to 12 ms.
+
+## On a saturated host
+
+Two runs of `benchmarks/analysts.py` at 90% to 100% host CPU missed the latency and slowdown targets.
+The same benchmark met them at 50% to 60%, with no change to the read path; see the analyst guide.
+
+| Experiment | Target | `nice -n 10` | `nice -n 19` |
+|---|---|---|---|
+| 50 analysts at one site, no think time: p50 / p99 | p99 under 500 ms | 263 / 623 ms | 325 / 2,729 ms |
+| Their effect on the walk's rate | under 5% | 0% | -16% |
+| 500 analysts at all sites, about 90 reads/s: p50 / p99 | | 650 / 4,110 ms | 437 / 1,596 ms |
+| Their effect on the walk's rate | under 5% | -35% | -37% |
+| Failed reads in both, across version swaps | 0 | 0 of 8,208 | 0 of 6,969 |
+| Failed reads at live sites, six holder crashes | under 1% | 1 of 1,130 | 0 of 1,226 |
+| Failed reads with `min_step`, both sides of a partition | 0 | 0 of 704 | 0 of 902 |
+| Reads older than the analyst's previous one | 0 | 0 | 0 |

@@ -67,6 +67,7 @@ from its stale neighbors, and the five are a quorum of the old term.
 | Stand as a candidate only with a reachable majority | stale reads | fork |
 | Vote, propose and confirm reads only with a reachable majority | safe | safe |
 
-The last rule is in place. With five restored, one of three seeds still served a stale read; the
-cause was not isolated, and the fault model keeps its limit of two. The rule costs the rest of the
+The last rule is in place. It narrows the hole and does not close it. With five restored, three of
+nine runs still failed, because link state briefly shows all sites as reachable, and an island that
+holds a majority always failed. The fault model keeps its limit of two. The rule costs the rest of the
 current round when half of the sites are gone.
