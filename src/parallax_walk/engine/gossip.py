@@ -92,7 +92,7 @@ class Gossip:
         for _, status in self._neighbors.list_statuses():
             if status.is_caught_up and status.committed.anchor.position <= position:
                 return True
-        majority, now = len(topology.static_view.members) // 2 + 1, self._context.get_time()
+        majority, now = topology.static_view.majority_size, self._context.get_time()
         if len(topology.advertisements) < majority:
             return False
         if now - self._checked_at < MAJORITY_CHECK_INTERVAL_S:

@@ -8,6 +8,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.neighbors import Neighbors
 from parallax_walk.overlay.topology import Advertisement
+from parallax_walk.walk.state import MAX_SITE_COUNT
 
 # The first change is sent at once, and the changes that follow it in batches. The interval grows
 # while batches are large, as when a whole network starts.
@@ -15,7 +16,6 @@ MIN_BATCH_INTERVAL_S, MAX_BATCH_INTERVAL_S = 0.02, 1.0
 BATCH_INTERVAL_PER_ITEM_S = 0.004
 # A neighbor's database may differ for this long before it gets a full copy.
 RESYNC_DELAY_S = 5.0
-MAX_SITE_COUNT = 1 << 16
 # Keeps a sequence that outbids another within the 64 bits of a msgpack integer.
 MAX_SEQUENCE = 1 << 46
 

@@ -36,10 +36,6 @@ class ReceiverRole:
         replica.commit_listeners.append(self._note_commits)
         context.network.subscribe(Votes, self._receive_votes)
 
-    @property
-    def is_busy(self) -> bool:
-        return bool(self._pending)
-
     def get_pinned_hashes(self) -> list[bytes]:
         return [save.record.weights_hash for save in self._pending.values()]
 

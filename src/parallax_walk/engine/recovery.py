@@ -86,7 +86,7 @@ class RecoveryPlanner:
         manifest, view = context.manifest, context.topology.get_view()
         if manifest.generation <= committed.anchor.generation:
             raise ConfigurationError(f"generation {manifest.generation} has already started")
-        if 2 * len(replies) <= len(view.members):
+        if len(replies) < view.majority_size:
             raise ConfigurationError(
                 f"{len(replies)} of {len(view.members)} sites have stored generation "
                 f"{manifest.generation} and answered; a recovery needs a majority"

@@ -192,9 +192,10 @@ class Regenerator:
         """Return the walk after a regeneration at the tail of `chain`, or None to wait."""
         context, parent = self._context, chain.tail
         view, settings = context.topology.get_view(), context.manifest.walk
-        majority = len(view.members) // 2 + 1
         if parent.kind is Kind.GENESIS:
-            start_site_count = min(settings.start_site_count or majority, len(view.members))
+            start_site_count = min(
+                settings.start_site_count or view.majority_size, len(view.members)
+            )
             if len(view.trainable) < start_site_count:
                 return None
         # A named holder that is still running keeps its turn, but only once.

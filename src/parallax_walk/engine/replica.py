@@ -65,8 +65,7 @@ class Replica:
         """
         if not self.is_caught_up or self.anchor.generation < self._context.manifest.generation:
             return False
-        view = self._context.topology.get_view()
-        return 2 * len(view.reachable) > len(view.members)
+        return self._context.topology.get_view().has_majority
 
     @property
     def is_voting(self) -> bool:

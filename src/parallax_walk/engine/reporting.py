@@ -95,7 +95,7 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
         ), missing
     if manifest.walk.paused:
         return "the consortium has paused the walk", []
-    start_site_count = manifest.walk.start_site_count or len(view.members) // 2 + 1
+    start_site_count = manifest.walk.start_site_count or view.majority_size
     if anchor.kind is Kind.GENESIS and len(view.trainable) < start_site_count:
         return (
             f"{len(view.trainable)} sites are ready to train, and the walk starts at "
@@ -103,6 +103,6 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
         ), sorted(view.members - view.trainable)
     if not view.trainable:
         return "no reachable site is ready to train", sorted(view.members)
-    if 2 * len(view.reachable) <= len(view.members):
+    if not view.has_majority:
         return f"the walk needs a majority of sites; {reach}", unreachable
     return None, []

@@ -68,7 +68,7 @@ def repair_walk(
         route.append(site)
         route_rounds.append(last_round)
 
-    if route_rounds[0] > state.round and 2 * len(view.reachable) <= len(view.members):
+    if route_rounds[0] > state.round and not view.has_majority:
         return None
     return replace(
         state,

@@ -29,3 +29,12 @@ class NetworkView:
     reachable: frozenset[int]
     trainable: frozenset[int]
     durable: frozenset[int]
+
+    @property
+    def majority_size(self) -> int:
+        return len(self.members) // 2 + 1
+
+    @property
+    def has_majority(self) -> bool:
+        """Whether more than half of the members are reachable."""
+        return len(self.reachable) >= self.majority_size
