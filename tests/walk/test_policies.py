@@ -105,6 +105,17 @@ def test_site_that_returns_within_the_round_keeps_its_turn():
     assert visits.count(site) == 1
 
 
+@pytest.mark.parametrize("early_site_count", [1, 2, 5])
+def test_first_ready_sites_do_not_keep_the_whole_route(early_site_count):
+    view = create_view([12])
+    state = start_walk(replace(view, trainable=frozenset(range(early_site_count))))
+    visits = []
+    for _ in range(early_site_count + 24):
+        visits.append(state.route[0])
+        state = advance_sweep(state, view)
+    assert sorted(visits[early_site_count:]) == sorted([*range(12)] * 2)
+
+
 def test_dropped_head_gets_no_second_turn_in_the_round():
     view = create_view([40])
     state = start_walk(view)

@@ -1,5 +1,6 @@
 """Maintains the route of upcoming holders under the selected transition policy."""
 
+from bisect import bisect
 from dataclasses import replace
 from random import Random
 
@@ -48,6 +49,15 @@ def repair_walk(
         elif route_round == last_round:
             # The site is pending again, and keeps its turn if it returns within the round.
             planned &= ~(1 << site)
+
+    if policy == "sweep":
+        # A round that has not started is planned again if it lacks a site that is now trainable.
+        for route_round in range(state.round + 1, last_round):
+            start, end = (bisect(route_rounds, item) for item in (route_round - 1, route_round))
+            if end - start < len(view.trainable):
+                last_round, planned = route_round, sum(1 << site for site in route[start:end])
+                del route[end:], route_rounds[end:]
+                break
 
     random = Random(b"%b %d %d %d" % (seed, state.round, origin, len(route)))
     run_length = state.region_run_length
