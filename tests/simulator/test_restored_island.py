@@ -10,7 +10,7 @@ from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 
 
-@pytest.mark.parametrize(("seed", "restore_count"), [(0, 4), (1, 3)])
+@pytest.mark.parametrize(("seed", "restore_count"), [(0, 4), (1, 3), (2, 5), (5, 5)])
 def test_island_neither_commits_nor_confirms_reads(seed, restore_count):
     schedule = draw_schedule(seed, 16)
     site_ids = [site.id for site in schedule.scenario.sites]

@@ -128,6 +128,6 @@ class AcceptorRole:
         self._replica.call_when_stored(lambda: self._context.network.send(origin, promise))
 
     def _receive_read_index_request(self, origin: int, request: ReadIndexRequest) -> None:
-        if self._replica.is_active:
+        if self._replica.has_rejoined and self._replica.is_active:
             store_id, chain = self._context.voter.store_id, self._replica.state.chain
             self._context.network.send(origin, ReadIndexReply(request.round_id, store_id, chain))

@@ -1,14 +1,13 @@
 """Planning a recovery from losses beyond the fault model."""
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
 
 import msgspec
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import SurveyReply, SurveyRequest
+from parallax_walk.engine.messages import SurveyReply
 from parallax_walk.engine.replica import Replica
-from parallax_walk.engine.weight_files import WeightFiles
+from parallax_walk.engine.surveys import Survey, Surveys
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.chain import Chain
@@ -28,58 +27,34 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
 PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
 
 
-@dataclass(slots=True)
-class Survey:
-    deadline: float
-    callback: PlanCallback
-    replies: dict[Voter, SurveyReply] = field(default_factory=dict)
-
-
 class RecoveryPlanner:
     """Asks every reachable site what it still has, once a majority has stopped voting."""
 
-    def __init__(self, context: Context, replica: Replica, files: WeightFiles) -> None:
+    def __init__(self, context: Context, replica: Replica, surveys: Surveys) -> None:
         self._context = context
         self._replica = replica
-        self._files = files
-        self._surveys: dict[int, Survey] = {}
-        context.network.subscribe(SurveyRequest, self._receive_request)
-        context.network.subscribe(SurveyReply, self._receive_reply)
+        self._surveys = surveys
+        # Each request is a survey, its deadline and the receiver of the plan.
+        self._requests: list[tuple[Survey, float, PlanCallback]] = []
 
     def plan_recovery(self, callback: PlanCallback) -> None:
-        context, survey_id = self._context, self._context.create_id()
-        self._surveys[survey_id] = Survey(context.get_time() + SURVEY_TIMEOUT_S, callback)
-        context.network.multicast(context.topology.get_view().reachable, SurveyRequest(survey_id))
+        survey = self._surveys.open_survey(self._context.manifest.generation)
+        self._requests.append((survey, self._context.get_time() + SURVEY_TIMEOUT_S, callback))
 
     def poll(self) -> None:
-        for survey_id, survey in list(self._surveys.items()):
-            is_complete = len(survey.replies) >= len(self._context.topology.get_view().reachable)
-            if is_complete or self._context.get_time() >= survey.deadline:
-                del self._surveys[survey_id]
+        for request in list(self._requests):
+            survey, deadline, callback = request
+            is_complete = self._context.topology.get_view().reachable <= survey.replies.keys()
+            if is_complete or self._context.get_time() >= deadline:
+                self._requests.remove(request)
+                self._surveys.close_survey(survey)
+                replies = survey.replies.items()
                 try:
-                    plan = self._create_plan(survey.replies)
+                    plan = self._create_plan({Voter(s, item.store_id): item for s, item in replies})
                 except ConfigurationError as error:
-                    survey.callback(error)
+                    callback(error)
                 else:
-                    survey.callback(plan)
-
-    def _receive_request(self, origin: int, request: SurveyRequest) -> None:
-        context = self._context
-        reply = SurveyReply(
-            request.survey_id,
-            context.voter.store_id,
-            context.manifest.generation,
-            self._replica.state,
-            self._files.list_hashes(),
-        )
-        self._replica.call_when_stored(lambda: context.network.send(origin, reply))
-
-    def _receive_reply(self, origin: int, reply: SurveyReply) -> None:
-        survey = self._surveys.get(reply.survey_id)
-        is_fenced = reply.manifest_generation >= self._context.manifest.generation
-        if survey is not None and self._replica.learn(reply.state.chain) and is_fenced:
-            survey.replies[Voter(origin, reply.store_id)] = reply
-            self._context.request_poll()
+                    callback(plan)
 
     def _create_plan(self, replies: dict[Voter, SurveyReply]) -> RecoveryPlan:
         context, committed = self._context, self._replica.committed
@@ -125,7 +100,8 @@ class RecoveryPlanner:
         )
         loss = _explain_loss(newest, weights, set(replies))
         summary = f"Resumes after slot {parent.slot} with the weights of step {weights.step}. "
-        return RecoveryPlan(entry, loss is not None, summary + (loss or "No saved update is lost."))
+        summary += loss or "No saved update is lost, unless acceptors were restored from backups."
+        return RecoveryPlan(entry, loss is not None, summary)
 
 
 def _list_candidates(chain: Chain) -> Iterator[tuple[Entry, Version]]:

@@ -39,7 +39,10 @@ class Replica:
         self.latest = Proposal(self.state.accepted_ballot, self.state.chain)
         self.uncommitted = {entry.record.hash: entry for entry in self.state.chain.entries[1:]}
         self.is_caught_up = False
+        self.has_rejoined = False
         self.committed_at = context.get_time()
+        # The slot of the first certificate that this process saw with the current step.
+        self.step_slot = self.anchor.slot
         self.ledger_end = store.get_ledger_end()
         self.storage_error: str | None = None
         # Each is called with the newly committed records, possibly none, when the anchor advances.
@@ -59,9 +62,9 @@ class Replica:
 
     @property
     def is_active(self) -> bool:
-        """Whether this site may vote, propose and confirm reads.
+        """Whether this site may propose and confirm reads and, once it has rejoined, vote.
 
-        A minority island may hold a quorum of a past term, made up of stale and restored disks.
+        A minority must not commit, because a restored site asks a majority what was committed.
         """
         if not self.is_caught_up or self.anchor.generation < self._context.manifest.generation:
             return False
@@ -69,7 +72,8 @@ class Replica:
 
     @property
     def is_voting(self) -> bool:
-        return self._context.voter in self.anchor.child_acceptors and self.is_active
+        is_acceptor = self._context.voter in self.anchor.child_acceptors
+        return is_acceptor and self.has_rejoined and self.is_active
 
     def learn(self, chain: Chain) -> bool:
         """Adopt the anchor of a peer's `chain` if it is newer.
@@ -101,6 +105,8 @@ class Replica:
         self.add_rows([LedgerRow(r, None) for r in records if is_recovery or not r.closes_term])
         self.add_rows([LedgerRow(anchor, committed.certificate)])
         self.state = learn_commit(self.state, committed)
+        if anchor.step != self.anchor.step:
+            self.step_slot = anchor.slot
         self.committed = committed
         self.committed_at = self._context.get_time()
         accepted = Proposal(self.state.accepted_ballot, self.state.chain)

@@ -6,6 +6,8 @@ from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.walk.state import decode_walk_state
 
+MIN_REPORTED_SKIP_COUNT = 16
+
 
 def get_node_status(site: Site) -> NodeStatus:
     context, replica, anchor = site.context, site.replica, site.replica.anchor
@@ -105,4 +107,10 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
         return "no reachable site is ready to train", sorted(view.members)
     if not view.has_majority:
         return f"the walk needs a majority of sites; {reach}", unreachable
+    record_count = anchor.slot - site.replica.step_slot
+    if anchor.kind is Kind.SKIP and record_count >= MIN_REPORTED_SKIP_COUNT:
+        return (
+            f"sites skip their visits, and the last {record_count} records hold no update; "
+            f"see the visit_failed log event of {context.get_site_id(anchor.author)}"
+        ), []
     return None, []

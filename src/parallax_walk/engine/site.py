@@ -23,7 +23,9 @@ from parallax_walk.engine.reads import Reads
 from parallax_walk.engine.receiver_role import ReceiverRole
 from parallax_walk.engine.recovery import RecoveryPlanner
 from parallax_walk.engine.regenerator import Regenerator
+from parallax_walk.engine.rejoin import Rejoin
 from parallax_walk.engine.replica import Replica
+from parallax_walk.engine.surveys import Surveys
 from parallax_walk.engine.watchdog import Watchdog
 from parallax_walk.engine.weight_service import WeightService
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
@@ -55,7 +57,9 @@ class Site:
         self.neighbors = neighbors = Neighbors()
         self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
         self.reads = Reads(context, replica, self.publisher)
-        self.recovery_planner = RecoveryPlanner(context, replica, weights.files)
+        self._surveys = Surveys(context, replica, weights.files)
+        self._rejoin = Rejoin(context, replica, self._surveys)
+        self.recovery_planner = RecoveryPlanner(context, replica, self._surveys)
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
         self._gossip = Gossip(
             context,
@@ -148,6 +152,8 @@ class Site:
         self.reads.poll()
         self._gossip.poll()
         self._ledger_sync.poll()
+        self._rejoin.poll()
+        self._surveys.poll()
         self.recovery_planner.poll()
         self.replica.poll()
         self.weights.files.collect_garbage(self._get_pinned_hashes)
