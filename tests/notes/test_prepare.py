@@ -2,6 +2,7 @@ import base64
 import csv
 import gzip
 import io
+import itertools
 import json
 import signal
 import sqlite3
@@ -17,6 +18,7 @@ from parallax_walk.cli.data import data_app
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.notes.formats import json_document
 from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS
 
 NOTES = [
@@ -86,6 +88,9 @@ SOURCES = {
     "pipe.csv": encode_csv([note.replace("\n", "\r\n") for note in NOTES], "|"),
     "title.csv": b"sep=,\nExport of notes\n\n" + encode_csv().replace(b"text", b" Text ") + b",\n",
     "plain.jsonl": encode_json_lines({"text": note} for note in NOTES),
+    "lines.json": encode_json_lines({"text": note} for note in NOTES),
+    "array.json": json.dumps([{"text": note} for note in NOTES]).encode("utf-8-sig"),
+    "indented.json": json.dumps(list(map(build_document, NOTES)), indent=2).encode() + b"\r\n",
     "fhir.ndjson": encode_json_lines(build_document(note) for note in NOTES),
     "utf16.ndjson": encode_json_lines(
         build_document(note, "text/plain; charset=UTF-16", "utf-16") for note in NOTES
@@ -149,6 +154,30 @@ def test_bad_json_rows_are_reported_by_position(tmp_path):
     assert read_all_notes(tmp_path) == ["valid"]
 
 
+@pytest.mark.parametrize("chunk_size", [1, 2, 7, 4096])
+def test_json_array_is_independent_of_chunk_boundaries(tmp_path, monkeypatch, chunk_size):
+    monkeypatch.setattr(json_document, "CHUNK_CHARACTERS", chunk_size)
+    items = [{"text": 'a], {"b'}, 12345.678, SECRET, {"resourceType": "Bundle"}, {"text": "c"}]
+    report = run_prepare(tmp_path, "a.json", json.dumps(items, indent=3).encode())
+    assert report["error"] is None
+    assert get_positions(report) == ["item 2", "item 3", "item 4"]
+    assert "jq -c" in report["first_problems"][-1]["reason"]
+    assert read_all_notes(tmp_path) == ['a], {"b', "c"]
+
+
+def test_json_array_is_read_incrementally(monkeypatch):
+    monkeypatch.setattr(json_document, "CHUNK_CHARACTERS", 100)
+    stream = io.StringIO('{"text": "note"},' * 1000 + "{}]")
+    offsets = [stream.tell() for _ in json_document.read_array_items(stream, "")]
+    assert len(offsets) == 1001
+    assert max(later - earlier for earlier, later in itertools.pairwise([0, *offsets])) <= 100
+
+
+def test_indented_json_object_is_one_note(tmp_path):
+    run_prepare(tmp_path, "a.json", json.dumps(build_document(NOTES[0]), indent=2).encode())
+    assert read_all_notes(tmp_path) == [NOTES[0]]
+
+
 def test_problems_file_lists_every_bad_row(tmp_path):
     report = run_prepare(tmp_path, "a.parquet", encode_parquet(["valid"] + [None] * 100))
     lines = (tmp_path / "out/problems.jsonl").read_text().splitlines()
@@ -163,6 +192,11 @@ UNREADABLE_SOURCES = {
     "plain.jsonl.gz": (SECRET.encode(), "gzip"),
     "corrupt.parquet": (SECRET.encode(), "Parquet"),
     "numbers.parquet": (encode_parquet([1, 2]), "not a string column"),
+    "truncated.json": (f'[{{"text": "{SECRET}'.encode(), "truncated"),
+    "nested.json": (b"[" * 100_000, "invalid"),
+    "concatenated.json": (f'[]\n[{{"text": "{SECRET}"}}]'.encode(), "follows the end"),
+    "objects.json": (f'{{\n"text": "{SECRET}"}}{{}}'.encode(), "jq -c"),
+    "oversized.json.gz": (gzip.compress(b'["' + b"x" * MAX_NOTE_CHARACTERS + b'"]', 1), "longer"),
     "book.xlsx": (SECRET.encode(), "--format"),
     "oversized.jsonl.gz": (gzip.compress(b"x" * (MAX_NOTE_CHARACTERS + 1), 1), "longer than"),
 }

@@ -23,7 +23,7 @@ def prepare_data(
     sources: Annotated[
         list[Path],
         typer.Argument(
-            help="JSON Lines, FHIR NDJSON, CSV, Parquet or text files, gzipped or not, "
+            help="JSON Lines, JSON, FHIR NDJSON, CSV, Parquet or text files, gzipped or not, "
             "or directories of them."
         ),
     ],

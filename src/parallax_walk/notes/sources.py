@@ -10,6 +10,7 @@ from typing import IO, cast
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.formats.delimited import read_delimited
+from parallax_walk.notes.formats.json_document import read_json_document
 from parallax_walk.notes.formats.json_lines import read_json_lines
 from parallax_walk.notes.formats.rows import (
     MAX_NOTE_CHARACTERS,
@@ -23,13 +24,15 @@ from parallax_walk.notes.formats.rows import (
 
 class SourceFormat(StrEnum):
     JSONL = "jsonl"
+    JSON = "json"
     CSV = "csv"
     PARQUET = "parquet"
     TEXT = "text"
 
 
 SUFFIX_FORMATS = {
-    **dict.fromkeys((".jsonl", ".ndjson", ".json"), SourceFormat.JSONL),
+    **dict.fromkeys((".jsonl", ".ndjson"), SourceFormat.JSONL),
+    ".json": SourceFormat.JSON,
     **dict.fromkeys((".csv", ".tsv", ".psv"), SourceFormat.CSV),
     **dict.fromkeys((".parquet", ".pq"), SourceFormat.PARQUET),
     **dict.fromkeys((".txt", ".text", ".md"), SourceFormat.TEXT),
@@ -88,6 +91,8 @@ def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], ReadOptions]
     match source_format:
         case SourceFormat.JSONL:
             return read_json_lines
+        case SourceFormat.JSON:
+            return read_json_document
         case SourceFormat.CSV:
             return read_delimited
         case SourceFormat.TEXT:

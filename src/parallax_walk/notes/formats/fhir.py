@@ -26,6 +26,8 @@ class DocumentReference(msgspec.Struct, rename="camel"):
 
 def read_resource(position: str, resource: dict[str, Any]) -> Row:
     """Use the first inline `text/plain` attachment: the others are the same document."""
+    if resource["resourceType"] == "Bundle":
+        return BadRow(position, "a FHIR Bundle; convert it with `jq -c '.entry[].resource'`")
     if resource["resourceType"] != "DocumentReference":
         return BadRow(position, "resourceType is not DocumentReference")
     try:

@@ -26,8 +26,16 @@ def parse_line(position: str, line: str, text_column: str) -> Row:
         record = json.loads(line, strict=False)
     except (ValueError, RecursionError):
         record = None
-    if not isinstance(record, dict):
+    if isinstance(record, list):
+        return BadRow(position, "an array, not a JSON object; for an array, pass --format json")
+    if record is None:
         return BadRow(position, "not a JSON object on one line; check the syntax and --encoding")
+    return parse_record(position, record, text_column)
+
+
+def parse_record(position: str, record: object, text_column: str) -> Row:
+    if not isinstance(record, dict):
+        return BadRow(position, "not a JSON object")
     if "resourceType" in record:
         return read_resource(position, record)
     names = list(record)
