@@ -1,5 +1,6 @@
 import itertools
 
+import networkx
 import pytest
 from msgspec.structs import replace
 
@@ -41,6 +42,45 @@ def test_weak_cuts_and_too_few_regions_are_reported():
         assert expected in "\n".join(report.warnings)
 
 
+@pytest.mark.parametrize("cut_size", [2, 3, 4])
+def test_cut_of_fewer_than_four_sites_is_reported(cut_size):
+    # Two cliques share the sites from s0 on. The leaf s14 must not hide their cut.
+    left, right = [*range(cut_size), 4, 5, 6], [*range(cut_size), *range(7, 14)]
+    right += range(cut_size, 4)
+    pairs = {*itertools.combinations(left, 2), *itertools.combinations(right, 2), (13, 14)}
+    report = check_topology(create_sites(15), [Link(a, b) for a, b in pairs])
+    cut = ", ".join(f"s{index}" for index in range(cut_size))
+    expected = [f"weak cut: the loss of {cut} together disconnects s4, s5, s6"] * (cut_size < 4)
+    assert [warning for warning in report.warnings if "together" in warning] == expected
+
+
+def test_weak_cuts_match_the_exact_connectivity():
+    weak_count = 0
+    for seed in range(60):
+        graph = networkx.connected_watts_strogatz_graph(16, 4, 0.0)
+        networkx.connected_double_edge_swap(graph, 1 + seed % 3, seed=seed)
+        report = check_topology(create_sites(16, 16), [Link(a, b) for a, b in graph.edges])
+        is_weak = networkx.node_connectivity(graph) < 4
+        assert any("weak cut" in warning for warning in report.warnings) == is_weak
+        weak_count += is_weak
+    assert 0 < weak_count < 60
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"region": "R1."}, "'R1.' and 'r1' count as different regions"),
+        ({"address": "0.0.0.0:7400"}, "the address of s0 is a wildcard"),
+        ({"address": "127.0.0.1:7401"}, "the same address: s0, s1"),
+    ],
+)
+def test_site_list_mistake_is_reported(fields, expected):
+    sites = create_sites(8)
+    sites[0] = replace(sites[0], **fields)
+    [warning] = check_topology(sites, propose_links(sites)).warnings
+    assert expected in warning
+
+
 def test_link_between_two_outbound_only_sites_is_an_error():
     sites = [replace(site, address=None) for site in create_sites(3)]
     assert "cannot be dialed" in check_topology(sites, [Link(0, 1), Link(1, 2)]).errors[0]
@@ -52,7 +92,7 @@ def test_link_between_two_outbound_only_sites_is_an_error():
         SITES_CSV,
         "\ufeff" + SITES_CSV.replace("\n", "\r\n") + ",,,\r\n\r\n",
         SITES_CSV.replace(",", ";").replace("site_id", "Site_ID"),
-        SITES_CSV.replace(",", "\t"),
+        SITES_CSV.replace(",", "\t").replace("site_id", "Site ID"),
         SITES_CSV.replace(",", " , ").replace("north ", '"north"'),
     ],
 )

@@ -84,7 +84,7 @@ def _read_csv(path: Path, row_type: type[RowT]) -> list[RowT]:
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
     rows = []
     try:
-        columns = [name.strip().lower() for name in next(reader, [])]
+        columns = ["_".join(name.lower().split()) for name in next(reader, [])]
         for column in filter(None, columns):
             if column not in row_type.__struct_fields__ or columns.count(column) > 1:
                 raise ConfigurationError(

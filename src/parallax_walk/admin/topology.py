@@ -1,12 +1,16 @@
 """Proposes links for a site list, and reports the weaknesses of a topology."""
 
+import itertools
 import random
-from collections import Counter
+import unicodedata
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 import msgspec
 import networkx
+from networkx.algorithms import approximation, connectivity, flow
 
+from parallax_walk.config.addresses import parse_address
 from parallax_walk.config.manifest import Link, Site
 from parallax_walk.errors import ConfigurationError
 
@@ -74,7 +78,7 @@ def check_topology(sites: Sequence[Site], links: Sequence[Link]) -> TopologyRepo
         for a, b in graph.edges
         if sites[a].address is None and sites[b].address is None
     ]
-    warnings = []
+    warnings = _describe_site_list_mistakes(sites, graph)
     min_degree = min(MIN_DEGREE, len(graph) - 1)
     if sparse := [index for index, degree in degrees.items() if degree < min_degree]:
         warnings.append(f"fewer than {min_degree} neighbors: {_format_sites(sites, sparse)}")
@@ -130,6 +134,31 @@ def _select_neighbors(sites: Sequence[Site], graph: networkx.Graph, index: int) 
     return neighbors
 
 
+def _describe_site_list_mistakes(sites: Sequence[Site], members: Iterable[int]) -> list[str]:
+    """Report region names that differ only in spelling, and addresses that cannot be right."""
+    spellings: dict[str, set[str]] = defaultdict(set)
+    address_owners: dict[tuple[str, int], list[int]] = defaultdict(list)
+    for index in members:
+        site = sites[index]
+        region = unicodedata.normalize("NFKC", site.region).casefold()
+        spellings["".join(filter(str.isalnum, region))].add(site.region)
+        if site.address is not None:
+            address_owners[parse_address(site.address.lower())].append(index)
+    warnings = [
+        f"{' and '.join(map(repr, sorted(names)))} count as different regions; "
+        "use one spelling if their sites can fail together"
+        for names in spellings.values()
+        if len(names) > 1
+    ]
+    for (host, port), owners in address_owners.items():
+        names = _format_sites(sites, owners)
+        if host in ("0.0.0.0", "::") or port == 0:
+            warnings.append(f"the address of {names} is a wildcard, which neighbors cannot dial")
+        elif len(owners) > 1:
+            warnings.append(f"these sites have the same address: {names}")
+    return warnings
+
+
 def _describe_weak_cuts(
     sites: Sequence[Site], graph: networkx.Graph, regions: Iterable[str]
 ) -> list[str]:
@@ -139,8 +168,17 @@ def _describe_weak_cuts(
             "weak cut: the loss of any one of these sites partitions the network: "
             + _format_sites(sites, cut_sites)
         )
-    cut_links = networkx.minimum_edge_cut(graph) if len(graph) > 1 else ()
-    if len(cut_links) < min(MIN_DEGREE, len(graph) - 1):
+    required_size = min(MIN_DEGREE, len(graph) - 1)
+    site_cut = _find_site_cut(graph, required_size)
+    if len(site_cut) > 1:
+        disconnected = _find_disconnected_sites(graph.subgraph(set(graph) - site_cut))
+        warnings.append(
+            f"weak cut: the loss of {_format_sites(sites, site_cut)} together disconnects "
+            + _format_sites(sites, disconnected)
+        )
+    # A graph's smallest edge cut is no smaller than its smallest vertex cut.
+    has_small_cut = site_cut or any(degree < required_size for _, degree in graph.degree)
+    if has_small_cut and len(cut_links := networkx.minimum_edge_cut(graph)) < required_size:
         names = sorted(f"{sites[a].site_id}--{sites[b].site_id}" for a, b in map(sorted, cut_links))
         warnings.append(
             f"weak cut: the loss of these links partitions the network: {', '.join(names)}"
@@ -153,6 +191,32 @@ def _describe_weak_cuts(
                 + _format_sites(sites, disconnected)
             )
     return warnings
+
+
+def _find_site_cut(graph: networkx.Graph, required_size: int) -> set[int]:
+    """Return a vertex cut with fewer than `required_size` sites, or an empty set.
+
+    Sites with a lower degree are no endpoints: they have their own warning, and their trivial
+    cuts would hide the others. A cut omits one of any `required_size` sources.
+    """
+    endpoints = [index for index, degree in graph.degree if degree >= required_size]
+    endpoints.sort(key=graph.degree, reverse=True)
+    auxiliary = connectivity.build_auxiliary_node_connectivity(graph)
+    residual = flow.build_residual_network(auxiliary, "capacity")
+    for source, target in itertools.product(endpoints[:required_size], endpoints):
+        if source == target or graph.has_edge(source, target):
+            continue
+        # The approximation is a lower bound, and is much faster than a maximum flow.
+        if (
+            approximation.local_node_connectivity(graph, source, target, required_size)
+            < required_size
+        ):
+            cut = connectivity.minimum_st_node_cut(
+                graph, source, target, auxiliary=auxiliary, residual=residual
+            )
+            if len(cut) < required_size:
+                return cut
+    return set()
 
 
 def _find_disconnected_sites(graph: networkx.Graph) -> set[int]:
