@@ -64,6 +64,7 @@ class TestPage:
         page.goto(server.url)
         expect(page.locator("#sites tr")).to_have_count(600)
         expect(page.locator("#map .site")).to_have_count(600)
+        expect(page.locator("#map .site-label")).to_have_count(0)
         expect(page.locator("#map .unreachable")).to_have_count(2)
         expect(page.locator("#map .acceptor")).to_have_count(7)
         expect(page.locator("#curve .epoch")).to_have_count(4)
@@ -80,6 +81,13 @@ class TestPage:
         server.close()
         expect(page.locator("#walk-state")).to_have_text("No connection")
         assert all(url.startswith(f"{server.url}/") for url in urls)
+
+    def test_labels_the_sites_of_a_small_network(self, start_server, page):
+        page.goto(start_server(FakeBackend(site_count=8)).url)
+        expect(page.locator("#map .site-label")).to_have_text(
+            [f"s{index:03}" for index in range(8)]
+        )
+        expect(page.locator("#map .trunk")).to_have_count(0)
 
     def test_asks_for_a_key_and_keeps_text_as_text(self, start_server, page):
         backend = FakeBackend(newest_slot=0)

@@ -3,6 +3,7 @@
 import { appendShape, formatCount, getElement } from "./dom.js";
 
 const PLOT = { left: 42, right: 535, top: 8, bottom: 288 };
+const PRIVACY_HINT = "With differential privacy, sites with fewer than about 130 held-out notes report none";
 
 // Returns the smallest of 1, 2 and 5 times a power of ten that splits `span` into at most 6 parts.
 function computeTickInterval(span) {
@@ -16,6 +17,7 @@ export function drawCurve(points) {
   const losses = points.flatMap((point) => [point.loss, point.held_out_loss]).filter((loss) => loss !== null);
   if (points.length < 2 || losses.length === 0) {
     appendShape(svg, "text", { x: 280, y: 150, "text-anchor": "middle" }, "No losses reported yet");
+    if (points.length >= 2) appendShape(svg, "text", { x: 280, y: 168, "text-anchor": "middle" }, PRIVACY_HINT);
     return;
   }
   const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)));
@@ -48,6 +50,8 @@ export function drawCurve(points) {
     const coordinates = points
       .filter((point) => point[field] !== null)
       .map((point) => `${scaleX(point.step)},${scaleY(point[field])}`);
+    // A polyline with one point is not drawn; one with zero length is a dot.
+    if (coordinates.length === 1) coordinates.push(coordinates[0]);
     appendShape(svg, "polyline", { class: className, points: coordinates.join(" ") });
   }
 }

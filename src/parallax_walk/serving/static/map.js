@@ -7,6 +7,9 @@ const HEIGHT = 680;
 const LABEL_HEIGHT = 24;
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 const SHOWN_ROUTE_LENGTH = 6;
+// Site ids are drawn only where the sites are this far apart.
+const MIN_LABELED_SPACING = 36;
+const MAX_LABEL_LENGTH = 14;
 
 const formatSegment = (a, b) => `M${a.x} ${a.y}L${b.x} ${b.y}`;
 
@@ -33,18 +36,18 @@ function layOutRegions(sites) {
       site.y = region.y + distance * Math.sin(rank * GOLDEN_ANGLE);
     });
   });
-  return { regions, siteRadius: Math.min(13, spacing * 0.55) };
+  return { regions, siteRadius: Math.min(13, spacing * 0.55), isSparse: spacing >= MIN_LABELED_SPACING };
 }
 
 export class NetworkMap {
   constructor(sites, links) {
     const svg = getElement("map");
-    const { regions, siteRadius } = layOutRegions(sites);
+    const { regions, siteRadius, isSparse } = layOutRegions(sites);
     this.sites = new Map(sites.map((site) => [site.id, site]));
     this.markerRadius = Math.max(7, siteRadius * 1.5);
     svg.replaceChildren();
     svg.setAttribute("viewBox", `0 0 ${WIDTH} ${HEIGHT}`);
-    this.drawRegions(svg, regions, links);
+    this.drawRegions(svg, regions, links, isSparse);
     this.selectedLinks = appendShape(svg, "path", { class: "selected-links" });
     for (const site of sites) {
       site.shape = appendShape(svg, "circle", { class: "site", cx: site.x, cy: site.y, r: siteRadius });
@@ -53,12 +56,17 @@ export class NetworkMap {
     this.route = appendShape(svg, "polyline", { class: "route" });
     this.token = appendShape(svg, "circle", { class: "token", r: this.markerRadius * 1.15 });
     this.acceptors = appendShape(svg, "g");
+    for (const { id, x, y } of isSparse ? sites : []) {
+      const label = id.length > MAX_LABEL_LENGTH ? `…${id.slice(1 - MAX_LABEL_LENGTH)}` : id;
+      appendShape(svg, "text", { class: "site-label", x, y: y + this.markerRadius + 16 }, label);
+    }
   }
 
-  // Links between two regions merge into one line, whose width grows with their count.
-  drawRegions(svg, regions, links) {
+  // Unless `isSparse`, links between two regions merge into one line, whose width grows with their count.
+  drawRegions(svg, regions, links, isSparse) {
+    const isMerged = ([a, b]) => !isSparse && a.region !== b.region;
     const trunkSizes = new Map();
-    for (const [a, b] of links.filter(([a, b]) => a.region !== b.region)) {
+    for (const [a, b] of links.filter(isMerged)) {
       const [from, to] = [a.region, b.region].sort().map((name) => regions.get(name));
       const segment = formatSegment(from, to);
       trunkSizes.set(segment, (trunkSizes.get(segment) ?? 0) + 1);
@@ -70,9 +78,8 @@ export class NetworkMap {
       appendShape(svg, "circle", { class: "region", cx: x, cy: y, r: radius });
       appendShape(svg, "text", { x, y: y - radius - 6 }, name.slice(0, 24));
     }
-    const localLinks = links.filter(([a, b]) => a.region === b.region);
-    const d = localLinks.map(([a, b]) => formatSegment(a, b)).join("");
-    appendShape(svg, "path", { class: "links", d });
+    const d = links.filter((link) => !isMerged(link)).map(([a, b]) => formatSegment(a, b)).join("");
+    appendShape(svg, "path", { class: isSparse ? "links sparse" : "links", d });
   }
 
   selectSite(site, links) {
