@@ -3,9 +3,11 @@ from datetime import timedelta
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.members import get_newest_key
+from parallax_walk.cli.app import app
 from parallax_walk.config.keys import get_certificate_serial, load_certificate
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
@@ -106,18 +108,23 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
 
 
 def test_doctor_reports_the_privacy_budget(enrolled_site):
-    def get_privacy_check():
-        checks = run_command("doctor", "a/node.toml", exit_code=1)["checks"]
+    def get_privacy_check(exit_code=0):
+        checks = run_command("doctor", "a/node.toml", exit_code=exit_code)["checks"]
         return next(check for check in checks if check["name"] == "privacy")
 
+    (enrolled_site / "notes.csv").write_text("text\na\nb\nc\n")
+    run_command("data", "prepare", "a/notes.csv", "--output", "a/notes")
     budget_file = enrolled_site / "privacy-budget.sqlite"
     assert get_privacy_check()["detail"] == "epsilon 0.00 of 8 is spent"
     assert not budget_file.exists()
     mechanism = Mechanism("training", 0.8, 0.01)
     PrivacyBudget(budget_file).charge_releases(mechanism, PrivacySettings(), 4)
     assert get_privacy_check()["detail"] == "epsilon 2.53 of 8 is spent"
+    run_command("consortium", "set", "training.privacy.epsilon=2.5")
+    shutil.copy("authority/manifest.json", "a")
+    assert "covers no full step" in get_privacy_check()["detail"]
     budget_file.write_text("not a database")
-    assert get_privacy_check()["status"] == "failed"
+    assert get_privacy_check(exit_code=1)["status"] == "failed"
     run_command("consortium", "set", "training.privacy.enabled=false")
     shutil.copy("authority/manifest.json", "a")
     assert get_privacy_check()["status"] == "warning"
@@ -190,6 +197,25 @@ def test_invalid_change_signs_nothing(authority, arguments, message):
     with pytest.raises(ConfigurationError, match=message):
         run_command("consortium", *arguments)
     assert authority.load_manifest().serial == 1
+
+
+def test_shown_settings_are_valid_assignments(authority):
+    lines = CliRunner().invoke(app, ["consortium", "show"]).stdout.splitlines()
+    assignments = [line for line in lines if line.startswith(("training.", "walk."))]
+    assert "training.privacy.epsilon = 8.0" in assignments
+    assert run_command("consortium", "set", *assignments)["serial"] == 1
+    run_command("consortium", "set", "walk.paused=True", "walk.start_site_count=null")
+    assert authority.load_manifest().walk.paused
+
+
+def test_weaker_privacy_gives_a_warning(authority):
+    def get_warnings(assignment):
+        return run_command("consortium", "set", f"training.privacy.{assignment}")["warnings"]
+
+    assert get_warnings("epsilon=4") == []
+    assert "epsilon from 4 to 9" in get_warnings("epsilon=9")[0]
+    assert "privacy off" in get_warnings("enabled=false")[0]
+    assert get_warnings("enabled=true") == []
 
 
 def test_change_that_disconnects_a_site_is_refused(authority):

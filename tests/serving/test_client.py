@@ -1,9 +1,12 @@
 """The Python client and the commands built on it."""
 
 import json
+import re
+import socket
 import subprocess
 import sys
 import tomllib
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -132,6 +135,33 @@ def test_metrics_have_bounded_labels(start_server):
     assert samples["parallax_events_total", "saved"] == 3
     assert samples["parallax_api_requests_total", "/v1/completions", "200"] == 1
     assert "private-text" not in text
+
+
+def test_alert_rules_use_only_exported_metrics(start_server):
+    server = start_server()
+    server.post_completion()
+    pattern = re.compile(r"parallax_\w+")
+    exported = set(pattern.findall(server.send_request("GET", "/metrics").data.decode()))
+    rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
+    # The scripted backend has no certificate.
+    assert set(pattern.findall(rules)) - exported == {
+        "parallax_certificate_expiry_timestamp_seconds"
+    }
+
+
+def test_query_timeout_is_named():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        result = CliRunner().invoke(app, ["query", "a", "--timeout", "0.2", "--url", url])
+    assert "timeout of 0.2 s" in str(result.exception)
+
+
+def test_wrong_scheme_or_path_is_explained(start_server):
+    url = start_server().url
+    with pytest.raises(ParallaxError, match=r"TLS failed.*scheme"):
+        Client(url.replace("http", "https")).get_status()
+    with pytest.raises(ParallaxError, match="unknown endpoint"):
+        Client(f"{url}/api").get_status()
 
 
 def test_query_command(start_server):

@@ -78,6 +78,7 @@ def test_listed_model_name_does_not_pin(start_server):
     server = start_server()
     client = create_openai_client(server)
     (model,) = client.models.list()
+    assert (model.base_model_dtype, model.base_model_revision) == ("float32", None)
     server.backend.weights[20] = create_weights(20)
     assert client.completions.create(model=model.id, prompt="a").step == 20
     assert client.completions.create(model="parallax@10", prompt="a").choices[0].text == "10:a"

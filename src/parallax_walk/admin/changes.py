@@ -2,7 +2,7 @@
 
 import difflib
 import tomllib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -14,12 +14,26 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Version
 
+# Noise accumulates in the weights, so a private walk degrades at a constant learning rate, and a
+# coarse grid adds to that noise. See journal/differential-privacy.md.
+_PRIVATE_TRAINING_DEFAULTS = TrainingSettings(
+    grid_ratio=1.0, decay_steps=512, final_learning_rate_ratio=0.05
+)
+
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The parts of a manifest that `TABLE.NAME=VALUE` assignments edit."""
 
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     walk: WalkSettings = msgspec.field(default_factory=WalkSettings)
+
+
+def create_initial_settings(assignments: Sequence[str]) -> Settings:
+    """Return a new consortium's settings. The defaults depend on `training.privacy.enabled`."""
+    settings = apply_assignments(Settings(), assignments)
+    if not settings.training.privacy.enabled:
+        return settings
+    return apply_assignments(Settings(training=_PRIVATE_TRAINING_DEFAULTS), assignments)
 
 
 def get_member_index(manifest: Manifest, site_id: str) -> int:
@@ -122,13 +136,39 @@ def apply_assignments(settings: Settings, assignments: Sequence[str]) -> Setting
             table = table[parent]
         table[leaf] = _parse_value(text.strip())
     try:
-        return msgspec.convert(tables, Settings)
+        return msgspec.convert(tables, Settings, strict=False)
     except msgspec.ValidationError as error:
-        raise ConfigurationError(f"invalid setting: {error}") from None
+        raise ConfigurationError(
+            f"invalid setting: {error}; `parallax consortium show` lists the names and values"
+        ) from None
+
+
+def format_assignments(tables: Mapping[str, Any], prefix: str = "") -> Iterator[str]:
+    """Yield each setting in the syntax that `apply_assignments` accepts."""
+    for name, value in tables.items():
+        if isinstance(value, Mapping):
+            yield from format_assignments(value, f"{prefix}{name}.")
+        else:
+            text = "none" if value is None else msgspec.json.encode(value).decode()
+            yield f"{prefix}{name} = {text}"
+
+
+def describe_weakened_privacy(current: Manifest, changed: Manifest) -> list[str]:
+    """Return a warning for each change that weakens the sites' privacy guarantee."""
+    before, after = current.training.privacy, changed.training.privacy
+    if not after.enabled:
+        message = "this turns differential privacy off: model updates can reveal note text"
+        return [message] if before.enabled else []
+    return [
+        f"this raises training.privacy.{name} from {getattr(before, name):g} to "
+        f"{getattr(after, name):g}, which weakens every site's privacy guarantee"
+        for name in ("epsilon", "delta")
+        if getattr(after, name) > getattr(before, name)
+    ]
 
 
 def _parse_value(text: str) -> Any:
-    if text == "none":
+    if text.lower() in ("none", "null"):
         return None
     try:
         return tomllib.loads(f"value = {text}")["value"]

@@ -1,6 +1,7 @@
 """Checks one site's files, disk, model, notes and neighbors. It can run while the node runs."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import stat
@@ -182,13 +183,23 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     # SQLite creates its journal next to the file.
     if not os.access(budget_file.parent, os.W_OK | os.X_OK):
         raise ConfigurationError(f"{budget_file.parent} is not a writable directory")
-    epsilon = 0.0
+    epsilon, is_spent = 0.0, False
     # Reading a missing file would create it, possibly with another owner than the node's user.
     if budget_file.exists():
-        from parallax_walk.training.privacy_budget import PrivacyBudget
+        from parallax_walk.training.privacy_budget import Mechanism, PrivacyBudget
 
-        epsilon = PrivacyBudget(budget_file).get_epsilon("training", privacy.delta)
-    return f"epsilon {epsilon:.2f} of {privacy.epsilon:g} is spent"
+        budget = PrivacyBudget(budget_file)
+        epsilon = budget.get_epsilon("training", privacy.delta)
+        # A missing corpus is the failure of the notes check.
+        with contextlib.suppress(ConfigurationError):
+            sample_rate = privacy.get_sample_rate(open_notes(config.notes).training_note_count)
+            mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
+            is_spent = budget.count_affordable_releases(mechanism, privacy, 1) == 0
+    detail = f"epsilon {epsilon:.2f} of {privacy.epsilon:g} is spent"
+    if is_spent:
+        fix = "the site still votes and serves; it trains again if training.privacy.epsilon rises"
+        return Check("privacy", "warning", f"{detail}, and the rest covers no full step", fix)
+    return detail
 
 
 def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:

@@ -12,7 +12,19 @@ if TYPE_CHECKING:
 
 DEFAULT_AUTHORITY_DIRECTORY = Path("authority")
 
-ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The site's node.toml.")]
+
+def resolve_config_file(path: Path) -> Path:
+    return path / "node.toml" if path.is_dir() else path
+
+
+ConfigArgument = Annotated[
+    Path,
+    typer.Argument(
+        metavar="CONFIG",
+        callback=resolve_config_file,
+        help="The site's node.toml, or its directory.",
+    ),
+]
 SiteArgument = Annotated[str, typer.Argument(metavar="SITE_ID")]
 AuthorityOption = Annotated[
     Path,

@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from parallax_walk.serving.wire import DEFAULT_TIMEOUT_S, DEFAULT_URL
+
 if TYPE_CHECKING:
     from parallax_walk.serving.client import Client
 
@@ -14,7 +16,7 @@ UrlOption = Annotated[
     typer.Option(
         "--url",
         envvar="PARALLAX_URL",
-        show_default="http://127.0.0.1:8400",
+        show_default=DEFAULT_URL,
         help="A node's API. Repeat the option to fail over between sites.",
     ),
 ]
@@ -47,10 +49,15 @@ _CONTROL_ESCAPES = {
 }
 
 
-def create_client(urls: list[str] | None, api_key: str | None, ca_file: Path | None) -> "Client":
-    from parallax_walk.serving.client import DEFAULT_URL, Client
+def create_client(
+    urls: list[str] | None,
+    api_key: str | None,
+    ca_file: Path | None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+) -> "Client":
+    from parallax_walk.serving.client import Client
 
-    return Client(urls or DEFAULT_URL, api_key, ca_file)
+    return Client(urls or DEFAULT_URL, api_key, ca_file, timeout_s=timeout_s)
 
 
 def print_json(value: object) -> None:

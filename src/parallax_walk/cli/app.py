@@ -2,6 +2,8 @@
 
 import json
 import sys
+from importlib import metadata
+from typing import Annotated
 
 import typer
 
@@ -51,12 +53,34 @@ app.add_typer(cluster_app, name="cluster")
 app.add_typer(multihost_app, name="multihost")
 
 
+def print_release(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"parallax-walk {metadata.version('parallax-walk')}")
+        raise typer.Exit
+
+
+@app.callback()
+def parse_global_options(
+    shows_release: Annotated[
+        bool,
+        typer.Option("--version", callback=print_release, help="Print the installed release."),
+    ] = False,
+) -> None:
+    pass
+
+
+def format_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename is not None and error.filename2 is None:
+        return f"{error.filename}: {error.strerror}"
+    return str(error)
+
+
 def main() -> None:
     try:
         app()
     except (ParallaxError, OSError) as error:
         if "--json" in sys.argv:
-            print(json.dumps({"error": str(error)}))
+            print(json.dumps({"error": format_error(error)}))
         else:
-            print(f"error: {error}", file=sys.stderr)
+            print(f"error: {format_error(error)}", file=sys.stderr)
         sys.exit(1)

@@ -147,7 +147,7 @@ def show_manifest(
     """Show the newest signed manifest: settings, members, key fingerprints and expiry dates."""
     import msgspec
 
-    from parallax_walk.admin.changes import Settings
+    from parallax_walk.admin.changes import Settings, format_assignments
     from parallax_walk.admin.members import list_members
     from parallax_walk.admin.topology import check_topology
 
@@ -162,16 +162,15 @@ def show_manifest(
         "generation": manifest.generation,
         "genesis_hash": manifest.genesis.hash.hex(),
         "model": manifest.model.name,
+        "revision": manifest.model.revision,
+        "dtype": manifest.model.dtype,
+        "rank": manifest.model.rank,
     }
     print_result(
         as_json,
         {**fields, **settings, "members": members, "topology": report},
-        *(f"{name}: {value}" for name, value in fields.items()),
-        *(
-            f"{table}.{name} = {msgspec.json.encode(value).decode()}"
-            for table, values in settings.items()
-            for name, value in values.items()
-        ),
+        *(f"{name}: {value}" for name, value in fields.items() if value is not None),
+        *format_assignments(settings),
         *(
             f"{member.site_id}: region {member.region}, {member.address or 'outbound-only'}, "
             f"key {member.key_fingerprint}, certificate {member.certificate_expiry or 'revoked'}, "

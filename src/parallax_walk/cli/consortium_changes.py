@@ -262,18 +262,18 @@ def _sign_change(
     validity_days: int = DEFAULT_VALIDITY_DAYS,
 ) -> None:
     """Sign `manifest` if it differs from the newest one, then issue the certificates."""
-    from parallax_walk.admin.changes import get_member_index
+    from parallax_walk.admin.changes import describe_weakened_privacy, get_member_index
     from parallax_walk.admin.members import get_newest_key
     from parallax_walk.admin.topology import check_topology
     from parallax_walk.config.manifest_validation import validate_manifest
 
     current = authority.load_manifest()
     validate_manifest(manifest)
-    warnings = []
+    warnings = describe_weakened_privacy(current, manifest)
     if (manifest.sites, manifest.links) != (current.sites, current.links):
         report = check_topology(manifest.sites, manifest.links)
         report.raise_for_errors()
-        warnings = report.warnings
+        warnings += report.warnings
     lines = [f"warning: {warning}" for warning in warnings]
     if manifest == current:
         lines.append(f"Manifest {manifest.serial} is unchanged.")

@@ -1,6 +1,9 @@
 """`parallax node`: run one site."""
 
+from pathlib import Path
+
 from parallax_walk.cli.admin_options import ConfigArgument
+from parallax_walk.errors import ConfigurationError
 
 
 def start_node(config_file: ConfigArgument) -> None:
@@ -8,4 +11,11 @@ def start_node(config_file: ConfigArgument) -> None:
     from parallax_walk.config.loading import load_node_config
     from parallax_walk.node.main import run_node
 
-    run_node(load_node_config(config_file))
+    config = load_node_config(config_file)
+    authority_files = (config.ca_file, config.manifest_file, config.certificate_file)
+    if missing_files := [file for file in authority_files if not Path(file).exists()]:
+        raise ConfigurationError(
+            f"missing {', '.join(missing_files)}; copy ca.crt, manifest.json and "
+            f"certificates/{config.site_id}.crt from the authority"
+        )
+    run_node(config)

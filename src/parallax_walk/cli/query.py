@@ -7,6 +7,7 @@ import typer
 
 from parallax_walk.cli import api_options as options
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.serving.wire import DEFAULT_TIMEOUT_S
 
 
 def query_model(
@@ -16,6 +17,9 @@ def query_model(
     seed: Annotated[int | None, typer.Option(help="Seed for sampling.")] = None,
     is_chat: Annotated[bool, typer.Option("--chat", help="Send it as a user message.")] = False,
     step: options.StepOption = None,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=0.1, max=86_400, help="Seconds to wait for each site.")
+    ] = DEFAULT_TIMEOUT_S,
     urls: options.UrlOption = None,
     api_key: options.ApiKeyOption = None,
     ca_file: options.CaFileOption = None,
@@ -25,7 +29,7 @@ def query_model(
     if prompt == "-":
         prompt = read_prompt()
     parameters = {"max_tokens": max_tokens, "temperature": temperature, "seed": seed}
-    with options.create_client(urls, api_key, ca_file) as client:
+    with options.create_client(urls, api_key, ca_file, timeout_s) as client:
         if is_chat:
             answer = client.chat([{"role": "user", "content": prompt}], step=step, **parameters)
         else:

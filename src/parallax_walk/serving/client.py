@@ -23,6 +23,7 @@ from parallax_walk.protocol.records import Record
 from parallax_walk.serving.step_store import StepStore, get_default_state_directory
 from parallax_walk.serving.transport import SiteError, Transport, decode_json
 from parallax_walk.serving.wire import (
+    DEFAULT_TIMEOUT_S,
     DEFAULT_URL,
     GENESIS_HEADER,
     MAX_LEDGER_PAGE_SIZE,
@@ -83,7 +84,7 @@ class Client:
         api_key: str | None = None,
         ca_file: str | Path | None = None,
         state_directory: str | Path | None = None,
-        timeout_s: float = 120.0,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
         retry_timeout_s: float = 10.0,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls

@@ -109,6 +109,8 @@ class CompletionRoutes:
             "created": 0,
             "owned_by": manifest.name,
             "base_model": manifest.model.name,
+            "base_model_revision": manifest.model.revision,
+            "base_model_dtype": manifest.model.dtype,
             "genesis_hash": manifest.genesis.hash.hex(),
         }
 

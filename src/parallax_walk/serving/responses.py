@@ -57,6 +57,9 @@ def convert_exception(error: Exception) -> ApiError:
             return ApiError(503, "version_unavailable", str(error))
         case ParallaxError():
             return ApiError(503, "node_unavailable", str(error))
+        case web.HTTPNotFound():
+            message = "unknown endpoint; prompts go to /v1/completions or /v1/chat/completions"
+            return ApiError(404, "not_found", message)
         case web.HTTPException():
             return ApiError(error.status, error.reason.lower().replace(" ", "_"), error.reason)
     traceback = error.__traceback__

@@ -70,6 +70,7 @@ class Transport:
             raise ConfigurationError("the API key holds characters other than printable ASCII")
         self._urls = [normalize_url(url) for url in urls]
         self._preferred_index = 0
+        self._timeout_s = timeout_s
         self._retry_timeout_s = retry_timeout_s
         self._headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
         self._pool = urllib3.PoolManager(
@@ -122,7 +123,7 @@ class Transport:
                 try:
                     result = attempt(url)
                 except urllib3.exceptions.HTTPError as error:
-                    failures[url] = SiteError(f"no response: {error.__cause__ or error}")
+                    failures[url] = SiteError(self._describe_failure(error))
                 except SiteError as error:
                     if error.status in INVALID_REQUEST_STATUSES:
                         raise ConfigurationError(str(error)) from None
@@ -136,3 +137,20 @@ class Transport:
             if time.monotonic() + RETRY_INTERVAL_S > deadline:
                 raise ReadRefusedError(summary)
             time.sleep(RETRY_INTERVAL_S)
+
+    def _describe_failure(self, error: urllib3.exceptions.HTTPError) -> str:
+        cause = error.__cause__ or error
+        match error:
+            case urllib3.exceptions.ReadTimeoutError():
+                return (
+                    f"no response within the timeout of {self._timeout_s:g} s; "
+                    "the site may be overloaded, or still loading the model"
+                )
+            case urllib3.exceptions.SSLError():
+                return f"TLS failed: {cause}; check the URL's scheme and host, and the CA file"
+            case urllib3.exceptions.ProtocolError():
+                return (
+                    "no response: the connection was closed; if this repeats, check that the URL "
+                    "has the port of api.listen_address, and https if the API uses TLS"
+                )
+        return f"no response: {cause}"

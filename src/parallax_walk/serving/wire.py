@@ -6,6 +6,7 @@ import msgspec
 
 from parallax_walk.protocol.records import Record
 
+DEFAULT_TIMEOUT_S = 120.0
 DEFAULT_URL = "http://127.0.0.1:8400"
 MODEL_NAME = "parallax"
 MIN_STEP_HEADER = "X-Parallax-Min-Step"
