@@ -35,6 +35,21 @@ def measure_directory_mb(directory: Path) -> float:
     return byte_count / 1e6
 
 
+def count_descriptors(node: psutil.Process) -> Counter[str]:
+    """Return the descriptor count by type. TCP sockets are split by local port and state."""
+    types = {}
+    for path in Path(f"/proc/{node.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            target = str(path.readlink())
+            types[int(path.name)] = "file" if target.startswith("/") else target.split(":")[0]
+    sockets = node.net_connections("tcp")
+    listen_ports = {item.laddr.port for item in sockets if item.status == psutil.CONN_LISTEN}
+    for item in sockets:
+        port = item.laddr.port if item.laddr.port in listen_ports else "outbound"
+        types[item.fd] = f"tcp {port} {item.status}"
+    return Counter(types.values())
+
+
 def sample_resources(cluster: LocalCluster) -> dict[str, Any]:
     """Return one value per node, and totals for the workers and the testbed's services."""
     nodes = [psutil.Process(node.pid) for node in cluster.nodes.values()]
@@ -48,6 +63,7 @@ def sample_resources(cluster: LocalCluster) -> dict[str, Any]:
         "host_cpu_share": psutil.cpu_percent() / 100,
         "node_rss_mb": [node.memory_info().rss / 1e6 for node in nodes],
         "node_fd_count": [node.num_fds() for node in nodes],
+        "fd_count_by_type": sum(map(count_descriptors, nodes), Counter[str]()),
         "node_thread_count": [node.num_threads() for node in nodes],
         "state_mb": [measure_directory_mb(directory) for directory in directories],
         "weights_mb": [measure_directory_mb(directory / "weights") for directory in directories],
@@ -109,7 +125,8 @@ def print_samples(path: Path) -> None:
     """Print every tenth sample, with the largest of the nodes' values."""
     for line in path.read_text().splitlines()[9::10]:
         values = {k: max(v) if isinstance(v, list) else v for k, v in json.loads(line).items()}
-        print(*(f"{name}={round(value, 2)}" for name, value in values.items()))
+        fd_counts = values.pop("fd_count_by_type")
+        print(*(f"{name}={round(value, 2)}" for name, value in values.items()), fd_counts)
 
 
 if __name__ == "__main__":

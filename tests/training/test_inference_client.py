@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import gc
+import weakref
 
 import numpy as np
 import pytest
@@ -147,3 +149,25 @@ def test_stream_holds_back_partial_characters_and_stop_strings(generated, stop, 
     chunks = [completion.append_token(token) for token in tokens if not completion.is_finished]
     assert "".join(chunk.text for chunk in chunks) == expected
     assert chunks[-1].finish_reason == reason
+
+
+def test_released_worker_frees_its_shared_memory_without_garbage_collection(
+    fork_server, monkeypatch
+):
+    buffers = []
+
+    async def generate_and_release(client):
+        await generate_text(client, VERSIONS[0], prompt="chest pain", max_tokens=2)
+        buffers.append(weakref.ref(client._session.connection.buffer))
+        await fork_server.wait_for_worker_count(0)
+        async with asyncio.timeout(30):
+            while buffers[0]() is not None:
+                await asyncio.sleep(0.01)
+
+    monkeypatch.setattr(inference_client, "IDLE_TIMEOUT_S", 0.05)
+    gc.disable()
+    try:
+        run_with_client(fork_server, generate_and_release)
+    finally:
+        gc.enable()
+    assert buffers[0]() is None

@@ -72,8 +72,9 @@ class WorkerConnection:
 
     def fail(self, error: str) -> None:
         if not self._is_closed:
+            on_failure = self._on_failure
             self.close()
-            self._on_failure(error)
+            on_failure(error)
 
     def close(self) -> None:
         """Kill the worker. It holds no state that outlives a request."""
@@ -81,6 +82,8 @@ class WorkerConnection:
             return
         self._is_closed = True
         self._task.cancel()
+        # These reference cycles would keep `buffer` and its descriptor until a garbage collection.
+        del self._task, self._on_message, self._on_failure
         if self._process is not None:
             self._process.kill()
             asyncio.get_running_loop().run_in_executor(None, self._process.wait)
