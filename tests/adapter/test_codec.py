@@ -5,7 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from parallax_walk.adapter.codec import decode_weights, encode_weights
+from parallax_walk.adapter.codec import decode_weights, encode_weights, verify_snapshot
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import CorruptDataError
 
@@ -97,3 +97,43 @@ def test_temporary_memory_is_a_fraction_of_the_weights():
     finally:
         tracemalloc.stop()
     assert peak_size < 1.4 * target.nbytes
+
+
+@pytest.mark.parametrize("size", [1, 5003, 1_000_003])
+@pytest.mark.parametrize("deviation", [1, 1e7])
+def test_verify_snapshot_accepts_only_the_snapshot_of_its_hash(size, deviation):
+    base, target, _ = create_versions(size, deviation, seed=1)
+    snapshot = encode_weights(target, None)
+    verify_snapshot(snapshot, target.weights_hash)
+    with pytest.raises(CorruptDataError):
+        verify_snapshot(snapshot, target.weights_hash[:-1] + bytes([target.weights_hash[-1] ^ 1]))
+    for blob in (encode_weights(target, base), snapshot[:-1], b""):
+        with pytest.raises(CorruptDataError):
+            verify_snapshot(blob, target.weights_hash)
+
+
+def test_snapshot_that_passes_verification_decodes_to_the_same_weights():
+    _, target, _ = create_versions(300, 1)
+    snapshot = encode_weights(target, None)
+    rejected_count = 0
+    for index in range(len(snapshot)):
+        damaged = bytearray(snapshot)
+        damaged[index] ^= 1 << index % 8
+        try:
+            verify_snapshot(bytes(damaged), target.weights_hash)
+        except CorruptDataError:
+            rejected_count += 1
+        else:
+            assert decode_weights(bytes(damaged), None) == target
+    assert rejected_count > 0.9 * len(snapshot)
+
+
+def test_verify_snapshot_does_not_allocate_the_weights():
+    _, target, _ = create_versions(8_000_000, 1)
+    snapshot = encode_weights(target, None)
+    tracemalloc.start()
+    try:
+        verify_snapshot(snapshot, target.weights_hash)
+        assert tracemalloc.get_traced_memory()[1] < target.nbytes / 3
+    finally:
+        tracemalloc.stop()

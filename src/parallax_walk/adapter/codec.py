@@ -6,6 +6,7 @@ values beyond the digits' radius are listed separately. See journal/weight-codec
 """
 
 import threading
+from collections.abc import Iterator
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -13,7 +14,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from parallax_walk.adapter.weights import IntegerArray, Weights, change_grid
+from parallax_walk.adapter.weights import IntegerArray, Weights, change_grid, compute_weights_hash
 from parallax_walk.errors import CorruptDataError
 
 FORMAT_VERSION = 1
@@ -26,6 +27,7 @@ _DIGITS_PER_BYTE = {1: 5, 2: 3, 7: 2, 127: 1}
 _MAX_OUTLIER_SHARE = 1 / 64
 # The radius of a chunk that is stored as byte planes instead of digits.
 _NO_RADIUS = 0
+_NO_DIGITS = memoryview(b"")
 _MIN_PACKED_LENGTH = 64
 _MIN_COMPRESSED_SIZE = 64
 _SAMPLE_STRIDE = 61
@@ -42,11 +44,13 @@ _ZSTD_PARAMETERS = zstandard.ZstdCompressionParameters(
 
 
 class _Chunk(msgspec.Struct, array_like=True):
+    """The buffers are decoded as views of the blob, without a copy."""
+
     radius: int
-    digits: bytes
+    digits: memoryview
     outlier_count: Annotated[int, msgspec.Meta(ge=0, le=_CHUNK_LENGTH)] = 0
-    outlier_gaps: list[bytes] = []
-    values: list[bytes] = []
+    outlier_gaps: list[memoryview] = []
+    values: list[memoryview] = []
 
 
 class _Blob(msgspec.Struct, array_like=True):
@@ -113,6 +117,28 @@ def decode_weights(blob: bytes, base: Weights | None) -> Weights:
     return weights
 
 
+def verify_snapshot(blob: bytes, weights_hash: bytes) -> None:
+    """Raise CorruptDataError unless `blob` is a complete encoding of `weights_hash`.
+
+    All chunks are decoded into one buffer, so memory use does not grow with the weights.
+    """
+    parsed = _parse_blob(blob)
+    buffer = np.empty(min(parsed.parameter_count, _CHUNK_LENGTH), f"<i{parsed.item_size}")
+
+    def decode_chunks() -> Iterator[IntegerArray]:
+        for index, chunk in enumerate(parsed.chunks):
+            output = buffer[: parsed.parameter_count - index * _CHUNK_LENGTH]
+            _decode_chunk(chunk, output)
+            yield output
+
+    if (
+        parsed.has_base
+        or parsed.checksum != weights_hash[:_CHECKSUM_SIZE]
+        or compute_weights_hash(decode_chunks(), parsed.grid_step) != weights_hash
+    ):
+        raise CorruptDataError(f"the blob is not a snapshot of weights {weights_hash.hex()[:16]}")
+
+
 def _parse_blob(blob: bytes) -> _Blob:
     if not blob or blob[0] != FORMAT_VERSION:
         raise CorruptDataError(
@@ -156,12 +182,12 @@ def _select_radius(difference: IntegerArray) -> int:
 def _encode_chunk(difference: IntegerArray) -> _Chunk:
     radius = _select_radius(difference)
     if radius == _NO_RADIUS:
-        return _Chunk(radius, b"", values=_compress_planes(difference))
+        return _Chunk(radius, _NO_DIGITS, values=_compress_planes(difference))
     digit_count = _DIGITS_PER_BYTE[radius]
     digits = np.empty(-(-difference.size // digit_count) * digit_count, np.int8)
     digits[: difference.size] = difference
     digits[difference.size :] = 0
-    chunk = _Chunk(radius, b"")
+    chunk = _Chunk(radius, _NO_DIGITS)
     if difference.min() < -radius or difference.max() > radius:
         indices = np.flatnonzero(
             (difference + radius).view(f"<u{difference.itemsize}") > 2 * radius
@@ -203,13 +229,13 @@ def _decode_chunk(chunk: _Chunk, output: IntegerArray) -> None:
         output[indices] = _decompress_planes(chunk.values, chunk.outlier_count, output.dtype)
 
 
-def _compress_planes(array: NDArray[Any]) -> list[bytes]:
+def _compress_planes(array: NDArray[Any]) -> list[memoryview]:
     """Compress each byte position by itself. The offset keeps small values in the first plane."""
     planes = (array + 128).view(np.uint8).reshape(-1, array.itemsize).T.copy()
     return [_compress_bytes(plane) for plane in planes]
 
 
-def _decompress_planes(planes: list[bytes], length: int, dtype: np.dtype) -> NDArray[Any]:
+def _decompress_planes(planes: list[memoryview], length: int, dtype: np.dtype) -> NDArray[Any]:
     if len(planes) != dtype.itemsize:
         raise CorruptDataError(f"expected {dtype.itemsize} byte planes, got {len(planes)}")
     interleaved = np.empty((length, dtype.itemsize), np.uint8)
@@ -218,13 +244,13 @@ def _decompress_planes(planes: list[bytes], length: int, dtype: np.dtype) -> NDA
     return interleaved.reshape(-1).view(dtype) - 128
 
 
-def _compress_bytes(array: NDArray[np.uint8]) -> bytes:
+def _compress_bytes(array: NDArray[np.uint8]) -> memoryview:
     if array.size < _MIN_COMPRESSED_SIZE:
-        return array.tobytes()
-    return _contexts.compressor.compress(array.data)
+        return memoryview(array.tobytes())
+    return memoryview(_contexts.compressor.compress(array.data))
 
 
-def _decompress_bytes(data: bytes, size: int) -> NDArray[np.uint8]:
+def _decompress_bytes(data: bytes | memoryview, size: int) -> NDArray[np.uint8]:
     if size >= _MIN_COMPRESSED_SIZE:
         try:
             if zstandard.frame_content_size(data) != size:

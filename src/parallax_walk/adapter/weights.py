@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -37,11 +37,9 @@ class Weights:
             raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
         array = _convert_to_canonical_type(np.asarray(values))
         array.flags.writeable = False
-        hasher = blake3(array.data.cast("B"))
-        hasher.update(_HASH_TRAILER.pack(b"weights1", grid_step, array.size, array.itemsize))
         object.__setattr__(self, "values", array)
         object.__setattr__(self, "grid_step", float(grid_step))
-        object.__setattr__(self, "weights_hash", hasher.digest())
+        object.__setattr__(self, "weights_hash", compute_weights_hash([array], grid_step))
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Weights) and self.weights_hash == other.weights_hash
@@ -52,6 +50,16 @@ class Weights:
     @property
     def nbytes(self) -> int:
         return self.values.nbytes
+
+
+def compute_weights_hash(blocks: Iterable[IntegerArray], grid_step: float) -> bytes:
+    """Return the hash of the concatenation of `blocks`, which are contiguous and of one type."""
+    hasher, parameter_count, item_size = blake3(), 0, 0
+    for block in blocks:
+        hasher.update(block.data.cast("B"))
+        parameter_count, item_size = parameter_count + block.size, block.itemsize
+    hasher.update(_HASH_TRAILER.pack(b"weights1", grid_step, parameter_count, item_size))
+    return hasher.digest()
 
 
 def _convert_to_canonical_type(array: NDArray[Any]) -> IntegerArray:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from parallax_walk.adapter.codec import verify_snapshot
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.diff_inbox import LOST_SITE_TIMEOUT_S, Assembly, DiffInbox
@@ -46,6 +47,12 @@ class Fetch:
     failed_sources: set[int] = field(default_factory=set)
     timeout_count: int = 0
     retry_at: float = float("-inf")
+    # The weights in the last chunk received.
+    incoming_hash: bytes | None = None
+    # The site that the last source has named instead of answering.
+    redirect_site: int | None = None
+    # The weights whose snapshot goes to the disk instead of the memory cache.
+    disk_hash: bytes | None = None
 
 
 class Fetcher:
@@ -71,11 +78,17 @@ class Fetcher:
         return STALL_TIMEOUT_S + size / rate + size / ENCODED_BYTES_PER_S
 
     def require(
-        self, purpose: str, weights_hash: bytes, find_sources: SourceFinder, priority: int
+        self,
+        purpose: str,
+        weights_hash: bytes,
+        find_sources: SourceFinder,
+        priority: int,
+        is_for_disk: bool = False,
     ) -> CachedWeights | None:
         """Return the weights if they are in memory, and otherwise work toward that.
 
         Callers repeat the call in every poll. The hash of one `purpose` may change between calls.
+        With `is_for_disk`, a received snapshot is verified and stored without entering the cache.
         """
         lineage = self._inbox.get_lineage(weights_hash)
         entry = self._cache.get(lineage[-1])
@@ -84,7 +97,7 @@ class Fetcher:
             return entry if len(lineage) == 1 else None
         now = self._context.get_time()
         fetch = self._fetches.get(purpose) or self._fetches.setdefault(purpose, Fetch(now))
-        fetch.required_at = now
+        fetch.required_at, fetch.disk_hash = now, weights_hash if is_for_disk else None
         if fetch.is_busy or now < fetch.retry_at or self._is_request_alive(fetch, lineage):
             return None
         stored_hash = next((item for item in lineage if item in self._files), None)
@@ -98,6 +111,14 @@ class Fetcher:
         else:
             self._send_request(fetch, lineage, find_sources, priority)
         return None
+
+    def is_receiving(self, weights_hashes: list[bytes]) -> bool:
+        """Return whether a reply with one of `weights_hashes` is arriving or being decoded."""
+        return any(
+            fetch.incoming_hash in weights_hashes
+            for fetch in self._fetches.values()
+            if fetch.is_busy or (fetch.request and fetch.request.assembly.chunks)
+        )
 
     def has_failed_source(self, purpose: str) -> bool:
         return purpose in self._fetches and bool(self._fetches[purpose].failed_sources)
@@ -140,7 +161,10 @@ class Fetcher:
     ) -> None:
         context = self._context
         reachable, size = context.topology.get_view().reachable, context.snapshot_size
-        for group in find_sources():
+        redirect_sites = [] if fetch.redirect_site is None else [fetch.redirect_site]
+        fetch.redirect_site = None
+        fetch.failed_sources.difference_update(redirect_sites)
+        for group in (redirect_sites, *find_sources()):
             sources = sorted((reachable & set(group)) - fetch.failed_sources - {context.site})
             if sources:
                 break
@@ -169,7 +193,7 @@ class Fetcher:
     def _receive_missing(self, origin: int, message: WeightsMissing) -> None:
         if found := self._find_fetch(message.request_id):
             fetch, _ = found
-            fetch.request = None
+            fetch.request, fetch.redirect_site = None, message.redirect_site
             fetch.failed_sources.add(origin)
             self._context.request_poll()
 
@@ -181,7 +205,7 @@ class Fetcher:
         if found is None:
             return
         fetch, request = found
-        request.updated_at = self._context.get_time()
+        request.updated_at, fetch.incoming_hash = self._context.get_time(), chunk.weights_hash
         request.assembly.add_chunk(chunk)
         if request.priority < PUBLICATION_PRIORITY:
             self._inbox.note_progress()
@@ -190,25 +214,46 @@ class Fetcher:
             # A source that sent damaged bytes is not asked again. Success ends the fetch.
             fetch.failed_sources.add(origin)
             blob = request.assembly.join_chunks()
+            if chunk.weights_hash == fetch.disk_hash:
+                self._store_snapshot(fetch, chunk.weights_hash, blob)
+                return
             base = request.bases.get(chunk.base_hash or b"")
             self._context.host.run_compute(
                 lambda: decode_and_verify(blob, base, chunk.weights_hash),
                 self._start_job(fetch, request.priority),
             )
 
+    def _store_snapshot(self, fetch: Fetch, weights_hash: bytes, blob: bytes) -> None:
+        def finish_verification(result: ParallaxError | None) -> None:
+            self._finish_job(fetch, result)
+            if result is None:
+                self._fetches = {
+                    key: item for key, item in self._fetches.items() if item is not fetch
+                }
+                self._files.save_snapshot(weights_hash, blob)
+
+        fetch.is_busy = True
+        self._context.host.run_compute(
+            lambda: verify_snapshot(blob, weights_hash), finish_verification
+        )
+
+    def _finish_job(self, fetch: Fetch, result: object) -> None:
+        fetch.is_busy = False
+        self._context.request_poll()
+        if isinstance(result, ParallaxError):
+            self._context.log_event("weights_rejected", cause=str(result))
+        else:
+            fetch.failed_sources.clear()
+
     def _start_job(
         self, fetch: Fetch, priority: int
     ) -> Callable[[CachedWeights | ParallaxError], None]:
         def finish_job(result: CachedWeights | ParallaxError) -> None:
-            fetch.is_busy = False
-            if isinstance(result, ParallaxError):
-                self._context.log_event("weights_rejected", cause=str(result))
-                self._context.request_poll()
-                return
-            fetch.failed_sources.clear()
-            if priority < PUBLICATION_PRIORITY:
-                self._inbox.note_progress()
-            self._cache.add(result)
+            self._finish_job(fetch, result)
+            if isinstance(result, CachedWeights):
+                if priority < PUBLICATION_PRIORITY:
+                    self._inbox.note_progress()
+                self._cache.add(result)
 
         fetch.is_busy = True
         return finish_job

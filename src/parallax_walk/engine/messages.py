@@ -89,7 +89,10 @@ class WeightsRequest(Message, frozen=True, tag=13):
 
 
 class WeightsMissing(Message, frozen=True, tag=14):
+    """`redirect_site` is receiving these weights from the sender, and has a faster uplink."""
+
     request_id: int
+    redirect_site: int | None = None
 
 
 class WeightsChunk(Message, frozen=True, tag=15):

@@ -17,6 +17,8 @@ M = TypeVar("M", bound=Message)
 CONTROL_SIZE = 2048
 # A relay forwards whole chunks, so each hop adds the transmission time of one.
 CHUNK_DURATION_S = 0.005
+# Without a relay, larger chunks add no delay and cost less CPU time at both ends.
+DIRECT_CHUNK_DURATION_S = 0.025
 MIN_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 256 << 10
 MAX_CACHED_TREE_COUNT = 8
 
@@ -96,7 +98,9 @@ class Network:
     ) -> None:
         """Send `header` as control and `chunks` as bulk data, one branch after the other."""
         header_payload = None if header is None else encode_message(header)
-        payloads = [encode_message(chunk) for chunk in chunks]
+        payloads: Iterable[bytes] = map(encode_message, chunks)
+        if len(tree) > 1:
+            payloads = list(payloads)
         for branch in tree:
             if header_payload is not None:
                 self._router.send(branch, header_payload, is_control=True)
@@ -112,7 +116,9 @@ class Network:
         request_id: int | None = None,
     ) -> list[WeightsChunk]:
         rate = self._get_slowest_rate(self.site, tree)
-        size = int(max(MIN_CHUNK_SIZE, min(rate * CHUNK_DURATION_S, MAX_CHUNK_SIZE)))
+        has_relay = any(branch.children for branch in tree)
+        duration_s = CHUNK_DURATION_S if has_relay else DIRECT_CHUNK_DURATION_S
+        size = int(max(MIN_CHUNK_SIZE, min(rate * duration_s, MAX_CHUNK_SIZE)))
         offsets, view = range(0, len(blob), size), memoryview(blob)
         return [
             WeightsChunk(

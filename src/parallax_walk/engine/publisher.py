@@ -81,8 +81,11 @@ class Publisher:
             is_due = age_s >= interval_s + 8 * spread_s
         return (current if is_due and current.step > staged.step else staged), published
 
-    def require_weights(self, version: Version) -> CachedWeights | None:
-        """Return the weights of `version` if they are in memory, and otherwise obtain them."""
+    def require_weights(self, version: Version, is_for_disk: bool = False) -> CachedWeights | None:
+        """Return the weights of `version` if they are in memory, and otherwise obtain them.
+
+        With `is_for_disk`, a received snapshot goes to the disk instead of the memory cache.
+        """
 
         def find_sources() -> list[list[int]]:
             statuses = self._neighbors.list_statuses()
@@ -96,7 +99,11 @@ class Publisher:
             return [neighbors, get_acceptor_sites(self._replica.committed) if is_seed else []]
 
         return self._weights.fetcher.require(
-            f"version {version.step}", version.weights_hash, find_sources, PUBLICATION_PRIORITY
+            f"version {version.step}",
+            version.weights_hash,
+            find_sources,
+            PUBLICATION_PRIORITY,
+            is_for_disk,
         )
 
     def poll(self) -> None:
@@ -111,7 +118,10 @@ class Publisher:
             if files.has_snapshot(version.weights_hash) and files.is_verified(version.weights_hash):
                 self._add_version(version)
                 self._weights.cache.discard_if_unused(version.weights_hash)
-            elif entry := self.require_weights(version):
+            elif not files.is_queued(version.weights_hash) and (
+                # After a failed write the weights stay in memory, to be written again.
+                entry := self.require_weights(version, is_for_disk=files.storage_error is None)
+            ):
                 files.save(entry, as_snapshot=True)
 
     def _add_version(self, version: Version) -> None:

@@ -23,6 +23,8 @@ from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_s
 
 RANK_DELAY_S = 0.8
 RESEND_INTERVAL_S = 0.2
+# An acceptor ignores a pre-vote request that arrives just before the news of the failure.
+PRE_VOTE_RESEND_INTERVAL_S = 0.08
 ATTEMPT_TIMEOUT_S = 3.0
 MAX_BACKOFF_EXPONENT = 4
 
@@ -87,9 +89,6 @@ class Regenerator:
         if now < self._retry_at or not has_quorum(anchor, voters):
             self._suspicious_since = None
             return None
-        if self._plan_walk(self._replica.latest.chain) is None:
-            self._suspicious_since = None
-            return None
         if self._suspicious_since is None:
             self._suspicious_since = now
         # The newest members come first: the oldest is the next to be replaced.
@@ -97,6 +96,12 @@ class Regenerator:
         if context.voter not in ranking:
             return None
         if now - self._suspicious_since < RANK_DELAY_S * ranking.index(context.voter):
+            return None
+        if self._watchdog.is_receiving_update():
+            return None
+        # Planning is CPU-bound, so only the acceptor whose rank delay has passed does it.
+        if self._plan_walk(self._replica.latest.chain) is None:
+            self._suspicious_since = None
             return None
         self._attempt = Attempt(context.create_id(), get_term_id(anchor), now)
         return self._attempt
@@ -209,7 +214,8 @@ class Regenerator:
 
     def _resend(self, attempt: Attempt, message: PreVoteRequest | Prepare) -> None:
         now = self._context.get_time()
-        if now - attempt.sent_at >= RESEND_INTERVAL_S:
+        interval_s = PRE_VOTE_RESEND_INTERVAL_S if attempt.ballot is None else RESEND_INTERVAL_S
+        if now - attempt.sent_at >= interval_s:
             attempt.sent_at = now
             committee = self._replica.anchor.child_acceptors
             self._context.network.multicast([voter.site for voter in committee], message)

@@ -62,19 +62,29 @@ class Watchdog:
             self.restart_timeout()
         if watched is None:
             return True
-        progress_at = max(self._progress_at, self._inbox.get_progress_time())
-        idle_s = self._context.get_time() - progress_at
-        # This precedes the wait for a diff, because the stopped process may have been its relay.
-        if idle_s > STOPPED_GRACE_S and not self._context.topology.is_running(watched):
+        now = self._context.get_time()
+        # Arriving weights do not count here. Otherwise a pre-vote would need a moment at which a
+        # quorum of acceptors receives none, and each transfer would restart the rank delays.
+        is_running = self._context.topology.is_running(watched)
+        if not is_running and now - self._progress_at > STOPPED_GRACE_S:
             return True
         if self._inbox.is_expecting(tail.weights_hash):
             return False
         if tail.hash in self._resigned_hashes and self.get_candidate_ballot() is None:
             return True
-        if idle_s > self._silence_timeout_s:
+        if now - max(self._progress_at, self._inbox.get_progress_time()) > self._silence_timeout_s:
             self._has_timed_out = True
             return True
         return False
+
+    def is_receiving_update(self) -> bool:
+        """Return whether weights are arriving while the newest record is not yet accepted here.
+
+        A candidate waits for them, so that its own promise preserves that record.
+        """
+        replica = self._replica
+        idle_s = self._context.get_time() - self._inbox.get_progress_time()
+        return idle_s <= STOPPED_GRACE_S and replica.state.chain.tail != replica.latest.chain.tail
 
     def _receive_resignation(self, origin: int, message: Resign) -> None:
         self._resigned_hashes = message.record_hashes

@@ -21,7 +21,7 @@ class WeightFiles:
         # Versions written or read back by this process.
         self._verified: set[bytes] = set()
         self._garbage: list[str] = []
-        self._queue: dict[bytes, tuple[CachedWeights, bool]] = {}
+        self._queue: dict[bytes, tuple[CachedWeights | bytes, bool]] = {}
         self._pins_of_write: tuple[bytes | None, ...] = ()
         self._collected_at = context.get_time()
         self._failed_at = -WRITE_RETRY_INTERVAL_S + context.get_time()
@@ -52,7 +52,15 @@ class WeightFiles:
 
     def save(self, entry: CachedWeights, as_snapshot: bool = False) -> None:
         """Queue `entry` for writing, unless it is stored and verified. Callers repeat the call."""
-        weights_hash = entry.weights.weights_hash
+        self._enqueue_write(entry.weights.weights_hash, entry, as_snapshot)
+
+    def save_snapshot(self, weights_hash: bytes, blob: bytes) -> None:
+        """Queue a verified snapshot for writing."""
+        self._enqueue_write(weights_hash, blob, as_snapshot=True)
+
+    def _enqueue_write(
+        self, weights_hash: bytes, entry: CachedWeights | bytes, as_snapshot: bool
+    ) -> None:
         is_stored = weights_hash in self._verified and (
             not as_snapshot or self.has_snapshot(weights_hash)
         )
@@ -125,7 +133,9 @@ class WeightFiles:
         if self._pins_of_write or not self._queue:
             return
         weights_hash, (entry, as_snapshot) = next(iter(self._queue.items()))
-        base_hash, diff = entry.base_hash, entry.diff
+        base_hash, diff = (
+            (None, None) if isinstance(entry, bytes) else (entry.base_hash, entry.diff)
+        )
         if (
             as_snapshot
             or diff is None
@@ -162,11 +172,12 @@ class WeightFiles:
             self._write_next()
             self._context.request_poll()
 
-        blob = diff or entry.snapshot
-        if blob is None:
-            self._host.run_compute(entry.get_snapshot, write_blob)
-        else:
+        if isinstance(entry, bytes):
+            write_blob(entry)
+        elif blob := diff or entry.snapshot:
             write_blob(blob)
+        else:
+            self._host.run_compute(entry.get_snapshot, write_blob)
 
     def _get_lineage(self, weights_hash: bytes) -> list[bytes]:
         """Return `weights_hash` and its bases, ending with a snapshot. Empty if one is missing."""

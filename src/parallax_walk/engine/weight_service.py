@@ -15,7 +15,7 @@ class WeightService:
         self.files = WeightFiles(context)
         self.inbox = DiffInbox(context, self.cache)
         self.fetcher = Fetcher(context, self.cache, self.files, self.inbox)
-        self._server = WeightServer(context, self.cache, self.files, self.inbox)
+        self._server = WeightServer(context, self.cache, self.files, self.inbox, self.fetcher)
 
     @property
     def is_busy(self) -> bool:
