@@ -54,24 +54,31 @@ class FailoverInjector(FaultInjector):
 
     async def _measure_recovery(self, fault_time: float) -> float:
         events, start_index = self._cluster.events, len(self._cluster.events)
-
-        def is_recovery(save: Event) -> bool:
-            return any(
-                (event["site"], event["epoch"], event["slot"])
-                == (save["author"], save["epoch"], save["slot"])
-                for event in events[start_index:]
-                if event["event"] == "proposed" and event["time"] > fault_time
-            )
-
         save = await self._cluster.wait_for_event(
-            "saved", is_recovery, RECOVERY_TIMEOUT_S, start_index
+            "saved",
+            lambda save: is_recovery(events[start_index:], fault_time, save),
+            RECOVERY_TIMEOUT_S,
+            start_index,
         )
-        return max(0.0, float(save["time"] - fault_time - save["train_s"]))
+        return compute_recovery_s(fault_time, save)
 
 
-def print_summary() -> None:
+def is_recovery(events: list[Event], fault_time: float, save: Event) -> bool:
+    return any(
+        (event["site"], event["epoch"], event["slot"])
+        == (save["author"], save["epoch"], save["slot"])
+        for event in events
+        if event["event"] == "proposed" and event["time"] > fault_time
+    )
+
+
+def compute_recovery_s(fault_time: float, save: Event) -> float:
+    return max(0.0, float(save["time"] - fault_time - save["train_s"]))
+
+
+def print_summary(rows: list[dict[str, Any]]) -> None:
     groups = defaultdict(list)
-    for row in recoveries:
+    for row in rows:
         kind = "kill" if row["kind"] == "kill" else "silent"
         for name in (kind, f"{row['kind']} {row['role']}"):
             groups[name].append(row["recovery_s"])
@@ -97,7 +104,7 @@ def main() -> None:
     (arguments.output_directory / "recoveries.jsonl").write_bytes(encode_lines(recoveries))
     for name in ("violations", "saved_updates", "epochs", "reads_by_kind", "host_cpu_share"):
         print(f"{name}: {json.dumps(report[name])}")
-    print_summary()
+    print_summary(recoveries)
 
 
 if __name__ == "__main__":
