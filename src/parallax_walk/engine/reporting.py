@@ -1,12 +1,15 @@
 """Describing a site's state for operators."""
 
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.holder_role import MAX_WAIT_TRANSFER_COUNT
 from parallax_walk.engine.site import Site
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.walk.state import decode_walk_state
 
 MIN_REPORTED_SKIP_COUNT = 16
+# Covers a regeneration, and the time that a certificate takes to reach every site.
+STALL_MARGIN_S = 120.0
 
 
 def get_node_status(site: Site) -> NodeStatus:
@@ -112,5 +115,13 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
         return (
             f"sites skip their visits, and the last {record_count} records hold no update; "
             f"see the visit_failed log event of {context.get_site_id(anchor.author)}"
+        ), []
+    transfer_s = MAX_WAIT_TRANSFER_COUNT * site.weights.fetcher.get_stall_timeout_s()
+    idle_s = context.get_time() - site.replica.committed_at
+    if idle_s > manifest.walk.visit_deadline_s + transfer_s + STALL_MARGIN_S:
+        return (
+            f"no record was committed for {idle_s:.0f} s although a quorum is reachable; see the "
+            "logs of the holder and the acceptors, and if the newest weights are lost, "
+            "run `parallax recover`"
         ), []
     return None, []
