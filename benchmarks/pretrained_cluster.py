@@ -35,7 +35,7 @@ async def run_cluster(directory, model, arguments):
         steps_per_visit=arguments.steps,
         batch_size=arguments.rows,
         sequence_length=arguments.tokens,
-        privacy=PrivacySettings(enabled=False),
+        privacy=PrivacySettings(enabled=arguments.private),
     )
     create_local_consortium(
         directory,
@@ -81,6 +81,7 @@ def main():
     parser.add_argument("--model", default="distilbert/distilgpt2")
     parser.add_argument("--dtype", default="float32")
     parser.add_argument("--device", default="cpu")
+    parser.add_argument("--private", action="store_true", help="train with DP-SGD")
     counts = {
         "rank": 8,
         "sites": 8,

@@ -107,13 +107,16 @@ async def measure_forks(config, model):
     return {"forks_per_s": round(rate)}
 
 
-async def measure_workers(model, settings, socket_path, arguments):
+async def measure_workers(model, settings, directory, socket_path, arguments):
     worker = WorkerConfig(
         fork_server_socket=socket_path,
         min_visit_s=arguments.visit_ms / 1e3 if arguments.pad else 0.0,
         device=arguments.device,
     )
-    notes = NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=20000))
+    notes = NotesConfig(
+        synthetic=SyntheticNotesConfig(seed=1, note_count=20000),
+        privacy_budget_file=f"{directory}/privacy-budget.db",
+    )
     config = NodeConfig("benchmark", notes, worker=worker)
     weights, report = await measure_visits(config, model, settings, arguments)
     if arguments.analysts:
@@ -131,6 +134,8 @@ def main():
     parser.add_argument("--pad", action="store_true", help="pad visits to --visit-ms")
     parser.add_argument("--model", help="a Hugging Face model instead of the built-in one")
     parser.add_argument("--rank", type=int, default=16)
+    parser.add_argument("--rows", type=int, default=4, help="training.batch_size of --model")
+    parser.add_argument("--private", action="store_true", help="train --model with DP-SGD")
     parser.add_argument("--dtype", default="float32")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--spawn", action="store_true", help="use no fork server")
@@ -140,16 +145,18 @@ def main():
     arguments = parser.parse_args()
     if arguments.model:
         model = model_spec.create_model_spec(arguments.model, arguments.rank, dtype=arguments.dtype)
-        settings = TrainingSettings(privacy=PrivacySettings(enabled=False))
+        settings = TrainingSettings(
+            batch_size=arguments.rows, privacy=PrivacySettings(enabled=arguments.private)
+        )
     else:
         model = model_spec.create_tiny_model_spec(arguments.adapter_mb)
         settings = model_spec.create_tiny_training_settings(
             arguments.adapter_mb, arguments.visit_ms / 1e3
         )
-    if arguments.spawn:
-        asyncio.run(measure_workers(model, settings, None, arguments))
-        return
     with tempfile.TemporaryDirectory() as directory:
+        if arguments.spawn:
+            asyncio.run(measure_workers(model, settings, directory, None, arguments))
+            return
         socket_path = Path(directory) / "worker.sock"
         server = multiprocessing.get_context("spawn").Process(
             target=run_fork_server, args=(socket_path, model, settings), daemon=True
@@ -157,7 +164,7 @@ def main():
         server.start()
         while server.is_alive() and not socket_path.exists():
             time.sleep(0.05)
-        asyncio.run(measure_workers(model, settings, str(socket_path), arguments))
+        asyncio.run(measure_workers(model, settings, directory, str(socket_path), arguments))
         server.terminate()
 
 
