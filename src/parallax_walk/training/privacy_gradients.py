@@ -1,18 +1,20 @@
 """The gradient of one DP-SGD step: Poisson sampling, per-note clipping and Gaussian noise."""
 
 import contextlib
+import math
 import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
 from opacus import GradSampleModule
-from opacus.optimizers import DPOptimizer
 
+from parallax_walk.adapter.weights import split_tensors
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.adapter_model import AdapterModel
-from parallax_walk.training.batches import Batch, create_batch
+from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
+from parallax_walk.training.privacy_loss import LossBackpropagator
 from parallax_walk.training.privacy_random import (
     SECRET_RANDOM,
     sample_gaussian_noise,
@@ -24,6 +26,8 @@ from parallax_walk.training.visit import compute_loss_sum
 # optimizer is invariant to the gradient's scale, so the value needs no tuning.
 CLIPPING_NORM = 1.0
 _PROBE_SHAPE = (3, 7)
+# Bounds the float64 temporaries of the noise.
+_NOISE_SLICE_LENGTH = 1 << 22
 
 
 class PrivateGradients:
@@ -31,9 +35,11 @@ class PrivateGradients:
 
     def __init__(self, model: AdapterModel) -> None:
         self._model = model
-        # Opacus adds the attributes `grad_sample` and `summed_grad` to the factors.
+        # Opacus adds the attribute `grad_sample` to the factors.
         self._factors: list[Any] = model.factors
-        self.is_vectorized = self._probe_batch_dimension()
+        tokens = torch.arange(math.prod(_PROBE_SHAPE), device=model.device).view(_PROBE_SHAPE)
+        self.backpropagator = LossBackpropagator(model, tokens)
+        self.is_vectorized = self._probe_batch_dimension(torch.ones_like(tokens))
 
     def compute_noisy_gradients(
         self, notes: NoteDataset, settings: TrainingSettings, sample_rate: float
@@ -41,54 +47,64 @@ class PrivateGradients:
         """Set each factor's `grad`. An empty sample is a valid step, with noise alone."""
         indices = sample_poisson_indices(notes.training_note_count, sample_rate)
         texts = [notes.get_training_note(index) for index in indices]
-        self.compute_clipped_sum(texts, settings)
-        for factor in self._factors:
-            noise = sample_gaussian_noise(factor.numel(), factor.device).view_as(factor)
-            noise *= settings.privacy.noise_multiplier * CLIPPING_NORM
-            factor.grad = (noise + factor.grad).to(factor.dtype)
+        for part in self.compute_clipped_sum(texts, settings).split(_NOISE_SLICE_LENGTH):
+            noise = sample_gaussian_noise(len(part), part.device)
+            part.copy_(noise.mul_(settings.privacy.noise_multiplier * CLIPPING_NORM).add_(part))
 
-    def compute_clipped_sum(self, texts: Sequence[str], settings: TrainingSettings) -> None:
-        """Set each factor's `grad` to the sum of the notes' gradients, each clipped."""
-        # Only the clipping of DPOptimizer is used, because its noise generator is not secret.
-        clipper = DPOptimizer(
-            torch.optim.SGD(self._factors),
-            noise_multiplier=0.0,
-            max_grad_norm=CLIPPING_NORM,
-            expected_batch_size=None,
-            loss_reduction="sum",
-        )
-        row_count = settings.batch_size if self.is_vectorized else 1
-        # Rows of similar length need less padding.
-        texts = sorted(texts, key=len)
+    def compute_clipped_sum(self, texts: Sequence[str], settings: TrainingSettings) -> torch.Tensor:
+        """Return the flat sum of the notes' clipped gradients. Each factor's `grad` views it."""
+        clipped_sum = torch.zeros_like(self._model.flat_weights)
+        batches = list(self._create_batches(texts, settings))
+        max_token_count = max((batch.token_count for batch in batches), default=0)
+        logit_buffer = self.backpropagator.create_logit_buffer(max_token_count)
         with self._attach_hooks() if self.is_vectorized else contextlib.nullcontext():
-            for start in range(0, len(texts), row_count):
-                rows, position = texts[start : start + row_count], SECRET_RANDOM.getrandbits(62)
-                self._compute_note_gradients(
-                    create_batch(self._model, rows, settings.sequence_length, position)
-                )
-                clipper.clip_and_accumulate()
-        for factor in self._factors:
-            factor.grad = factor.summed_grad if texts else torch.zeros_like(factor)
-            factor.grad_sample = factor.summed_grad = None
+            for batch in batches:
+                gradients = self._compute_note_gradients(batch, logit_buffer)
+                # Unlike `vector_norm`, `sum` keeps its float32 precision over millions of terms.
+                norms = gradients.square().sum(1).sqrt_()
+                clipped_sum.addmv_(gradients.T, CLIPPING_NORM / norms.clamp_(min=CLIPPING_NORM))
+        views = split_tensors(clipped_sum, self._model.spec)
+        for factor, (_, view) in zip(self._factors, views, strict=True):
+            factor.grad = view
+        return clipped_sum
 
-    def _compute_note_gradients(self, batch: Batch) -> None:
+    def _create_batches(self, texts: Sequence[str], settings: TrainingSettings) -> Iterator[Batch]:
+        """Group the notes by token count, which minimizes padding. Skip notes without labels."""
+        if not texts:
+            return
+        position = SECRET_RANDOM.getrandbits(62)
+        notes = create_batch(self._model, texts, settings.sequence_length, position)
+        lengths, order = (notes.labels != IGNORED_LABEL).sum(1).sort(descending=True)
+        row_lengths = [length for length in lengths.tolist() if length]
+        row_count = settings.batch_size if self.is_vectorized else 1
+        for start in range(0, len(row_lengths), row_count):
+            batch_lengths = row_lengths[start : start + row_count]
+            rows, width = order[start : start + len(batch_lengths)], batch_lengths[0]
+            yield Batch(
+                notes.input_ids[rows, :width], notes.labels[rows, :width], sum(batch_lengths)
+            )
+
+    def _compute_note_gradients(self, batch: Batch, logit_buffer: torch.Tensor) -> torch.Tensor:
+        """Return one flat gradient per row of `batch`."""
+        self._model.clear_gradients()
+        self.backpropagator.backpropagate_loss(batch, logit_buffer)
+        parts = []
         for factor in self._factors:
-            factor.grad = factor.grad_sample = None
-        compute_loss_sum(self._model, batch).backward()
-        for factor in self._factors:
-            if not self.is_vectorized:
+            if self.is_vectorized:
+                parts.append(factor.grad_sample.flatten(1))
+                factor.grad_sample = None
+            else:
                 gradient = torch.zeros_like(factor) if factor.grad is None else factor.grad
-                factor.grad_sample = gradient[None]
-            # Failing the visit for a non-finite gradient would reveal that a note was sampled.
-            factor.grad_sample.nan_to_num_(0.0, 0.0, 0.0)
+                parts.append(gradient.reshape(1, -1))
+        # Failing the visit for a non-finite gradient would reveal that a note was sampled.
+        return torch.cat(parts, dim=1).nan_to_num_(0.0, 0.0, 0.0)
 
-    def _probe_batch_dimension(self) -> bool:
+    def _probe_batch_dimension(self, tokens: torch.Tensor) -> bool:
         """Return whether the first dimension of every adapted layer's input indexes notes.
 
         OPT and mixture-of-experts models flatten notes and tokens into one dimension. Opacus
         would then clip per token, so these models take one backward pass per note instead.
         """
-        tokens = torch.ones(_PROBE_SHAPE, dtype=torch.int64, device=self._model.device)
         with self._attach_hooks():
             compute_loss_sum(self._model, Batch(tokens, tokens, tokens.numel())).backward()
             return all(
