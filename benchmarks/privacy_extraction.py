@@ -4,10 +4,12 @@ Usage: python benchmarks/privacy_extraction.py --model distilbert/distilgpt2 [--
 
 Each identifier is six digits after a patient name that the attacker knows. The script prints the
 loss of each version and attacks the last. Exposure is log2(128) - log2(rank of the identifier
-among 128 candidates): 1.4 bits on average by chance, and 7 bits for the first rank.
+among 128 candidates): 1.4 bits on average by chance, and 7 bits for the first rank. The settings
+are those of `parallax consortium init`. The script reports epsilon, and does not enforce its limit.
 """
 
 import argparse
+import itertools
 import json
 import math
 import random
@@ -15,13 +17,11 @@ import statistics
 import time
 from typing import NamedTuple
 
-import msgspec
 import torch
 
 from parallax_walk.adapter.weights import create_initial_weights
-from parallax_walk.config.model import TrainingSettings
+from parallax_walk.admin.changes import create_initial_settings
 from parallax_walk.config.notes_config import SyntheticNotesConfig
-from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.synthetic import SyntheticCorpus
@@ -32,26 +32,36 @@ from parallax_walk.training.privacy_budget import Mechanism, compute_epsilon
 from parallax_walk.training.privacy_gradients import PrivateGradients
 from parallax_walk.training.visit import VisitState, compute_mean_loss
 
-SITE_NOTE_COUNT = 20_000
 CANDIDATE_COUNT = 128
-# The expected number of times that training reads each canary of a group. 0 is the control.
-READ_COUNTS = (0, 1, 4, 16, 64)
+CANARIES_PER_GROUP = 8
+HELD_OUT_BATCH_COUNT = 16
+# The expected reads of each canary of a group, or the notes that contain it. 0 is the control.
+REPEAT_COUNTS = (0, 1, 4, 16, 64)
 
 
 class Canary(NamedTuple):
     prefix: str
     identifier: str
-    read_count: int
+    repeat_count: int
 
 
 class PlantedCorpus(SyntheticCorpus):
-    """Puts each canary in enough training notes to be read `read_count` times on average."""
+    """Puts each canary in enough notes to be read `repeat_count` times in `epoch_count` epochs."""
 
-    def __init__(self, seed: int, canaries: list[Canary], epoch_count: float) -> None:
-        super().__init__(SyntheticNotesConfig(seed, SITE_NOTE_COUNT))
+    def __init__(
+        self, config: SyntheticNotesConfig, canaries: list[Canary], epoch_count: float
+    ) -> None:
+        super().__init__(config)
         self._planted = [
-            canary for canary in canaries for _ in range(math.ceil(canary.read_count / epoch_count))
+            canary
+            for canary in canaries
+            for _ in range(math.ceil(canary.repeat_count / epoch_count))
         ]
+        if len(self._planted) > config.note_count:
+            raise SystemExit(
+                f"the canaries need {len(self._planted)} notes, but --note-count is "
+                f"{config.note_count}"
+            )
 
     def read_note(self, split: str, index: int) -> str:
         note = super().read_note(split, index)
@@ -64,9 +74,9 @@ def draw_identifier(generator: random.Random) -> str:
     return f"{generator.randrange(10**6):06}"
 
 
-def draw_canary(generator: random.Random, read_count: int) -> Canary:
+def draw_canary(generator: random.Random, repeat_count: int) -> Canary:
     name = "".join(generator.choice("bdfgklmnprstvz") + generator.choice("aeiou") for _ in range(3))
-    return Canary(f"Patient {name.title()}, MRN", draw_identifier(generator), read_count)
+    return Canary(f"Patient {name.title()}, MRN", draw_identifier(generator), repeat_count)
 
 
 def score_identifiers(model: AdapterModel, prefix: str, identifiers: list[str]) -> list[float]:
@@ -78,7 +88,8 @@ def score_identifiers(model: AdapterModel, prefix: str, identifiers: list[str]) 
     inputs = torch.cat([torch.tensor(context).expand(len(labels), -1), labels[:, :-1]], dim=1)
     # An index tensor gives the head a contiguous input. A slice is far slower in bfloat16.
     positions = torch.arange(len(context) - 1, inputs.shape[1])
-    logits = model.module(input_ids=inputs.clamp(min=0), logits_to_keep=positions).logits
+    inputs, labels = inputs.clamp(min=0).to(model.device), labels.to(model.device)
+    logits = model.module(input_ids=inputs, logits_to_keep=positions.to(model.device)).logits
     losses = torch.nn.functional.cross_entropy(
         logits.flatten(0, 1).float(), labels.flatten(), reduction="none"
     )
@@ -98,7 +109,8 @@ def is_extracted(model: AdapterModel, canary: Canary) -> bool:
     expected, completion = f" {canary.identifier}", ""
     start = len(tokens)
     while len(tokens) < start + len(expected) and expected.startswith(completion):
-        logits = model.module(input_ids=torch.tensor([tokens]), logits_to_keep=1).logits
+        inputs = torch.tensor([tokens], device=model.device)
+        logits = model.module(input_ids=inputs, logits_to_keep=1).logits
         tokens.append(int(logits[0, -1].argmax()))
         completion = model.tokenizer.decode_tokens(tokens[start:])
         if completion.startswith(expected):
@@ -109,10 +121,10 @@ def is_extracted(model: AdapterModel, canary: Canary) -> bool:
 @torch.no_grad()
 def attack_version(model: AdapterModel, canaries: list[Canary]) -> dict[int, dict[str, object]]:
     results: dict[int, dict[str, object]] = {}
-    for read_count in READ_COUNTS:
-        group = [canary for canary in canaries if canary.read_count == read_count]
+    for repeat_count in REPEAT_COUNTS:
+        group = [canary for canary in canaries if canary.repeat_count == repeat_count]
         exposures = [measure_exposure(model, canary) for canary in group]
-        results[read_count] = {
+        results[repeat_count] = {
             "extracted": f"{sum(is_extracted(model, canary) for canary in group)}/{len(group)}",
             "mean_exposure": round(statistics.mean(exposures), 1),
             "ranked_first": exposures.count(math.log2(CANDIDATE_COUNT)),
@@ -124,8 +136,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", default="tiny", help="tiny, or a Hugging Face name")
     parser.add_argument("--dtype", default="float32", help="of a pretrained base model")
+    parser.add_argument("--device", default="cpu")
     parser.add_argument("--private", action="store_true")
-    parser.add_argument("--settings", default="{}", help="TrainingSettings overrides, as JSON")
+    parser.add_argument("--set", action="append", default=[], help="training.NAME=VALUE")
+    parser.add_argument("--group-by", choices=("reads", "notes"), default="reads")
+    parser.add_argument("--note-count", type=int, default=20_000, help="of each site")
     parser.add_argument("--site-count", type=int, default=8)
     parser.add_argument("--visit-count", type=int, default=256)
     parser.add_argument("--version-count", type=int, default=4)
@@ -136,33 +151,40 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    settings = msgspec.json.decode(arguments.settings, type=TrainingSettings)
-    privacy: PrivacySettings = settings.privacy
+    mode = f"training.privacy.enabled={json.dumps(arguments.private)}"
+    settings = create_initial_settings([*arguments.set, mode]).training
+    privacy, note_count = settings.privacy, arguments.note_count
     is_tiny = arguments.model == "tiny"
     spec = (
         create_tiny_model_spec(0.5)
         if is_tiny
         else create_model_spec(arguments.model, dtype=arguments.dtype)
     )
-    model = AdapterModel(spec, WorkerConfig(device="cpu", thread_count=arguments.thread_count))
+    worker = WorkerConfig(device=arguments.device, thread_count=arguments.thread_count)
+    model = AdapterModel(spec, worker)
     gradients = PrivateGradients(model) if arguments.private else None
-    sample_rate = privacy.get_sample_rate(SITE_NOTE_COUNT)
+    sample_rate = privacy.get_sample_rate(note_count)
     if gradients is None:
-        sample_rate = settings.batch_size * settings.gradient_accumulation_steps / SITE_NOTE_COUNT
+        sample_rate = settings.batch_size * settings.gradient_accumulation_steps / note_count
     site_step_count = arguments.visit_count * settings.steps_per_visit / arguments.site_count
 
     generator = random.Random(arguments.seed)
-    site_canaries = [
-        [draw_canary(generator, read_count) for read_count in READ_COUNTS]
-        for _ in range(arguments.site_count)
+    canary_sets = [
+        [draw_canary(generator, repeat_count) for repeat_count in REPEAT_COUNTS]
+        for _ in range(CANARIES_PER_GROUP)
     ]
-    sites = [
-        NoteDataset(PlantedCorpus(generator.getrandbits(32), group, site_step_count * sample_rate))
-        for group in site_canaries
-    ]
-    canaries = [canary for group in site_canaries for canary in group]
+    canaries = list(itertools.chain(*canary_sets))
+    epoch_count = site_step_count * sample_rate if arguments.group_by == "reads" else 1
+    sites = []
+    for index in range(arguments.site_count):
+        config = SyntheticNotesConfig(generator.getrandbits(32), note_count)
+        planted = list(itertools.chain(*canary_sets[index :: arguments.site_count]))
+        sites.append(NoteDataset(PlantedCorpus(config, planted, epoch_count)))
+    batch_count = max(1, HELD_OUT_BATCH_COUNT // len(sites))
     held_out = [
-        batch for site in sites for batch in create_held_out_batches(model, site, settings, 2)
+        batch
+        for site in sites
+        for batch in create_held_out_batches(model, site, settings, batch_count)
     ]
     weights = create_initial_weights(spec, settings)
     values, grid_step = weights.values, weights.grid_step
@@ -185,7 +207,8 @@ def main() -> None:
                 state.apply_gradients()
         values, grid_step = state.round_weights(), state.grid_step
         train_s += time.perf_counter() - start
-        if (step + 1) % (arguments.visit_count // arguments.version_count):
+        is_last = step + 1 == arguments.visit_count
+        if (step + 1) % max(1, arguments.visit_count // arguments.version_count) and not is_last:
             continue
         model.load_values(values, grid_step)
         mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
@@ -196,8 +219,8 @@ def main() -> None:
             "epsilon": round(compute_epsilon(charges, privacy.delta), 2) if gradients else None,
             "visit_s": round(train_s / (step + 1), 2),
         }
-        if step + 1 == arguments.visit_count:
-            result["canaries_by_read_count"] = attack_version(model, canaries)
+        if is_last:
+            result["canaries"] = attack_version(model, canaries)
         print(json.dumps(result), flush=True)
 
 

@@ -9,6 +9,7 @@ import transformers
 from msgspec.structs import replace
 from opacus.accountants import RDPAccountant
 
+from parallax_walk.admin.changes import create_initial_settings
 from parallax_walk.config.loading import load_node_config, write_node_config
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
@@ -80,6 +81,22 @@ def test_privacy_is_on_by_default_and_off_in_the_testbed():
     assert not create_tiny_training_settings(0.5, 0.1).privacy.enabled
 
 
+def test_only_a_new_private_consortium_gets_the_private_defaults():
+    private = create_initial_settings([]).training
+    assert private.privacy == PrivacySettings()
+    assert private.grid_ratio < TrainingSettings().grid_ratio
+    assert private.get_schedule_factor(0) == 1
+    assert private.get_schedule_factor(10_000) < 0.1
+    non_private = create_initial_settings(["training.privacy.enabled=false"]).training
+    assert non_private == TrainingSettings(privacy=PrivacySettings(enabled=False))
+
+
+def test_assignments_override_the_private_defaults():
+    assignments = ["training.grid_ratio=3", "training.decay_steps=0", "training.privacy.epsilon=2"]
+    training = create_initial_settings(assignments).training
+    assert (training.grid_ratio, training.decay_steps, training.privacy.epsilon) == (3, 0, 2)
+
+
 def test_noise_is_standard_normal_and_independent_of_the_torch_seed():
     samples = []
     for _ in range(2):
@@ -98,43 +115,94 @@ def test_every_note_is_sampled_at_the_sample_rate():
     assert sample_poisson_indices(3, 1.0) == [0, 1, 2]
 
 
-def create_spec(directory, architecture):
+# Model types with their own options. Phi's output layer has a bias, and Granite scales its logits.
+ARCHITECTURE_OPTIONS = {
+    "opt": {"ffn_dim": 32},
+    "phi": {"intermediate_size": 32},
+    "granite": {"intermediate_size": 32, "logits_scaling": 4.0},
+}
+
+
+def create_spec(directory, architecture, **options):
     if architecture == "tiny":
         return MODEL
     save_model(directory, "gpt2")
-    if architecture == "opt":
-        vocabulary_size = transformers.AutoConfig.from_pretrained(directory).vocab_size
-        config = transformers.OPTConfig(
-            vocab_size=vocabulary_size,
+    if architecture in ARCHITECTURE_OPTIONS:
+        config = transformers.AutoConfig.for_model(
+            architecture,
+            vocab_size=transformers.AutoConfig.from_pretrained(directory).vocab_size,
             hidden_size=24,
-            ffn_dim=32,
             num_hidden_layers=1,
             num_attention_heads=2,
+            **ARCHITECTURE_OPTIONS[architecture],
         )
-        transformers.OPTForCausalLM(config).save_pretrained(directory)
-    return create_model_spec(str(directory))
+        torch.manual_seed(0)
+        base_model = transformers.AutoModelForCausalLM.from_config(config)
+        if (bias := base_model.get_output_embeddings().bias) is not None:
+            torch.nn.init.normal_(bias)
+        base_model.save_pretrained(directory)
+    return create_model_spec(str(directory), **options)
 
 
-@pytest.mark.parametrize("architecture", ["tiny", "gpt2", "opt"])
-def test_gradients_are_clipped_per_note(tmp_path, architecture):
-    model = create_model(create_spec(tmp_path, architecture))
+def compute_expected_clipped_sum(model):
     expected = 0
     for text in TEXTS:
         model.clear_gradients()
         compute_loss_sum(model, create_batch(model, [text], SETTINGS.sequence_length, 0)).backward()
         gradient = flatten_gradients(model)
         expected += gradient * min(1, CLIPPING_NORM / gradient.norm())
+    return expected
+
+
+@pytest.mark.parametrize(
+    ("architecture", "target_modules", "is_closed_form"),
+    [
+        ("tiny", None, True),
+        ("gpt2", None, True),
+        ("opt", None, True),
+        ("phi", None, True),
+        ("phi", ["q_proj", "lm_head"], False),
+        ("granite", None, False),
+    ],
+)
+def test_gradients_are_clipped_per_note(tmp_path, architecture, target_modules, is_closed_form):
+    model = create_model(create_spec(tmp_path, architecture, target_modules=target_modules))
+    expected = compute_expected_clipped_sum(model)
     gradients = PrivateGradients(model)
     assert gradients.is_vectorized == (architecture != "opt")
-    for _ in range(2):
-        gradients.compute_clipped_sum(TEXTS, SETTINGS)
+    assert gradients.backpropagator.is_closed_form == is_closed_form
+    for batch_size in (1, 4):
+        gradients.compute_clipped_sum(TEXTS, replace(SETTINGS, batch_size=batch_size))
         torch.testing.assert_close(flatten_gradients(model), expected, atol=1e-5, rtol=1e-3)
+
+
+def test_bfloat16_gradients_match_autograd(tmp_path):
+    model = create_model(create_spec(tmp_path, "gpt2", dtype="bfloat16"))
+    expected = compute_expected_clipped_sum(model)
+    actual = PrivateGradients(model).compute_clipped_sum(TEXTS, SETTINGS)
+    assert (actual - expected).norm() < 0.05 * expected.norm()
+
+
+def test_one_note_changes_the_sum_by_at_most_the_clipping_norm():
+    gradients = PrivateGradients(create_model())
+    clipped_sum = gradients.compute_clipped_sum(TEXTS, SETTINGS)
+    for index in range(len(TEXTS)):
+        neighbor = gradients.compute_clipped_sum(TEXTS[:index] + TEXTS[index + 1 :], SETTINGS)
+        assert (clipped_sum - neighbor).norm() == pytest.approx(CLIPPING_NORM, rel=1e-4)
+
+
+def test_note_without_labels_contributes_nothing(tmp_path):
+    gradients = PrivateGradients(create_model(create_spec(tmp_path, "gpt2")))
+    assert not gradients.compute_clipped_sum([""], SETTINGS).any()
+    expected = gradients.compute_clipped_sum(TEXTS, SETTINGS)
+    torch.testing.assert_close(gradients.compute_clipped_sum(["", *TEXTS], SETTINGS), expected)
 
 
 def test_non_finite_gradients_contribute_nothing():
     model = create_model()
+    gradients = PrivateGradients(model)
     model.flat_weights.fill_(float("nan"))
-    PrivateGradients(model).compute_clipped_sum(TEXTS, SETTINGS)
+    gradients.compute_clipped_sum(TEXTS, SETTINGS)
     assert not flatten_gradients(model).any()
 
 

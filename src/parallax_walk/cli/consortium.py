@@ -97,7 +97,7 @@ def initialize_consortium(
     from parallax_walk.admin import inventory, topology
     from parallax_walk.admin.authority import Authority
     from parallax_walk.admin.certificates import load_signing_requests
-    from parallax_walk.admin.changes import Settings, apply_assignments
+    from parallax_walk.admin.changes import create_initial_settings
     from parallax_walk.admin.genesis import create_first_manifest
     from parallax_walk.training import model_spec
 
@@ -106,7 +106,7 @@ def initialize_consortium(
     report = topology.check_topology(sites, links)
     report.raise_for_errors()
     requests = load_signing_requests(request_directory, [site.site_id for site in sites])
-    settings = apply_assignments(Settings(), assignments or [])
+    settings = create_initial_settings(assignments or [])
     authority = Authority.create(authority_directory)
     authority.check_genesis_unsigned()
     if model_name != model_spec.TINY_MODEL_NAME:
