@@ -36,3 +36,25 @@ With 9 sites, 2 stale and 3 restored are a majority, and fork as before
 five see exactly what they would see if three had merely restarted and the other four had died.
 Waiting for all sites would prevent it, and would never end at 600. There the case needs 298 stale
 sites in one island.
+
+## Independent check
+
+The first version of this change was run in 1,377 seeded schedules of 7 to 40 sites, with 8,280
+restores aimed at old committees, and partitions, message loss, restarts and removals. Each `rejoined`
+event was compared with the votes that the site had lost. 282 schedules forked or served a stale read:
+277 through a majority that was out of date, 2 through votes in flight, and 3 through an old manifest.
+None stalled. Scripted cases then showed four claims of the first documents to be too strong:
+
+| Case | Result |
+|---|---|
+| A site counts the majority in the manifest of its backup. 8 sites grow to 24, and 5 are restored into an island; or 3 of 10 members are restored beside 6 removed sites | A fork or a stale read in 6 of 6 runs. None once the restored node is configured with the current manifest (`tests/simulator/test_restore_old_manifest.py`) |
+| A minority saves updates until its links time out. Three of its acceptors are restored to the majority side, each after the previous one logged `rejoined` | A stale read in 2 of 3 seeds, so `rejoined` does not show that the next restore is safe |
+| Wiped sites reply to the survey. 4 of them join 2 stale and 3 restored sites, of 16 | A fork or a stale read in 3 of 3 seeds |
+| Rejoining brings a certificate, not its weights. All 7 acceptors of 12 sites are restored together | The walk stops without a `pause_reason` in 8 of 25 seeds. In the 5 inspected, no disk has the saved weights. No failure with 3 or 5 restores |
+
+After a start or restart of 1 to 150 sites, with both placements and full disks, the first save came a
+median 0.3 s later than in 0.1.0, and at most 2.3 s (136 simulated runs). With 10% message loss it came
+2.6 s later, and at most 5.8 s (12 runs). Under `route`, 87 of 150 restarted sites needed the survey.
+
+Ten real nodes were upgraded from 0.1.0 one at a time under reader load, with a restart of all ten
+halfway. Three runs had no violation, at most 1.2 s between saves, and a clean audit at every site.
