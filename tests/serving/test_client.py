@@ -181,6 +181,13 @@ def test_status_command_explains_a_pause(start_server):
     assert json.loads(run_command(server, "status", "--json"))["required_sites"] == ["s1", "s2"]
 
 
+def test_status_command_points_an_isolated_site_to_doctor(start_server):
+    server = start_server()
+    assert "doctor" not in run_command(server, "status")
+    server.backend.status_changes = {"live_neighbors": []}
+    assert "parallax doctor" in run_command(server, "status")
+
+
 def test_versions_and_export_commands(start_server, tmp_path):
     server = start_server(FakeBackend([10, 20]))
     assert [v["step"] for v in json.loads(run_command(server, "versions", "--json"))] == [10, 20]

@@ -113,3 +113,4 @@ class TestPage:
         page.fill("#prompt", "crash")
         page.click("#complete")
         expect(page.locator("#answer.error")).to_contain_text("worker exited")
+        expect(page.locator("#answer-version")).to_be_empty()

@@ -4,6 +4,9 @@ from parallax_walk.cli import api_options as options
 from parallax_walk.engine.status import NodeStatus
 
 MAX_LISTED_SITE_COUNT = 12
+ISOLATION_HINT = (
+    "this site has no link, so the walk may be running elsewhere; run `parallax doctor`"
+)
 
 
 def show_status(
@@ -43,6 +46,7 @@ def format_status(status: NodeStatus) -> str:
         "reachable": f"{status.reachable_count} of {status.member_count} sites",
         "neighbors": f"{len(status.live_neighbors)} of {neighbor_count} connected",
         "neighbors down": format_sites(status.down_neighbors),
+        "hint": "" if status.live_neighbors else ISOLATION_HINT,
         "trainer": status.trainer_error or trainer_state,
         "storage": status.storage_error or "ok",
         "manifest": f"serial {status.manifest_serial}",

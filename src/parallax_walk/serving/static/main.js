@@ -130,7 +130,7 @@ async function completePrompt() {
   answer.replaceChildren();
   answer.className = "";
   getElement("complete").disabled = true;
-  setText(getElement("answer-version"), "");
+  setText(getElement("answer-version"), "waiting; the first prompt loads the model");
   try {
     const chunks = streamCompletion({
       prompt: getElement("prompt").value,
@@ -142,6 +142,7 @@ async function completePrompt() {
       setText(getElement("answer-version"), `answered by step ${formatCount(chunk.step)}`);
     }
   } catch (error) {
+    setText(getElement("answer-version"), "");
     answer.className = "error";
     answer.textContent = error.message;
   }
