@@ -40,5 +40,8 @@ is 10% larger than the text.
 
 130 machine-made variants of a CSV, a JSON Lines and a text sample were imported: separators, title
 rows, line endings, scripts and so on. None was misread. Non-breaking and trailing spaces inside a
-note are kept, as they are content. A `.json` file that holds one array is not read: its lines are
-reported as bad rows.
+note are kept, as they are content.
+
+The first release reported the lines of a `.json` array as bad rows. Arrays are now decoded one item
+at a time with `json.JSONDecoder.raw_decode`, which shares the encodings and the size limit of the
+other readers. An 829 MB array of 400,000 notes on one line took 16 s and 241 MB of memory.

@@ -20,8 +20,19 @@ shared 32 vCPU AMD EPYC):
 | 2,000 | 825 kB | 6.4 ms | 11.7 s |
 
 The topology check runs only for changes to sites or links. It finds the minimum edge cut, single
-sites and whole regions whose loss partitions the network. It does not search for cuts of two or
-three sites, which takes a maximum flow for every site.
+sites and whole regions whose loss partitions the network. The first release did not search for cuts
+of two or three sites, which takes a maximum flow for every site. CPU time on proposed topologies
+with 12 regions, one run each:
+
+| Search | 600 sites | 2,000 sites |
+|---|---|---|
+| Minimum edge cut alone | 0.8 s | 15.3 s |
+| `networkx.node_connectivity` alone | 3.9 s | not run |
+| The whole check, as chosen | 0.4 s | 2.3 s |
+
+The chosen check pairs four sources with every other site, and computes a maximum flow only where a
+greedy search finds fewer than four disjoint paths. It computes the edge cut only if a small vertex
+cut or a low degree exists, so a weak topology still pays for the first row.
 
 ## What the signature covers
 
