@@ -40,3 +40,12 @@ def test_status_reports_a_stall_when_all_weights_are_lost():
     for site in simulation.hosts:
         simulation.start_site(site)
     assert "run `parallax recover`" in get_pause_reason_after(simulation, 180)
+
+
+def test_removed_site_says_that_it_was_removed():
+    simulation = start_simulation()
+    first, *others = simulation.manifest.sites
+    sites = (replace(first, removed=True), *others)
+    simulation.sign_manifest(replace(simulation.manifest, serial=2, sites=sites))
+    simulation.install_newest_manifest()
+    assert "was removed" in get_pause_reason_after(simulation, 10)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.host import TrainedUpdate
 from parallax_walk.engine.messages import Reject, Resign
@@ -35,7 +36,7 @@ class Outcome:
     kind: Kind
     update: CachedWeights | None = None
     visit: Visit | None = None
-    rollback_serial: int | None = None
+    rollback: Rollback | None = None
 
 
 @dataclass(slots=True)
@@ -201,7 +202,7 @@ class HolderRole:
                 token.outcome = Outcome(Kind.SKIP)
             else:
                 update = CachedWeights(target.weights, token.parent.weights_hash, diff)
-                token.outcome = Outcome(Kind.ROLLBACK, update, rollback_serial=serial)
+                token.outcome = Outcome(Kind.ROLLBACK, update, rollback=Rollback(serial, version))
             self._context.request_poll()
 
         token.is_working = True
@@ -243,7 +244,7 @@ class HolderRole:
             token.received_at,
             outcome.update,
             outcome.visit,
-            outcome.rollback_serial,
+            outcome.rollback,
         )
         self._token = None
         if outcome.update is not None:

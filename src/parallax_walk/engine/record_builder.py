@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.publisher import Publisher
 from parallax_walk.engine.weight_cache import CachedWeights
@@ -30,16 +31,18 @@ class RecordBuilder:
         received_at: float,
         update: CachedWeights | None,
         visit: Visit | None,
-        rollback_serial: int | None,
+        rollback: Rollback | None,
     ) -> Entry:
         """Return the child of `chain.tail`, whose token this site took at `received_at`."""
         context, parent, receiver = self._context, chain.tail, walk.route[0]
         changes: dict[str, Any] = {} if visit is None else _update_estimates(parent, visit)
-        if rollback_serial is not None:
-            changes["rollback_serial"] = rollback_serial
+        loss = parent.recent_loss
+        if rollback is not None:
+            changes["rollback_serial"] = rollback.serial
+            changes["recent_loss"] = loss = rollback.version.held_out_loss
         walk_time_ms = self._get_walk_time_ms(parent, received_at)
         walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
-        current = Version(parent.step, parent.weights_hash, walk_time_ms, parent.recent_loss)
+        current = Version(parent.step, parent.weights_hash, walk_time_ms, loss)
         if update is not None and update.diff is not None:
             current = current._replace(
                 step=parent.step + 1, weights_hash=update.weights.weights_hash

@@ -80,6 +80,8 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
     manifest, topology, view = context.manifest, context.topology, context.topology.get_view()
     unreachable = sorted(view.members - view.reachable)
     reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable"
+    if context.site not in view.members:
+        return "this site was removed from the consortium; stop its node", []
     if not site.replica.is_caught_up:
         return f"this site needs a caught-up neighbor or a majority of sites; {reach}", unreachable
     if manifest.generation > anchor.generation:
