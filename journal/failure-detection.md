@@ -1,8 +1,8 @@
 # Failure detection and recovery time
 
 Goal: after the holder or the receiver fails, the next save follows within 3 s for a kill and 6 s
-for a silent failure (p99, less one visit), and a fault-free run never regenerates. All runs below
-had 600 real nodes on the `consortium.json` links, on a host that other jobs kept 87-100% busy.
+for a silent failure (p99, less one visit), and a fault-free run never regenerates. The runs up to
+release 0.1.0 had 600 real nodes on the `consortium.json` links, on a host that was 87-100% busy.
 The current figures are in [docs/endurance.md](../docs/endurance.md).
 
 ## Measuring
@@ -54,14 +54,51 @@ The costs come from single traced incidents. The changes were not benchmarked on
 5. **A fetch whose relay died waited 3.8 s.** It is now repeated as soon as a site on its expected
    path is unreachable. A holder that has had one failed request asks the author next.
 
+## The tail while a version spreads
+
+All six recoveries over target in the last run overlapped the spreading of a version.
+
+**The cause is the shared CPU.** With a version every 30 s, the 0.1.0 engine meets the target in the
+simulator, where sites share only links. It also meets it with real nodes on an otherwise idle host.
+Given CPU time, a version reaches 95% of the sites in 2 s, and it cost the 600 nodes about 45
+core-seconds. On a busy host, the slowest 180 decoding jobs of one run averaged 28 ms of CPU time and
+335 ms of wall time. Disk stalls were a wrong guess: the kernel reported CPU pressure 60% of the time
+during a spread, and I/O pressure 3-9%.
+
+Logging each change of an acceptor's suspicion showed that the engine amplified those delays:
+
+6. **Arriving weights withdrew the suspicion of a dead process.** Every chunk restarted the 0.25 s
+   grace, which cancelled the pre-vote and restarted the rank delays. In one trace all acceptors knew
+   of the death at 1.4 s, and the election began at 3.0 s. Now only the candidate waits, and only for
+   a record that it has not accepted. Without that wait an update in transit is discarded.
+7. **Hubs did the most work at the worst time.** The acceptors have the most links, get a version
+   first and relay the control messages. Each uploaded to up to 12 neighbors at once, and callbacks
+   on one waited 0.2-0.35 s. They now limit their uploads. A fixed limit would serialize a star, so
+   it grows with the link count and exempts sites with fewer than three links. In the simulator the
+   95% mark moves from 1.9 s to 2.4 s.
+8. **A version is verified in one reused buffer** and goes straight to the disk, instead of being
+   decoded into 8 MB of fresh pages and evicting the token's weights. Direct transfers use larger
+   chunks. The cluster's total CPU time did not fall measurably: heartbeats, link-state floods and
+   the wake-ups of pacing dominate it.
+9. **A slow site redirects** a request to the faster site that is already receiving the same weights
+   from it. In the regression test the author of a lost diff sent 10 replies, and now sends at most 3.
+10. A pre-vote request is repeated after 0.08 s instead of 0.2 s, and only the candidate whose rank
+    is due plans the route.
+
+These were not benchmarked one by one. Single runs of 130 s with a version every 20 s, on a host that
+was 75-86% busy, gave a worst kill of 4.56 s before, 5.69 s with all but change 7, and 1.67 s with a
+first form of it. Each had only 18 kills, and the first two had extra logging.
+
+Considered and not built: a random delay before a site fetches a version, which would slow every real
+deployment to help a shared host; a low-priority verification thread, which can be descheduled while
+it holds the interpreter lock; and longer pacing bursts for versions, which delay control messages.
+
 ## What remains
 
-- All six recoveries over target in the last run overlap the spreading of a version, when 600 nodes
-  on one host each decrypt, verify and store 3 MB within about 8 s. The host is then short of CPU:
-  the median visit, which uses no network, took 0.88 s instead of 0.50 s. Separate machines should
-  not show this, but that was not measured, so bandwidth contention is not excluded.
-- If a silent relay swallows whole proposals, all acceptors can end up asking one slow author for
-  snapshots. That contributed to the 9.47 s above. Staggering those requests was not tried.
+- The new engine was not measured at 93% host CPU, nor on separate machines. A saturated host can
+  still push a recovery over the target.
+- In the simulator the tail did not improve. The worst kill took 2.93 s: three candidates stood
+  together after 2.5 s, behind an author at 20 Mb/s. That wait was not traced.
 - A holder that makes apparent progress is trusted without limit. An absolute deadline would have
   masked the livelock, but it would also cut off legitimate transfers of large adapters.
 
@@ -71,6 +108,11 @@ Node RSS rose in steps of 1.9 MB at about 44,000 and 78,000 handoffs. `tracemall
 allocation site. The cause is `pathlib`, which interns every file name: the interpreter rebuilds its
 table of interned strings when the free entries run out, and a loop of path joins shows that
 allocation at 1,922,641 bytes. The store now joins blob paths as strings, and no longer calls
-`sys.intern`. The soak was not repeated after this change.
+`sys.intern`. The repeated soak has no such steps.
+
+Descriptors still rose, from a mean of 33.0 to 35.5 within 66,000 handoffs. Counting them by type
+showed that only files grew, and these were the shared memory of released workers. `mmap` duplicates
+its descriptor, and reference cycles kept the mapping until a full garbage collection, which is rare
+in a long-running process. Closing a worker connection now breaks those cycles.
 
 The first soak died in the sampler, at an idle worker that exited between two calls.
