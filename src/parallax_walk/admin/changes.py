@@ -14,7 +14,7 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Version
 
-# Noise accumulates in the weights, so a private walk degrades at a constant learning rate, and a
+# Noise accumulates in the weights, so a private walk plateaus at a constant learning rate, and a
 # coarse grid adds to that noise. See journal/differential-privacy.md.
 _PRIVATE_TRAINING_DEFAULTS = TrainingSettings(
     grid_ratio=1.0, decay_steps=1000, final_learning_rate_ratio=0.05
