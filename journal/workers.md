@@ -61,3 +61,21 @@ adapter when it changes batch, so an answer never mixes versions.
 transformers renamed `past_key_values` to `cache` within version 5. The first version passed only
 arguments that the model's signature names, and so never passed the cache. The name now comes
 from the signature.
+
+## Two workers on the same cores
+
+Both workers default to one thread per core, and OpenMP threads spin for 300,000 iterations at each
+barrier. In a trial of eight nodes on five cores, visits missed their deadline and a query timed out.
+distilgpt2 on 8 cores, three runs each, with `GOMP_SPINCOUNT` varied; a query is two tokens:
+
+| Spin count: trainer, inference | Training step, s | Query during training, s |
+|---|---|---|
+| 300,000, no inference | 0.52, 0.52, 0.80 | |
+| 10,000, no inference | 0.70, 0.97, 1.42 | |
+| 300,000 and 300,000 | 0.83, 0.95, 1.34 | 9.0, 9.5, 9.6 |
+| **300,000 and 1,000** | 0.72, 0.93, 1.67 | 0.20, 0.20, 0.34 |
+
+The first idea, 1,000 for both, lets two trainers share cores (1.9 s a visit, where the default did
+not finish three visits in 100 s), but slows a trainer that is alone from 0.56 s to 1.34 s. Inference
+alone went only from 0.60 s to 0.63 s for 16 tokens. So only inference spins less, and several nodes
+on one machine still need `thread_count`.

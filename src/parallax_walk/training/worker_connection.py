@@ -111,7 +111,7 @@ class WorkerConnection:
                 connection, worker_end = socket.socketpair()
                 on_error.enter_context(connection)
                 with worker_end:
-                    self._process = _spawn_worker(worker_end)
+                    self._process = _spawn_worker(worker_end, self._role)
             else:
                 connection = on_error.enter_context(socket.socket(socket.AF_UNIX))
                 connection.setblocking(False)
@@ -138,10 +138,14 @@ class WorkerConnection:
             self._on_message(message)
 
 
-def _spawn_worker(connection: socket.socket) -> subprocess.Popen[bytes]:
+def _spawn_worker(connection: socket.socket, role: Role) -> subprocess.Popen[bytes]:
+    # Spinning OpenMP threads speed up training, but starve the inference worker during a visit if
+    # its threads spin too. See journal/workers.md.
+    defaults = {"GOMP_SPINCOUNT": "1000"} if role == "inference" else {}
     # Libraries may quote notes in warnings and tracebacks, so the worker's output is discarded.
     return subprocess.Popen(
         [sys.executable, "-P", "-m", "parallax_walk.training.worker_main"],
+        env=defaults | dict(os.environ),
         stdin=connection.fileno(),
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
