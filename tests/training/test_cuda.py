@@ -1,0 +1,98 @@
+"""Compares workers on a GPU with the CPU. Skipped on machines without CUDA."""
+
+import asyncio
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.errors import WorkerError
+from parallax_walk.notes.dataset import open_notes
+from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.training.generation_types import GenerationRequest
+from parallax_walk.training.inference_client import InferenceClient
+from parallax_walk.training.privacy_gradients import PrivateGradients
+from parallax_walk.training.replay import replay_visit
+from tests.training.worker_setup import (
+    INITIAL_WEIGHTS,
+    MODEL,
+    NOTES,
+    SETTINGS,
+    TIMEOUT_S,
+    start_trainer,
+    wait_until,
+)
+
+pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
+DEVICES = ("cpu", "cuda")
+CUDA_CONFIG = NodeConfig("site", NOTES, worker=WorkerConfig(device="cuda"))
+
+
+@pytest.fixture(scope="module")
+def trained_weights():
+    return replay_visit(INITIAL_WEIGHTS, MODEL, SETTINGS, NOTES, 0, 0, 4)
+
+
+def test_visit_matches_the_cpu_up_to_rounding(trained_weights):
+    async def run_visit():
+        async with start_trainer(CUDA_CONFIG) as trainer:
+            return await trainer.train(trained_weights, SETTINGS, 1, 4, TIMEOUT_S)
+
+    result = asyncio.run(run_visit())
+    expected = replay_visit(trained_weights, MODEL, SETTINGS, NOTES, 1, 4, 4)
+    assert decode_weights(result.diff, trained_weights) == result.weights
+    update_size = np.abs(expected.values - trained_weights.values).sum()
+    assert np.abs(result.weights.values - expected.values).sum() < 0.05 * update_size
+
+
+def test_clipped_gradients_match_the_cpu(trained_weights):
+    texts = [open_notes(NOTES).get_training_note(index)[: 10 + 5 * index] for index in range(5)]
+    sums = []
+    for device in DEVICES:
+        model = AdapterModel(MODEL, WorkerConfig(device=device))
+        model.load_values(trained_weights.values, trained_weights.grid_step)
+        PrivateGradients(model).compute_clipped_sum(texts, SETTINGS)
+        sums.append(torch.cat([factor.grad.flatten().cpu() for factor in model.factors]))
+    torch.testing.assert_close(*sums, atol=1e-4, rtol=1e-3)
+
+
+def test_completions_match_the_cpu(trained_weights):
+    async def complete_prompts(device):
+        client = InferenceClient(replace(CUDA_CONFIG, worker=WorkerConfig(device=device)), MODEL)
+
+        async def complete_prompt(prompt, temperature):
+            request = GenerationRequest(
+                prompt=prompt, max_tokens=len(prompt), temperature=temperature, top_p=0.9, seed=1
+            )
+            chunks = client.generate(trained_weights, request)
+            return "".join([chunk.text async for chunk in chunks])
+
+        try:
+            return await asyncio.gather(complete_prompt("Fever", 0), complete_prompt("A woman", 1))
+        finally:
+            await client.close()
+
+    expected, actual = (asyncio.run(complete_prompts(device)) for device in DEVICES)
+    assert actual == expected
+
+
+def test_trainer_recovers_from_exhausted_gpu_memory():
+    large_settings = replace(SETTINGS, batch_size=2048, sequence_length=256)
+
+    async def run_visits():
+        async with start_trainer(CUDA_CONFIG) as trainer:
+            await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
+            free_size, _ = torch.cuda.mem_get_info()
+            allocation = torch.empty(free_size - (256 << 20), dtype=torch.uint8, device="cuda")
+            with pytest.raises(WorkerError, match=r"(?i)out ?of ?memory"):
+                await trainer.train(INITIAL_WEIGHTS, large_settings, 0, 0, TIMEOUT_S)
+            del allocation
+            torch.cuda.empty_cache()
+            await wait_until(lambda: trainer.is_ready)
+            return await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
+
+    assert asyncio.run(run_visits()).weights != INITIAL_WEIGHTS
