@@ -170,3 +170,11 @@ products. Three attempts failed:
   a model that had learned nothing. It now reports the plain rank among 128.
 - A refusal from a visit that began before a manifest raised `epsilon` would have left the site not
   ready. The client now compares the refusal's settings with the current ones.
+
+## Memory in bfloat16 on a CPU
+
+Long private runs of the extraction benchmark grew to about 7 GB, for an unknown reason. Private steps
+alone did not reproduce it: distilgpt2 rose from 0.9 GB to a plateau of 1.2 GB within 20 steps. That
+part is oneDNN's cache of kernels by shape. With `ONEDNN_PRIMITIVE_CACHE_CAPACITY` and
+`LRU_CACHE_CAPACITY` at 64 it stayed at 0.9 GB, and a step took 9.5 s instead of 8.6 s (one run each),
+so the caches keep their defaults.
