@@ -38,6 +38,7 @@ Each has a test in `tests/simulator/test_engine_regressions.py` that fails witho
 | The ledger fell behind without limit under `route` placement | the first 600-site schedule | Neighbors pass on only a gapless prefix, which had to travel to each committee in turn: 3 slots a second against 24 committed, at 100 sites. Retention counts from that prefix. | A former acceptor collects rows directly from one committee after the other. The prefix now keeps pace. |
 | An acceptor's ledger stopped | 4 in 100,000 | All of its live neighbors had full disks. Only former acceptors asked for rows, and in a small consortium an acceptor never leaves the committee. | A current acceptor asks too, once its ledger has stalled for 10 s. |
 | P5: a healthy site got no visit | 1 in about 230,000 | The link-state digest was a sum of sequence numbers. Two sides that had each missed one advertisement had equal sums, and never resynchronized. | The digest is the XOR of a hash of each advertisement. |
+| P5: a healthy site got no visit | 1 in 100,000 | Its advertisement was lost. Databases were resynchronized only after 5 s without any change, and another site crashed every 3.5 s. | A neighbor whose digest has differed for 10 s gets the database in any case. |
 
 The first bug is not among the planted ones: 75 schedules aimed at it did not reproduce it, so it needs
 the long run.
@@ -49,9 +50,14 @@ generator had counted a restored site as caught up once it had any newer row. It
 site's ledger is complete again. The weights and the chain were unaffected. The limit remains that a
 row which no disk holds stops every site's gapless prefix, and with it retention, until a recovery.
 
-## One finding is open
+## Two findings are open
 
-Seed 156313 saves no update for 60 s. It uses the `simple` policy, and five neighboring sites of 14
+In seed 287763 two of seven acceptors are wiped, and a third has the only copy of a record that it
+accepted, on top of a corrupt weight file. The one remaining quorum must continue that record, because
+with two restored acceptors it could have been committed. So the walk waits for `parallax recover`, as
+with three lost acceptors. The generator had stopped counting the corrupt site as damaged.
+
+At commit 5eb72e7, seed 156313 saves no update for 60 s. It uses the `simple` policy, and five neighboring sites of 14
 have trainers that hang at every visit. Each offers itself again once its worker has restarted, so the
 random walk moves among them and loses a visit deadline at each step. It leaves them, and saves its
 first update, at 109 s. The sweep gives each such site one turn per round. Excluding a site for

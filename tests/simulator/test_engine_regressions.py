@@ -115,3 +115,19 @@ def test_topology_digests_differ_if_each_side_missed_one_advertisement():
     first.merge(newer[1])
     second.merge(newer[0])
     assert first.digest == second.digest
+
+
+def test_lost_advertisement_is_resent_while_another_site_keeps_restarting():
+    simulation = create_simulation(9)
+    simulation.loop.run_for(5)
+    owner = simulation.hosts[0].engine
+    topologies = {site: host.engine.context.topology for site, host in simulation.hosts.items()}
+    # The owner stores a newer advertisement that reaches none of its neighbors.
+    current = topologies[0].advertisements[0]
+    owner.context.topology.merge(replace(current, sequence=current.sequence + 1000))
+    flapping_site = next(site for site in range(1, 9) if site not in current.neighbors)
+    for _ in range(10):
+        simulation.stop_site(flapping_site, is_silent=False)
+        simulation.start_site(flapping_site)
+        simulation.loop.run_for(2)
+    assert all(topologies[site].advertisements[0].sequence > 1000 for site in current.neighbors)

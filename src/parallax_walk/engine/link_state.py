@@ -14,8 +14,9 @@ from parallax_walk.walk.state import MAX_SITE_COUNT
 # while batches are large, as when a whole network starts.
 MIN_BATCH_INTERVAL_S, MAX_BATCH_INTERVAL_S = 0.02, 1.0
 BATCH_INTERVAL_PER_ITEM_S = 0.004
-# A neighbor's database may differ for this long before it gets a full copy.
-RESYNC_DELAY_S = 5.0
+# A neighbor whose database differs gets a full copy once nothing has changed for the first delay.
+# While some site keeps changing, it gets one after differing for the second.
+RESYNC_DELAY_S, MAX_RESYNC_DELAY_S = 5.0, 10.0
 # Keeps a sequence that outbids another within the 64 bits of a msgpack integer.
 MAX_SEQUENCE = 1 << 46
 
@@ -35,6 +36,7 @@ class LinkState:
         self._unsent: dict[int, int] = {}
         self._is_batch_open = False
         self._changed_at = context.get_time()
+        self._differing_since: dict[int, float] = {}
         context.network.subscribe(Advertisements, self._receive_advertisements)
 
     def advertise(self, **fields: Any) -> None:
@@ -43,12 +45,17 @@ class LinkState:
             self._replace_own(self._own.sequence + 1, **fields)
 
     def send_database(self, neighbor: int) -> None:
+        self._differing_since.pop(neighbor, None)
         message = Advertisements(list(self._topology.advertisements.values()))
         self._context.network.send_to_neighbors([neighbor], message)
 
     def compare_digest(self, neighbor: int, digest: int) -> None:
         now = self._context.get_time()
-        if digest != self._topology.digest and now - self._changed_at > RESYNC_DELAY_S:
+        if digest == self._topology.digest:
+            self._differing_since.pop(neighbor, None)
+            return
+        differing_s = now - self._differing_since.setdefault(neighbor, now)
+        if now - self._changed_at > RESYNC_DELAY_S or differing_s > MAX_RESYNC_DELAY_S:
             self.send_database(neighbor)
 
     def _replace_own(self, sequence: int, **fields: Any) -> None:
