@@ -177,3 +177,51 @@ Besides the list under [Promises](#promises):
 - `parallax audit`, `doctor`, `/readyz`, the dashboard, chat completions and the best version.
 - The `route` placement, the baseline policies, consortia under 12 sites, clock errors and hung disks.
 - The README's figures.
+
+## Release check
+
+A third model, which wrote neither the product nor the check, ran the unchanged check with new seeds
+on 5 cores, after the changes to rejoining, the watchdog, weight transfers, round planning and
+rollbacks. b42beff adds only the link-state resync. Each seed ran once.
+
+| Commit | Seed | Sites | Episodes | Faults | Saves | Answers | Failed reads | Longest gap / bound | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1e9f0c1 | 21 | 14 | 12 | 27 | 1,252 | 2,982 | 189 | 25 / 31 | none |
+| 1e9f0c1 | 22 | 8 | 10 | 17 | 1,128 | 3,997 | 179 | 15 / 26 | none |
+| 1e9f0c1 | 23 | 16 | 10 | 22 | 1,022 | 2,288 | 111 | 30 / 32 | none |
+| 1e9f0c1 | 24 | 10 | 10 | 23 | 686 | 1,946 | 178 | 17 / 27 | none |
+| 1e9f0c1 | 25 | 12 | 9 | 21 | 1,096 | 3,007 | 101 | 25 / 30 | none |
+| b42beff | 28 | 16 | 8 | 20 | 893 | 2,172 | 114 | 30 / 35 | none |
+| b42beff | 29 | 12 | 8 | 14 | 918 | 2,162 | 93 | 25 / 30 | none |
+
+- 22: `add_site renew_certificates replace_key rolling_restart roll_back kill kill_all restore wipe partition`
+- 23: `add_site remove_site renew_certificates replace_key rolling_restart roll_back kill restore wipe partition`
+- 24: `add_site remove_site roll_back kill_candidates kill_all restore wipe partition one_way_partition flapping_partition`
+- 25: `add_site remove_site renew_certificates replace_key rolling_restart roll_back restore`
+- 28: `add_site remove_site renew_certificates rolling_restart kill partition`
+- 29: `add_site remove_site renew_certificates replace_key rolling_restart kill wipe flapping_partition`
+
+Together they hold 10 additions, 11 removals, 13 renewals, 15 key replacements, 17 rolling restarts,
+9 rollbacks, 13 restores, 16 wipes, 9 kill faults and 23 partitions. No flapping partition was drawn,
+and the runs at b42beff have no restore or rollback.
+
+One-off scripts, which reuse the check's clients and assertions and are not in the repository, covered
+four more claims. None found a violation.
+
+- **Privacy on** (1e9f0c1). Eight sites with 20,000 prepared notes each, the built-in model, their own
+  workers and every default of `consortium init`. Five kill faults (one of all sites), two restores, a
+  wipe and a rolling restart gave 117 saves and 24,786 answers from 7 versions. Every check but the
+  replay ran. Each site was charged exactly its 48 to 68 committed steps, Opacus gave the logged
+  epsilon, and no training loss was in the ledger. No charged update was discarded, and no budget was
+  spent or lost, so those paths did not run.
+- **Rejoining** (b42beff). Of 16 sites, two acceptors were cut off, and three more of their term were
+  restored to that side one at a time. All three caught up, and none logged `rejoined` there. The
+  island refused all 8 plain HTTP quorum reads, and every site recovered after the links returned.
+- **A rollback's loss.** All 9 rollback records have the loss of their target version.
+- **Packaging** (1e9f0c1). `parallax demo` passed its audit from a wheel and from a git URL, each in a
+  new virtual environment. The wheel has the dashboard's 8 static files.
+
+The [earlier list](#promises-that-this-check-does-not-cover) stands, except for private training and
+consortia of 8 to 11 sites. Also unchecked here: a rolling upgrade from 0.1.0, the upload limit and
+redirects of weight transfers, the spread of the first visits after a network-wide restart, the new
+pause reasons, and the changelog's entries on commands, input formats and speed.
