@@ -25,7 +25,7 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario, load_scenario
 
 REFERENCE_SCENARIO = Path(__file__).parent.parent / "scenarios" / "consortium.json"

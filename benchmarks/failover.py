@@ -19,9 +19,9 @@ import msgspec
 import uvloop
 
 from parallax_walk.testbed.bench import run_bench
-from parallax_walk.testbed.cluster import ClusterOptions
-from parallax_walk.testbed.events import Event, encode_lines
-from parallax_walk.testbed.faults import FaultInjector
+from parallax_walk.testbed.cluster.events import Event, encode_lines
+from parallax_walk.testbed.cluster.local import ClusterOptions
+from parallax_walk.testbed.faults.injector import FaultInjector
 from parallax_walk.testbed.report import compute_percentile
 from parallax_walk.testbed.scenario import Fault, FaultKind, load_scenario
 

@@ -21,12 +21,12 @@ import uvloop
 
 from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.errors import ParallaxError
+from parallax_walk.model.spec import create_tiny_model_spec, create_tiny_training_settings
 from parallax_walk.storage.ledger_reader import read_version_weights
 from parallax_walk.testbed.bench import run_bench
-from parallax_walk.testbed.cluster import ClusterOptions
-from parallax_walk.testbed.consortium import create_notes_config
+from parallax_walk.testbed.cluster.consortium import create_notes_config
+from parallax_walk.testbed.cluster.local import ClusterOptions
 from parallax_walk.testbed.scenario import load_scenario
-from parallax_walk.training.model_spec import create_tiny_model_spec, create_tiny_training_settings
 
 POLL_INTERVAL_S = 1.0
 REPORT_FIGURES = ("saved_updates", "ceiling_share", "max_visit_gap_updates", "host_cpu_share")

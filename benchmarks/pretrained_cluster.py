@@ -20,10 +20,10 @@ from parallax_walk.config.manifest import Link, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
-from parallax_walk.testbed.ledger import merge_ledgers
+from parallax_walk.model.spec import create_model_spec
+from parallax_walk.testbed.checks.ledger import merge_ledgers
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
-from parallax_walk.training.model_spec import create_model_spec
 
 TIMEOUT_S = 3600
 

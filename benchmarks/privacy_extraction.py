@@ -23,13 +23,13 @@ from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.admin.changes import create_initial_settings
 from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.spec import create_model_spec, create_tiny_model_spec
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.synthetic import SyntheticCorpus
-from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
-from parallax_walk.training.model_spec import create_model_spec, create_tiny_model_spec
-from parallax_walk.training.privacy_budget import Mechanism, compute_epsilon
-from parallax_walk.training.privacy_gradients import PrivateGradients
+from parallax_walk.training.privacy.budget import Mechanism, compute_epsilon
+from parallax_walk.training.privacy.gradients import PrivateGradients
 from parallax_walk.training.visit import VisitState, compute_mean_loss
 
 CANDIDATE_COUNT = 128

@@ -11,12 +11,12 @@ from collections.abc import Callable
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.spec import create_model_spec
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.synthetic import SyntheticCorpus
-from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.model_spec import create_model_spec
-from parallax_walk.training.privacy_gradients import PrivateGradients
+from parallax_walk.training.privacy.gradients import PrivateGradients
 from parallax_walk.training.visit import compute_gradients
 
 

@@ -27,10 +27,10 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.spec import create_model_spec, create_tiny_model_spec
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
-from parallax_walk.training.model_spec import create_model_spec, create_tiny_model_spec
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.visit import VisitState, compute_gradients, compute_mean_loss
 from parallax_walk.walk import sweep

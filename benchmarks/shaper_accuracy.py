@@ -8,7 +8,7 @@ import statistics
 
 import uvloop
 
-from parallax_walk.testbed.link_probe import open_network, time_transfer
+from parallax_walk.testbed.cluster.link_probe import open_network, time_transfer
 from parallax_walk.testbed.scenario import ScenarioLink
 
 

@@ -15,8 +15,8 @@ from random import Random
 import failover
 from msgspec.structs import replace
 
-from parallax_walk.testbed.consortium import create_walk_settings
-from parallax_walk.testbed.events import EventLog, encode_lines
+from parallax_walk.testbed.cluster.consortium import create_walk_settings
+from parallax_walk.testbed.cluster.events import EventLog, encode_lines
 from parallax_walk.testbed.scenario import Readers, load_scenario
 from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
 from parallax_walk.testbed.simulator.schedule import Schedule

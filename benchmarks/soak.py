@@ -17,10 +17,10 @@ import msgspec
 import psutil
 import uvloop
 
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
-from parallax_walk.testbed.events import Event, encode_lines
-from parallax_walk.testbed.history import Read
-from parallax_walk.testbed.ledger import merge_ledgers
+from parallax_walk.testbed.checks.history import Read
+from parallax_walk.testbed.checks.ledger import merge_ledgers
+from parallax_walk.testbed.cluster.events import Event, encode_lines
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import Readers, create_scenario
 

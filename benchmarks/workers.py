@@ -22,11 +22,11 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
-from parallax_walk.training import model_spec
-from parallax_walk.training.fork_server import run_fork_server
-from parallax_walk.training.generation_types import GenerationRequest
-from parallax_walk.training.inference_client import InferenceClient
-from parallax_walk.training.trainer_client import TrainerClient
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.model import spec as model_spec
+from parallax_walk.workers.fork_server import run_fork_server
+from parallax_walk.workers.inference_client import InferenceClient
+from parallax_walk.workers.trainer_client import TrainerClient
 
 
 def summarize_ms(durations_s):

@@ -1,5 +1,16 @@
 import os
 
+import pytest
+
 # Tests run in parallel processes, where each library's own thread pool only spins.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+@pytest.fixture(scope="session")
+def fork_server(tmp_path_factory):
+    from tests.workers.worker_setup import ForkServer
+
+    server = ForkServer(tmp_path_factory.mktemp("fork") / "worker.sock")
+    yield server
+    server.stop()

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from parallax_walk.admin.authority import Authority
 from parallax_walk.storage.ledger_reader import read_ledger_hashes
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
 from promises.history import MARKER, History
 

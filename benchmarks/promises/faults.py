@@ -15,7 +15,7 @@ import msgspec
 
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.storage.ledger_reader import read_ledger_hashes
-from parallax_walk.testbed.snapshots import create_snapshot
+from parallax_walk.testbed.faults.snapshots import create_snapshot
 from promises import operations
 from promises.cluster import CheckedCluster
 from promises.history import Fault

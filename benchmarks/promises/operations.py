@@ -6,7 +6,7 @@ from random import Random
 from msgspec.structs import replace
 
 from parallax_walk.config.loading import load_node_config, write_node_config
-from parallax_walk.testbed.network import format_address
+from parallax_walk.testbed.cluster.network import format_address
 from promises.cluster import CheckedCluster
 from promises.history import Fault
 

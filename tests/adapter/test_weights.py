@@ -5,7 +5,7 @@ import pytest
 from parallax_walk.adapter.weights import Weights, create_initial_weights, split_tensors
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, CorruptDataError
-from parallax_walk.training.model_spec import create_tiny_model_spec
+from parallax_walk.model.spec import create_tiny_model_spec
 
 
 def test_hash_depends_on_values_and_grid_but_not_on_input_type():

@@ -10,7 +10,7 @@ from parallax_walk.admin.topology import propose_links
 from parallax_walk.cli.app import app
 from parallax_walk.config.manifest import Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.training.model_spec import create_tiny_model_spec
+from parallax_walk.model.spec import create_tiny_model_spec
 
 
 def create_sites(site_count, region_count=4):

@@ -12,7 +12,7 @@ from parallax_walk.config.keys import get_certificate_serial, load_certificate
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.state_directory import ensure_store_id
-from parallax_walk.training.privacy_budget import Mechanism, PrivacyBudget
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import create_consortium, run_command
 
 INIT_COMMAND = ("consortium", "init", "sites.csv", "--requests", ".", "--model", "parallax-tiny")

@@ -11,9 +11,9 @@ from parallax_walk.admin.recovery import RecoveryError
 from parallax_walk.config.loading import load_node_config, write_node_config
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Kind
-from parallax_walk.testbed.cluster import LocalCluster
-from parallax_walk.testbed.ledger import merge_ledgers
-from parallax_walk.testbed.network import format_address
+from parallax_walk.testbed.checks.ledger import merge_ledgers
+from parallax_walk.testbed.cluster.local import LocalCluster
+from parallax_walk.testbed.cluster.network import format_address
 from parallax_walk.testbed.scenario import create_scenario
 from tests.admin.consortia import run_command
 

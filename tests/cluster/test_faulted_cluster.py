@@ -8,12 +8,12 @@ from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.protocol.records import Kind
 from parallax_walk.testbed.bench import run_bench
-from parallax_walk.testbed.checker import find_violations
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
-from parallax_walk.testbed.history import FiredFault, create_history
-from parallax_walk.testbed.ledger import merge_ledgers
+from parallax_walk.testbed.checks.checker import find_violations
+from parallax_walk.testbed.checks.history import FiredFault, create_history
+from parallax_walk.testbed.checks.ledger import merge_ledgers
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
+from parallax_walk.testbed.faults.snapshots import create_snapshot
 from parallax_walk.testbed.scenario import Fault, Readers, create_scenario
-from parallax_walk.testbed.snapshots import create_snapshot
 from parallax_walk.training.replay import replay_visit
 
 

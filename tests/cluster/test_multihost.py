@@ -4,9 +4,9 @@ import asyncio
 import shutil
 import time
 
-from parallax_walk.testbed.consortium import create_walk_settings, enrol_sites
+from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
+from parallax_walk.testbed.cluster.network import HostGroup, reserve_subnet
 from parallax_walk.testbed.multihost import merge_hosts, run_host
-from parallax_walk.testbed.network import HostGroup, reserve_subnet
 from parallax_walk.testbed.scenario import Readers, create_scenario
 
 

@@ -12,8 +12,8 @@ import zstandard
 
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
-from parallax_walk.testbed.ledger import merge_ledgers
+from parallax_walk.testbed.checks.ledger import merge_ledgers
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
 
 MARKER = "MRN7Q4ZK93XWPATIENT"

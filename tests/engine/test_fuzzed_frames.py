@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine import messages
-from parallax_walk.engine.replica import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.engine.consensus.replica import MAX_UNWRITTEN_ROW_COUNT
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.records import LedgerRow

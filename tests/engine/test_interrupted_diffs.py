@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.diff_inbox import DiffInbox
+from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation

@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.diff_inbox import DiffInbox
 from parallax_walk.engine.messages import Message, WeightsMissing, decode_message, encode_message
-from parallax_walk.engine.weight_cache import WeightCache
-from parallax_walk.engine.weight_server import WeightServer
+from parallax_walk.engine.weights.cache import WeightCache
+from parallax_walk.engine.weights.diff_inbox import DiffInbox
+from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
@@ -51,7 +51,7 @@ def test_update_in_transit_survives_the_stop_of_its_receiver(monkeypatch, seed):
     slow_site = 5
     # Another neighbor than the receiver relays the diff to the acceptors.
     monkeypatch.setattr(
-        "parallax_walk.engine.network.choose_distributor",
+        "parallax_walk.engine.routing.network.choose_distributor",
         lambda view, source, preferred: next(
             (edge.neighbor for edge in view.edges[source] if edge.neighbor != preferred), None
         ),

@@ -18,11 +18,11 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
+from parallax_walk.inference.types import GenerationChunk
+from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.protocol.records import Kind, Version, Visit, Voter, create_genesis_record
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.serving.wire import hash_api_key
-from parallax_walk.training.generation_types import GenerationChunk
-from parallax_walk.training.model_spec import create_tiny_model_spec
 
 MODEL = create_tiny_model_spec(0.05)
 API_KEYS = (

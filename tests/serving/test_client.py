@@ -15,7 +15,7 @@ from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
 from parallax_walk.config.api_config import ApiKey
-from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.protocol.records import Entry
 from parallax_walk.serving.client import Client

@@ -9,9 +9,9 @@ import pytest
 
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.serving.client import Client
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
+from parallax_walk.testbed.faults.snapshots import create_snapshot
 from parallax_walk.testbed.scenario import create_scenario
-from parallax_walk.testbed.snapshots import create_snapshot
 
 MESSAGES = [{"role": "user", "content": "Assessment and plan:"}]
 

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 
-from parallax_walk.training.generation_types import ChatMessage, GenerationRequest
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.model.chat import ChatMessage
 from tests.serving.fakes import FakeBackend, create_weights, wait_until
 
 # The client marks /v1/completions as deprecated.

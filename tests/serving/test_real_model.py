@@ -5,10 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 import torch
 from peft import PeftModel
 
+from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.serving.client import Client
 from parallax_walk.training.replay import load_model
 from parallax_walk.training.tiny_model import create_tiny_model
-from parallax_walk.training.tokenizer import ByteTokenizer
 from tests.serving.fakes import MODEL, FakeBackend
 
 PROMPT = "Assessment and plan:"

@@ -5,12 +5,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from parallax_walk.engine import acceptor_role, holder_role, reads, regenerator
-from parallax_walk.engine.publisher import Publisher
-from parallax_walk.engine.receiver_role import ReceiverRole
-from parallax_walk.engine.replica import Replica
-from parallax_walk.engine.watchdog import Watchdog
-from parallax_walk.engine.weight_files import WeightFiles
+from parallax_walk.engine.consensus import acceptor_role, holder_role, regenerator
+from parallax_walk.engine.consensus.receiver_role import ReceiverRole
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.watchdog import Watchdog
+from parallax_walk.engine.versions import reads
+from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.protocol import candidate, handoff, verification
 from parallax_walk.protocol.acceptor import accept_proposal
 from parallax_walk.protocol.records import INITIAL_BALLOT

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Version, Visit, compute_hash
 from parallax_walk.storage.state_directory import StateDirectory
-from parallax_walk.testbed.checker import find_violations
-from parallax_walk.testbed.consortium import create_walk_settings, enrol_sites
-from parallax_walk.testbed.history import FiredFault, History, Read, Saved
-from parallax_walk.testbed.ledger import MergedLedger, combine_ledgers, merge_ledgers
+from parallax_walk.testbed.checks.checker import find_violations
+from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved
+from parallax_walk.testbed.checks.ledger import MergedLedger, combine_ledgers, merge_ledgers
+from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
 from parallax_walk.testbed.report import measure_stalls, summarize_walk
 from parallax_walk.testbed.scenario import create_scenario
 

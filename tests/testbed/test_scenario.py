@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.testbed.consortium import create_walk_settings
+from parallax_walk.testbed.cluster.consortium import create_walk_settings
 from parallax_walk.testbed.scenario import create_scenario, load_scenario
 
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.json"))

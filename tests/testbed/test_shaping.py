@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from parallax_walk.testbed.link_probe import open_network, time_transfer
+from parallax_walk.testbed.cluster.link_probe import open_network, time_transfer
 from parallax_walk.testbed.scenario import ScenarioLink
 from parallax_walk.testbed.shaping.bottlenecks import MAX_CLOCK_LAG_S, Bottlenecks
 
@@ -51,7 +51,7 @@ def test_stream_is_intact_counted_and_not_early():
 
 @pytest.mark.parametrize("is_upload", [True, False])
 def test_site_cap_is_shared_by_links_in_different_workers(is_upload, monkeypatch):
-    monkeypatch.setattr("parallax_walk.testbed.network.MAX_LINKS_PER_PROXY_WORKER", 2)
+    monkeypatch.setattr("parallax_walk.testbed.cluster.network.MAX_LINKS_PER_PROXY_WORKER", 2)
 
     async def run_test():
         uplinks = {"a": 20, "b": None, "c": None}

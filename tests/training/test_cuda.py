@@ -11,13 +11,13 @@ from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.adapter_model import AdapterModel
-from parallax_walk.training.generation_types import GenerationRequest
-from parallax_walk.training.inference_client import InferenceClient
-from parallax_walk.training.privacy_gradients import PrivateGradients
+from parallax_walk.training.privacy.gradients import PrivateGradients
 from parallax_walk.training.replay import replay_visit
-from tests.training.worker_setup import (
+from parallax_walk.workers.inference_client import InferenceClient
+from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
     MODEL,
     NOTES,

@@ -17,17 +17,17 @@ from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, StorageError, WorkerError
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.spec import create_model_spec, create_tiny_training_settings
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.model_spec import create_model_spec, create_tiny_training_settings
-from parallax_walk.training.privacy import PrivateVisit
-from parallax_walk.training.privacy_budget import PrivacyBudget
-from parallax_walk.training.privacy_gradients import CLIPPING_NORM, PrivateGradients
-from parallax_walk.training.privacy_random import sample_gaussian_noise, sample_poisson_indices
+from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.gradients import CLIPPING_NORM, PrivateGradients
+from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
+from parallax_walk.training.privacy.visit import PrivateVisit
 from parallax_walk.training.visit import compute_loss_sum
-from tests.training.test_pretrained_model import save_model
-from tests.training.worker_setup import (
+from tests.model.test_pretrained_model import save_model
+from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
     MODEL,
     NOTES,

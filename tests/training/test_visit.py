@@ -5,15 +5,15 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights, split_tensors
 from parallax_walk.errors import WorkerError
+from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import create_batch, create_step_batches, select_window
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.replay import load_model, replay_visit
 from parallax_walk.training.rounding import round_update
-from parallax_walk.training.tokenizer import ByteTokenizer
 from parallax_walk.training.visit import VisitState, compute_gradients, compute_loss_sum
-from parallax_walk.training.worker_channel import describe_exception
-from tests.training.worker_setup import INITIAL_WEIGHTS, MODEL, NOTES, SETTINGS
+from parallax_walk.workers.channel import describe_exception
+from tests.workers.worker_setup import INITIAL_WEIGHTS, MODEL, NOTES, SETTINGS
 
 
 def test_every_factor_is_updated():

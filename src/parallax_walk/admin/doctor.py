@@ -160,7 +160,7 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
 def _check_model(config: NodeConfig, manifest: Manifest) -> str:
     if manifest.model.tiny is not None:
         return f"{manifest.model.name} is built in"
-    from parallax_walk.training.model_files import find_model_directory, verify_file_hashes
+    from parallax_walk.model.files import find_model_directory, verify_file_hashes
 
     directory = find_model_directory(manifest.model, config.worker.model_directory)
     verify_file_hashes(directory, manifest.model.file_hashes)
@@ -170,7 +170,7 @@ def _check_model(config: NodeConfig, manifest: Manifest) -> str:
 def _check_device(config: NodeConfig) -> str:
     import torch
 
-    from parallax_walk.training.adapter_model import select_device
+    from parallax_walk.model.adapter_model import select_device
 
     return f"{select_device(config.worker.device)}, torch {torch.__version__}"
 
@@ -186,7 +186,7 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     epsilon, is_spent = 0.0, False
     # Reading a missing file would create it, possibly with another owner than the node's user.
     if budget_file.exists():
-        from parallax_walk.training.privacy_budget import Mechanism, PrivacyBudget
+        from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 
         budget = PrivacyBudget(budget_file)
         epsilon = budget.get_epsilon("training", privacy.delta)

@@ -17,7 +17,7 @@ from parallax_walk.admin.distribution import (
     wait_until,
 )
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.records import Kind
 from parallax_walk.serving.client import Client

@@ -65,7 +65,7 @@ def run_bench_command(
     import uvloop
 
     from parallax_walk.testbed.bench import run_bench
-    from parallax_walk.testbed.cluster import ClusterOptions
+    from parallax_walk.testbed.cluster.local import ClusterOptions
     from parallax_walk.testbed.scenario import load_scenario
 
     scenario = load_scenario(scenario_path, duration_s)

@@ -12,8 +12,8 @@ from parallax_walk.cli.api_options import JsonOption, print_json
 from parallax_walk.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from parallax_walk.testbed.cluster.service import ClusterInfo
     from parallax_walk.testbed.scenario import Scenario
-    from parallax_walk.testbed.service import ClusterInfo
 
 DEFAULT_DIRECTORY = Path("parallax-cluster")
 DEFAULT_NODE_COUNT = 8
@@ -39,8 +39,8 @@ def start_cluster_command(
     """Start the nodes, or resume those in the directory, until Ctrl-C or `cluster down`."""
     import uvloop
 
-    from parallax_walk.testbed.cluster import ClusterOptions
-    from parallax_walk.testbed.service import serve_cluster
+    from parallax_walk.testbed.cluster.local import ClusterOptions
+    from parallax_walk.testbed.cluster.service import serve_cluster
 
     def announce(info: "ClusterInfo") -> None:
         if as_json:
@@ -63,14 +63,14 @@ def stop_cluster_command(directory: DirectoryOption = DEFAULT_DIRECTORY) -> None
     """Stop the nodes. Their state stays in the directory."""
     import asyncio
 
-    from parallax_walk.testbed.service import stop_cluster
+    from parallax_walk.testbed.cluster.service import stop_cluster
 
     asyncio.run(stop_cluster(directory))
 
 
 def select_scenario(directory: Path, node_count: int | None) -> tuple["Scenario", bool]:
     """Return the scenario, and whether `directory` already holds its sites."""
-    from parallax_walk.testbed.consortium import SCENARIO_FILE_NAME
+    from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
     from parallax_walk.testbed.scenario import create_scenario, load_scenario
 
     if not (directory / SCENARIO_FILE_NAME).exists():
@@ -86,8 +86,8 @@ def select_scenario(directory: Path, node_count: int | None) -> tuple["Scenario"
 
 
 def start_detached(directory: Path, node_count: int, api_port: int) -> "ClusterInfo":
-    from parallax_walk.testbed.processes import POLL_INTERVAL_S, ClusterError
-    from parallax_walk.testbed.service import find_running_cluster
+    from parallax_walk.testbed.cluster.processes import POLL_INTERVAL_S, ClusterError
+    from parallax_walk.testbed.cluster.service import find_running_cluster
 
     directory.mkdir(parents=True, exist_ok=True)
     log_path = directory / "cluster.log"

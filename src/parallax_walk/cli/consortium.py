@@ -99,7 +99,7 @@ def initialize_consortium(
     from parallax_walk.admin.certificates import load_signing_requests
     from parallax_walk.admin.changes import create_initial_settings
     from parallax_walk.admin.genesis import create_first_manifest
-    from parallax_walk.training import model_spec
+    from parallax_walk.model import spec as model_spec
 
     sites = inventory.load_sites(site_file)
     links = inventory.load_or_propose_links(sites, site_file, link_file)

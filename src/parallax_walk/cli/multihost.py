@@ -25,7 +25,7 @@ def prepare_directory(
     scenario_path: ScenarioArgument, directory: DirectoryArgument, walk: WalkOption = None
 ) -> None:
     """Enrol the scenario's sites in a directory, to be copied to every machine."""
-    from parallax_walk.testbed.consortium import create_walk_settings, enrol_sites
+    from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
     from parallax_walk.testbed.scenario import load_scenario
 
     scenario = load_scenario(scenario_path)
@@ -51,8 +51,8 @@ def run_host_command(
 
     import uvloop
 
+    from parallax_walk.testbed.cluster.network import HostGroup
     from parallax_walk.testbed.multihost import run_host_until
-    from parallax_walk.testbed.network import HostGroup
 
     addresses = tuple(socket.gethostbyname(host.strip()) for host in hosts.split(","))
     uvloop.run(

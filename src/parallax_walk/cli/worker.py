@@ -18,7 +18,7 @@ def run_worker(
 ) -> None:
     """Load the model once, and fork CPU workers for the nodes on this machine."""
     from parallax_walk.config.signed_manifest import verify_manifest
-    from parallax_walk.training.fork_server import run_fork_server
+    from parallax_walk.workers.fork_server import run_fork_server
 
     ca_certificate = (ca_file or manifest.with_name("ca.crt")).read_bytes()
     verified = verify_manifest(manifest.read_bytes(), ca_certificate)

@@ -6,7 +6,7 @@ from random import Random
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.host import Host
-from parallax_walk.engine.network import Network
+from parallax_walk.engine.routing.network import Network
 from parallax_walk.protocol.records import Holder, Voter
 
 

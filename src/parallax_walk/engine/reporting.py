@@ -1,7 +1,7 @@
 """Describing a site's state for operators."""
 
+from parallax_walk.engine.consensus.holder_role import MAX_WAIT_TRANSFER_COUNT
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.holder_role import MAX_WAIT_TRANSFER_COUNT
 from parallax_walk.engine.site import Site
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.protocol.records import Kind, get_quorum_size

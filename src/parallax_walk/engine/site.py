@@ -7,27 +7,27 @@ timeouts and retries.
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.signed_manifest import check_successor
-from parallax_walk.engine.acceptor_role import AcceptorRole
+from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
+from parallax_walk.engine.consensus.holder_role import HolderRole
+from parallax_walk.engine.consensus.proposer import Proposer
+from parallax_walk.engine.consensus.receiver_role import ReceiverRole
+from parallax_walk.engine.consensus.recovery import RecoveryPlanner
+from parallax_walk.engine.consensus.regenerator import Regenerator
+from parallax_walk.engine.consensus.rejoin import Rejoin
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.surveys import Surveys
+from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.follower import Follower
-from parallax_walk.engine.gossip import Gossip
-from parallax_walk.engine.holder_role import HolderRole
 from parallax_walk.engine.host import Host
-from parallax_walk.engine.ledger_sync import LedgerSync
-from parallax_walk.engine.link_state import LinkState
+from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.messages import Commit, ManifestUpdate, Propose
-from parallax_walk.engine.neighbors import Neighbors
-from parallax_walk.engine.proposer import Proposer
-from parallax_walk.engine.publisher import Publisher
-from parallax_walk.engine.reads import Reads
-from parallax_walk.engine.receiver_role import ReceiverRole
-from parallax_walk.engine.recovery import RecoveryPlanner
-from parallax_walk.engine.regenerator import Regenerator
-from parallax_walk.engine.rejoin import Rejoin
-from parallax_walk.engine.replica import Replica
-from parallax_walk.engine.surveys import Surveys
-from parallax_walk.engine.watchdog import Watchdog
-from parallax_walk.engine.weight_service import WeightService
+from parallax_walk.engine.routing.gossip import Gossip
+from parallax_walk.engine.routing.link_state import LinkState
+from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.versions.reads import Reads
+from parallax_walk.engine.weights.follower import Follower
+from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.protocol.chain import create_root_chain
 from parallax_walk.storage.layout import MANIFEST_KEY, get_manifest_key
@@ -53,7 +53,7 @@ class Site:
         self._tick_at = float("inf")
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.replica = replica = Replica(context)
-        self.weights = weights = WeightService(context)
+        self.weights = weights = WeightStore(context)
         self.neighbors = neighbors = Neighbors()
         self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
         self.reads = Reads(context, replica, self.publisher)

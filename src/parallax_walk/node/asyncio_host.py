@@ -19,7 +19,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
 from parallax_walk.storage.store import Store
-from parallax_walk.training.trainer_client import TrainerClient
+from parallax_walk.workers.trainer_client import TrainerClient
 
 logger = logging.getLogger(__name__)
 

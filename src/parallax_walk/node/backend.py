@@ -7,10 +7,10 @@ from typing import Any, TypeVar
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import reporting
-from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.engine.site import Site
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
-from parallax_walk.engine.weight_cache import CachedWeights
+from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError, ReadRefusedError
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.protocol.records import LedgerRow, Record, Version

@@ -20,7 +20,7 @@ from parallax_walk.node.memory import configure_allocator, release_memory_when_i
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.state_directory import StateDirectory
-from parallax_walk.training.trainer_client import TrainerClient
+from parallax_walk.workers.trainer_client import TrainerClient
 
 # Time for the announcement of a stop to reach a holder that is about to choose this site.
 ANNOUNCEMENT_DELAY_S = 1.0

@@ -16,7 +16,7 @@ from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
 
-from parallax_walk.engine.recovery import RecoveryPlan
+from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Record

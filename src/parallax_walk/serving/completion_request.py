@@ -6,9 +6,10 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.model.chat import ChatMessage
 from parallax_walk.serving.responses import ApiError, parse_natural_number
 from parallax_walk.serving.wire import MODEL_NAME
-from parallax_walk.training.generation_types import ChatMessage, GenerationRequest
 
 MAX_CHOICE_COUNT = 32
 DEFAULT_COMPLETION_TOKENS = 16

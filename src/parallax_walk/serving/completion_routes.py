@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from parallax_walk.config.api_config import ApiConfig
+from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.protocol.records import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
 from parallax_walk.serving.backend import NodeBackend
@@ -24,7 +25,6 @@ from parallax_walk.serving.responses import (
     read_body,
 )
 from parallax_walk.serving.wire import MIN_STEP_HEADER, MODEL_NAME, STEP_HEADER, format_model_name
-from parallax_walk.training.generation_types import GenerationChunk
 
 JsonObject = dict[str, Any]
 

@@ -23,7 +23,7 @@ from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import ApiError, convert_exception
 from parallax_walk.serving.version_routes import VersionRoutes
 from parallax_walk.serving.wire import GENESIS_HEADER
-from parallax_walk.training.inference_client import InferenceClient
+from parallax_walk.workers.inference_client import InferenceClient
 
 logger = logging.getLogger(__name__)
 

@@ -12,16 +12,16 @@ import msgspec
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.testbed import report
-from parallax_walk.testbed.checker import find_violations
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
-from parallax_walk.testbed.evaluation import measure_losses
-from parallax_walk.testbed.events import encode_lines
-from parallax_walk.testbed.faults import FaultInjector
-from parallax_walk.testbed.history import FiredFault, History, Read, Saved, create_history
-from parallax_walk.testbed.ledger import MergedLedger, merge_ledgers
+from parallax_walk.testbed.checks.checker import find_violations
+from parallax_walk.testbed.checks.evaluation import measure_losses
+from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved, create_history
+from parallax_walk.testbed.checks.ledger import MergedLedger, merge_ledgers
+from parallax_walk.testbed.cluster.events import encode_lines
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
+from parallax_walk.testbed.cluster.usage import Usage, UsageMeter, read_sent_byte_counts
+from parallax_walk.testbed.faults.injector import FaultInjector
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import Scenario
-from parallax_walk.testbed.usage import Usage, UsageMeter, read_sent_byte_counts
 
 PROGRESS_INTERVAL_S = 10.0
 

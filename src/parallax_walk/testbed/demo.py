@@ -11,12 +11,12 @@ from rich.live import Live
 
 from parallax_walk.admin.audit import audit_state_directory
 from parallax_walk.serving.client import Client
-from parallax_walk.testbed.checker import find_violations
-from parallax_walk.testbed.cluster import LocalCluster
+from parallax_walk.testbed.checks.checker import find_violations
+from parallax_walk.testbed.checks.history import FiredFault, create_history
+from parallax_walk.testbed.checks.ledger import merge_ledgers
+from parallax_walk.testbed.cluster.events import Event
+from parallax_walk.testbed.cluster.local import LocalCluster
 from parallax_walk.testbed.demo_view import DemoView
-from parallax_walk.testbed.events import Event
-from parallax_walk.testbed.history import FiredFault, create_history
-from parallax_walk.testbed.ledger import merge_ledgers
 from parallax_walk.testbed.scenario import create_scenario
 
 PROMPT = "A 64-year-old woman presents to"

@@ -9,8 +9,8 @@ from rich.console import Console, Group, RenderableType
 from rich.panel import Panel
 from rich.text import Text
 
-from parallax_walk.testbed.cluster import LocalCluster
-from parallax_walk.testbed.events import Event
+from parallax_walk.testbed.cluster.events import Event
+from parallax_walk.testbed.cluster.local import LocalCluster
 
 BAR_CHARACTERS = " ▁▂▃▄▅▆▇█"
 CHART_HEIGHT = 6

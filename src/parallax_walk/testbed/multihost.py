@@ -17,16 +17,16 @@ from parallax_walk.admin.authority import Authority
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.testbed.bench import write_results
-from parallax_walk.testbed.cluster import ClusterOptions, LocalCluster
-from parallax_walk.testbed.consortium import SCENARIO_FILE_NAME
-from parallax_walk.testbed.evaluation import measure_losses
-from parallax_walk.testbed.events import Event
-from parallax_walk.testbed.history import FiredFault, Read, create_history
-from parallax_walk.testbed.ledger import MergedLedger, combine_ledgers, merge_ledgers
-from parallax_walk.testbed.network import HostGroup
+from parallax_walk.testbed.checks.evaluation import measure_losses
+from parallax_walk.testbed.checks.history import FiredFault, Read, create_history
+from parallax_walk.testbed.checks.ledger import MergedLedger, combine_ledgers, merge_ledgers
+from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
+from parallax_walk.testbed.cluster.events import Event
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
+from parallax_walk.testbed.cluster.network import HostGroup
+from parallax_walk.testbed.cluster.usage import Usage, UsageMeter
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import load_scenario
-from parallax_walk.testbed.usage import Usage, UsageMeter
 
 RESULT_FILE_NAME = "result.msgpack"
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 
 import aiohttp
 
-from parallax_walk.testbed.history import Read
+from parallax_walk.testbed.checks.history import Read
 from parallax_walk.testbed.scenario import Readers
 
 PROMPT = "Assessment and plan:"

@@ -8,10 +8,10 @@ from typing import Any
 import numpy as np
 
 from parallax_walk.protocol.records import Record
-from parallax_walk.testbed.history import History, Read, Saved
+from parallax_walk.testbed.checks.history import History, Read, Saved
+from parallax_walk.testbed.checks.visit_gaps import measure_gaps
+from parallax_walk.testbed.cluster.usage import Usage
 from parallax_walk.testbed.scenario import NETWORK_FAULT_KINDS, Scenario
-from parallax_walk.testbed.usage import Usage
-from parallax_walk.testbed.visit_gaps import measure_gaps
 
 # The walk counts as running if its last save is at most this old, plus two of the longest visits.
 RUNNING_ALLOWANCE_S = 5.0

@@ -1,1 +1,1 @@
-"""Training and inference in worker processes."""
+"""Visits: batches, the optimizer, rounding and replay."""

@@ -8,9 +8,9 @@ from blake3 import blake3
 
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.training.adapter_model import AdapterModel
-from parallax_walk.training.tokenizer import Tokenizer
 
 IGNORED_LABEL = -100
 # A long note is cut to this many characters per token of a sequence before it is tokenized.

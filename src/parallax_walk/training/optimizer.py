@@ -8,7 +8,7 @@ over the visit, so every weight moves by about the learning rate. See journal/op
 import torch
 
 from parallax_walk.errors import WorkerError
-from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.model.adapter_model import AdapterModel
 
 # Added to each eigenvalue, relative to their mean, so that rounding noise is not amplified.
 _EIGENVALUE_DAMPING = 1e-4

@@ -5,8 +5,8 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
+from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.adapter_model import AdapterModel
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
 from parallax_walk.training.visit import VisitState, compute_mean_loss
 

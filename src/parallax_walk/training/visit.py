@@ -10,7 +10,7 @@ import torch
 from parallax_walk.adapter.weights import IntegerArray, change_grid
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import WorkerError
-from parallax_walk.training.adapter_model import AdapterModel
+from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.rounding import round_update

@@ -19,7 +19,7 @@ from parallax_walk.protocol.records import (
     Voter,
 )
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
-from parallax_walk.testbed.checker import check_chain
+from parallax_walk.testbed.checks.checker import check_chain
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.host import SimulatedHost, train_weights

@@ -1,0 +1,1 @@
+"""Drives the rules of `protocol`, and owns the durable writer."""

@@ -1,0 +1,120 @@
+"""Turning votes into certificates, and acknowledging the updates handed to this site."""
+
+from dataclasses import dataclass
+
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import Commit, Votes
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.handoff import Tally
+from parallax_walk.protocol.records import Certificate, Entry, Kind, Record, Signature, encode_vote
+from parallax_walk.protocol.verification import is_valid_vote
+from parallax_walk.walk.state import decode_walk_state
+
+# An update that is still unacknowledged this many slots later is left to its descendants.
+MAX_PENDING_SLOT_COUNT = 64
+# After a suspension, received messages may predate a regeneration that this site has missed.
+QUIET_PERIOD_S = 1.0
+
+
+@dataclass(slots=True)
+class PendingSave:
+    record: Record
+    round: int
+    is_committed: bool
+
+
+class ReceiverRole:
+    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._tallies: dict[bytes, Tally] = {}
+        self._pending: dict[bytes, PendingSave] = {}
+        self._quiet_until = float("-inf")
+        replica.commit_listeners.append(self._note_commits)
+        context.network.subscribe(Votes, self._receive_votes)
+
+    def get_pinned_hashes(self) -> list[bytes]:
+        return [save.record.weights_hash for save in self._pending.values()]
+
+    def expect_save(self, record: Record, walk_round: int) -> None:
+        if record.kind is Kind.UPDATE and self._context.get_time() >= self._quiet_until:
+            is_committed = record.hash == self._replica.anchor.hash
+            self._pending[record.hash] = PendingSave(record, walk_round, is_committed)
+
+    def note_suspension(self) -> None:
+        self._quiet_until = self._context.get_time() + QUIET_PERIOD_S
+
+    def poll(self) -> None:
+        if not self._pending:
+            return
+        anchor, files = self._replica.anchor, self._weights.files
+        for record_hash, save in list(self._pending.items()):
+            record = save.record
+            if record.epoch < anchor.epoch or record.slot + MAX_PENDING_SLOT_COUNT < anchor.slot:
+                del self._pending[record_hash]
+            elif not files.is_verified(record.weights_hash):
+                if entry := self._weights.cache.get(record.weights_hash):
+                    files.save(entry)
+            elif save.is_committed and self._context.get_time() >= self._quiet_until:
+                del self._pending[record_hash]
+                self._acknowledge_when_stored(save)
+
+    def _acknowledge_when_stored(self, save: PendingSave) -> None:
+        record, visit = save.record, save.record.visit
+        assert visit is not None
+        self._replica.call_when_stored(
+            lambda: self._context.log_event(
+                "saved",
+                slot=record.slot,
+                author=self._context.get_site_id(record.author),
+                epoch=record.epoch,
+                step=record.step,
+                weights_hash=record.weights_hash.hex(),
+                hops=record.hop_count,
+                train_s=visit.train_s,
+                step_count=visit.step_count,
+                planned_step_count=visit.planned_step_count,
+                loss=visit.loss,
+                round=save.round,
+            )
+        )
+
+    def _note_commits(self, records: list[Record]) -> None:
+        for record in records:
+            if save := self._pending.get(record.hash):
+                save.is_committed = True
+            if record.author == self._context.site and record.kind is Kind.REGENERATE:
+                self._context.log_event("regenerated", epoch=record.epoch, slot=record.slot)
+            elif record.slot == 1 and record.next_holder == self._context.holder:
+                self._context.log_event("walk_started")
+        uncommitted = self._replica.uncommitted
+        self._tallies = {key: tally for key, tally in self._tallies.items() if key in uncommitted}
+
+    def _receive_votes(self, origin: int, votes: Votes) -> None:
+        context = self._context
+        for record_hash, value in votes.signatures:
+            entry = self._replica.uncommitted.get(record_hash)
+            if entry is None:
+                continue
+            tally = self._tallies.setdefault(record_hash, Tally(entry.record))
+            vote, data = Signature(origin, value), encode_vote(record_hash, votes.ballot)
+            keys = context.manifest.sites[origin].public_keys
+            if (
+                not tally.has_vote(votes.ballot, origin)
+                and is_valid_vote(entry.record, vote, data, keys, context.host.verify_signature)
+                and (certificate := tally.add_vote(votes.ballot, vote))
+            ):
+                self._announce_commit(entry, certificate)
+
+    def _announce_commit(self, entry: Entry, certificate: Certificate) -> None:
+        record, committed = entry.record, Chain(certificate, (entry,))
+        destinations = {
+            record.author,
+            *(voter.site for voter in (*record.acceptors, *record.child_acceptors)),
+            *decode_walk_state(entry.walk_state).route,
+        }
+        self._replica.commit(committed)
+        self._context.network.multicast(destinations - {self._context.site}, Commit(committed))

@@ -1,0 +1,129 @@
+"""Filling in the holder's next record: receiver, acceptors, versions and running estimates."""
+
+import math
+from typing import Any
+
+from parallax_walk.config.manifest import Rollback
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.handoff import create_child
+from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Version, Visit
+from parallax_walk.walk.placement import choose_next_acceptors
+from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
+
+LOSS_SMOOTHING = 0.02
+# The estimate of a typical visit follows short visits quickly and long ones slowly.
+VISIT_ESTIMATE_GROWTH = 1.03
+
+
+class RecordBuilder:
+    def __init__(self, context: Context, publisher: Publisher) -> None:
+        self._context = context
+        self._publisher = publisher
+
+    def create_entry(
+        self,
+        chain: Chain,
+        kind: Kind,
+        walk: WalkState,
+        received_at: float,
+        update: CachedWeights | None,
+        visit: Visit | None,
+        rollback: Rollback | None,
+    ) -> Entry:
+        """Return the child of `chain.tail`, whose token this site took at `received_at`."""
+        context, parent, receiver = self._context, chain.tail, walk.route[0]
+        changes: dict[str, Any] = {} if visit is None else _update_estimates(parent, visit)
+        loss = parent.recent_loss
+        if rollback is not None:
+            changes["rollback_serial"] = rollback.serial
+            changes["recent_loss"] = loss = rollback.version.held_out_loss
+        walk_time_ms = self._get_walk_time_ms(parent, received_at)
+        walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
+        current = Version(parent.step, parent.weights_hash, walk_time_ms, loss)
+        if update is not None and update.diff is not None:
+            current = current._replace(
+                step=parent.step + 1, weights_hash=update.weights.weights_hash
+            )
+            changes["diff_size"] = len(update.diff)
+        staged, published = self._publisher.choose_versions(parent, current, kind is Kind.ROLLBACK)
+        path = context.network.get_path(receiver, changes.get("diff_size", parent.diff_size))
+        return create_child(
+            parent,
+            kind,
+            context.site,
+            encode_walk_state(walk),
+            next_acceptors=self._choose_acceptors(chain, walk),
+            next_holder=context.topology.get_holder(receiver),
+            weights_hash=current.weights_hash,
+            manifest_serial=context.manifest.serial
+            if kind is Kind.MEMBERSHIP
+            else parent.manifest_serial,
+            walk_time_ms=walk_time_ms,
+            staged=staged,
+            published=published,
+            visit=visit,
+            hop_count=len(path or ()),
+            **changes,
+        )
+
+    def has_pending_change(self, chain: Chain, received_at: float) -> bool:
+        """Return whether a paused walk needs a record to publish or to replace an acceptor."""
+        parent = chain.tail
+        walk_time_ms = self._get_walk_time_ms(parent, received_at)
+        current = Version(parent.step, parent.weights_hash, walk_time_ms, parent.recent_loss)
+        versions = self._publisher.choose_versions(parent, current, False)
+        if versions != (parent.staged, parent.published):
+            return True
+        durable, topology = self._context.topology.get_view().durable, self._context.topology
+        if all(
+            topology.is_present(voter) and voter.site in durable for voter in parent.child_acceptors
+        ):
+            return False
+        walk = decode_walk_state(chain.entries[-1].walk_state)
+        return self._choose_acceptors(chain, walk) is not None
+
+    def _get_walk_time_ms(self, parent: Record, received_at: float) -> int:
+        return parent.walk_time_ms + round(1000 * (self._context.get_time() - received_at))
+
+    def _choose_acceptors(self, chain: Chain, walk: WalkState) -> Committee | None:
+        """Return the next term's acceptors. At most one uncommitted record closes a term."""
+        context, parent = self._context, chain.tail
+        if parent.child_term != chain.anchor.child_term:
+            return None
+        topology, committee = context.topology, parent.child_acceptors
+        known = topology.advertisements
+        usable = {
+            voter.site: voter
+            for voter in committee
+            if voter.site not in known or topology.get_voter(voter.site) == voter
+        }
+        sites = choose_next_acceptors(
+            topology.get_view(),
+            list(usable),
+            walk.route,
+            context.manifest.walk.placement,
+            1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot,
+            parent.hash,
+        )
+        if sites is None:
+            return None
+        successors = tuple(usable.get(site) or topology.get_voter(site) for site in sites)
+        return None if set(successors) == set(committee) else successors
+
+
+def _update_estimates(parent: Record, visit: Visit) -> dict[str, Any]:
+    visit_ms, typical_ms = max(1, round(1000 * visit.train_s)), parent.typical_visit_ms
+    if not typical_ms:
+        typical_ms = visit_ms
+    elif visit_ms < typical_ms:
+        typical_ms = (typical_ms + visit_ms) // 2
+    else:
+        typical_ms = min(visit_ms, int(typical_ms * VISIT_ESTIMATE_GROWTH) + 1)
+    loss = parent.recent_loss
+    if visit.held_out_loss is not None and math.isfinite(visit.held_out_loss):
+        weight = max(LOSS_SMOOTHING, 1 / (parent.step + 1))
+        loss = visit.held_out_loss if loss is None else loss + weight * (visit.held_out_loss - loss)
+    return {"typical_visit_ms": typical_ms, "recent_loss": loss}

@@ -1,0 +1,1 @@
+"""Messages between sites, link state and gossip."""

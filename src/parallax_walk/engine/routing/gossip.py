@@ -1,0 +1,141 @@
+"""Exchanging status with neighbors: certificates, manifests, and catching up after a start."""
+
+from collections.abc import Callable
+
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
+from parallax_walk.engine.routing.link_state import LinkState
+from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol.records import Record
+
+ROUTINE_INTERVAL_S = 2.0
+UNCHANGED_INTERVAL_S = 6.0
+MAJORITY_CHECK_INTERVAL_S = 0.2
+
+
+class Gossip:
+    def __init__(
+        self,
+        context: Context,
+        replica: Replica,
+        publisher: Publisher,
+        neighbors: Neighbors,
+        link_state: LinkState,
+        get_signed_manifest: Callable[[], bytes],
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._publisher = publisher
+        self._neighbors = neighbors
+        self._link_state = link_state
+        self._get_signed_manifest = get_signed_manifest
+        self._sent_at = self._checked_at = self._learned_at = float("-inf")
+        self._sent_urgent_state: object = None
+        self._sent_routine_state: object = None
+        self._manifest_sent_at: dict[int, float] = {}
+        context.network.subscribe(NeighborStatus, self._receive_status)
+
+    def send_status(self, neighbors: list[int]) -> None:
+        replica = self._replica
+        status = NeighborStatus(
+            replica.committed,
+            replica.is_caught_up,
+            self._context.manifest.serial,
+            replica.ledger_end,
+            tuple(version.step for version in self._publisher.versions),
+            self._context.topology.digest,
+        )
+        self._context.network.send_to_neighbors(neighbors, status)
+
+    def poll(self) -> None:
+        context, replica, now = self._context, self._replica, self._context.get_time()
+        if now - self._learned_at >= ROUTINE_INTERVAL_S or not replica.is_caught_up:
+            self._learned_at = now
+            self._learn_newest_certificate()
+        anchor = replica.anchor
+        if not replica.is_caught_up and self._has_caught_up():
+            replica.is_caught_up = True
+            context.log_event("caught_up", slot=anchor.slot)
+            context.request_poll()
+        urgent_state = (
+            _get_milestones(anchor),
+            replica.is_caught_up or anchor.slot,
+            context.manifest.serial,
+            self._publisher.versions,
+        )
+        routine_state = (anchor.slot, replica.ledger_end)
+        is_changed = routine_state != self._sent_routine_state
+        interval_s = ROUTINE_INTERVAL_S if is_changed else UNCHANGED_INTERVAL_S
+        if urgent_state != self._sent_urgent_state or now - self._sent_at >= interval_s:
+            self._sent_urgent_state, self._sent_routine_state = urgent_state, routine_state
+            self._sent_at = now
+            self.send_status(self._neighbors.list_live())
+
+    def _learn_newest_certificate(self) -> None:
+        """Verify one certificate per interval, instead of one per neighbor."""
+        statuses = self._neighbors.list_statuses()
+        if statuses:
+            neighbor, status = max(statuses, key=lambda item: item[1].committed.anchor.position)
+            if status.committed.anchor.position > self._replica.anchor.position:
+                try:
+                    self._replica.learn(status.committed)
+                except InvalidMessageError as error:
+                    self._neighbors.statuses[neighbor] = None
+                    self._context.log_event("message_rejected", neighbor=neighbor, cause=str(error))
+
+    def _has_caught_up(self) -> bool:
+        """Return whether this site knows as much as a caught-up neighbor, or as a majority."""
+        position, topology = self._replica.anchor.position, self._context.topology
+        for _, status in self._neighbors.list_statuses():
+            if status.is_caught_up and status.committed.anchor.position <= position:
+                return True
+        majority, now = topology.static_view.majority_size, self._context.get_time()
+        if len(topology.advertisements) < majority:
+            return False
+        if now - self._checked_at < MAJORITY_CHECK_INTERVAL_S:
+            return False
+        self._checked_at = now
+        known = [topology.advertisements[site] for site in topology.get_view().reachable]
+        return len(known) >= majority and all(item.boot_position <= position for item in known)
+
+    def _receive_status(self, origin: int, status: NeighborStatus) -> None:
+        context, now = self._context, self._context.get_time()
+        if not status.committed.entries:
+            raise InvalidMessageError("a neighbor's status has no committed record")
+        is_urgent = _get_milestones(status.committed.anchor) != _get_milestones(
+            self._replica.anchor
+        )
+        if is_urgent or not self._replica.is_caught_up:
+            self._replica.learn(status.committed)
+        if origin not in self._neighbors.statuses:
+            return
+        previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
+        self._link_state.compare_digest(origin, status.topology_digest)
+        if status.manifest_serial < context.manifest.serial:
+            self._offer_manifest(origin, now)
+        if (
+            not self._replica.is_caught_up
+            or not previous
+            or previous.version_steps != status.version_steps
+        ):
+            context.request_poll()
+
+    def offer_manifest_to_all(self) -> None:
+        for neighbor, status in self._neighbors.list_statuses():
+            if status.manifest_serial < self._context.manifest.serial:
+                self._manifest_sent_at.pop(neighbor, None)
+                self._offer_manifest(neighbor, self._context.get_time())
+
+    def _offer_manifest(self, neighbor: int, now: float) -> None:
+        if now - self._manifest_sent_at.get(neighbor, float("-inf")) >= ROUTINE_INTERVAL_S:
+            self._manifest_sent_at[neighbor] = now
+            message = ManifestUpdate(self._get_signed_manifest())
+            self._context.network.send_to_neighbors([neighbor], message)
+
+
+def _get_milestones(record: Record) -> tuple[int, ...]:
+    """Return the fields whose changes spread at once instead of at the routine interval."""
+    return record.epoch, record.staged.step, record.published.step

@@ -1,0 +1,1 @@
+"""Publishing versions and answering reads."""

@@ -1,0 +1,1 @@
+"""Holds and moves weights: the cache, files, pushed diffs and fetches."""

@@ -1,0 +1,267 @@
+"""Obtaining weights by hash: from memory, pushed diffs, the disk or another site."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from parallax_walk.adapter.codec import verify_snapshot
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
+from parallax_walk.engine.routing.network import CONTROL_SIZE
+from parallax_walk.engine.weights.cache import CachedWeights, WeightCache, decode_and_verify
+from parallax_walk.engine.weights.diff_inbox import LOST_SITE_TIMEOUT_S, Assembly, DiffInbox
+from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.errors import CorruptDataError, ParallaxError
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+
+STALL_TIMEOUT_S = 2.0
+RETRY_INTERVAL_S = 0.25
+MAX_BASE_COUNT = 2
+# A lower limit on the speed of encoding, used in timeouts.
+ENCODED_BYTES_PER_S = 20e6
+
+# Returns groups of sites that may have the weights. Earlier groups are asked first.
+SourceFinder = Callable[[], Iterable[Iterable[int]]]
+
+
+@dataclass(slots=True)
+class Request:
+    request_id: int
+    source: int
+    weights_hashes: list[bytes]
+    bases: dict[bytes, Weights]
+    priority: int
+    updated_at: float
+    # The sites on the expected paths of the request and of its reply.
+    path_sites: set[int]
+    assembly: Assembly = field(default_factory=Assembly)
+
+
+@dataclass(slots=True)
+class Fetch:
+    """The attempts made for one purpose. It has at most one request or local job at a time."""
+
+    required_at: float
+    request: Request | None = None
+    is_busy: bool = False
+    failed_sources: set[int] = field(default_factory=set)
+    timeout_count: int = 0
+    retry_at: float = float("-inf")
+    # The weights in the last chunk received.
+    incoming_hash: bytes | None = None
+    # The site that the last source has named instead of answering.
+    redirect_site: int | None = None
+    # The weights whose snapshot goes to the disk instead of the memory cache.
+    disk_hash: bytes | None = None
+
+
+class Fetcher:
+    def __init__(
+        self, context: Context, cache: WeightCache, files: WeightFiles, inbox: DiffInbox
+    ) -> None:
+        self._context = context
+        self._cache = cache
+        self._files = files
+        self._inbox = inbox
+        self._fetches: dict[str, Fetch] = {}
+        self._can_create_initial_weights = True
+        context.network.subscribe(WeightsChunk, self._receive_chunk)
+        context.network.subscribe(WeightsMissing, self._receive_missing)
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._fetches)
+
+    def get_stall_timeout_s(self) -> float:
+        """Return how long a transfer of complete weights may wait for its first byte."""
+        size, rate = self._context.snapshot_size, self._context.network.slowest_bytes_per_s
+        return STALL_TIMEOUT_S + size / rate + size / ENCODED_BYTES_PER_S
+
+    def require(
+        self,
+        purpose: str,
+        weights_hash: bytes,
+        find_sources: SourceFinder,
+        priority: int,
+        is_for_disk: bool = False,
+    ) -> CachedWeights | None:
+        """Return the weights if they are in memory, and otherwise work toward that.
+
+        Callers repeat the call in every poll. The hash of one `purpose` may change between calls.
+        With `is_for_disk`, a received snapshot is verified and stored without entering the cache.
+        """
+        lineage = self._inbox.get_lineage(weights_hash)
+        entry = self._cache.get(lineage[-1])
+        if entry is not None:
+            self._fetches.pop(purpose, None)
+            return entry if len(lineage) == 1 else None
+        now = self._context.get_time()
+        fetch = self._fetches.get(purpose) or self._fetches.setdefault(purpose, Fetch(now))
+        fetch.required_at, fetch.disk_hash = now, weights_hash if is_for_disk else None
+        if fetch.is_busy or now < fetch.retry_at or self._is_request_alive(fetch, lineage):
+            return None
+        stored_hash = next((item for item in lineage if item in self._files), None)
+        is_genesis = lineage[-1] == self._context.manifest.genesis.weights_hash
+        if stored_hash is not None:
+            self._files.load(stored_hash, self._start_job(fetch, priority))
+        elif is_genesis and priority < PUBLICATION_PRIORITY and self._can_create_initial_weights:
+            self._context.host.run_compute(
+                self._create_initial_weights, self._start_job(fetch, priority)
+            )
+        else:
+            self._send_request(fetch, lineage, find_sources, priority)
+        return None
+
+    def is_receiving(self, weights_hashes: list[bytes]) -> bool:
+        """Return whether a reply with one of `weights_hashes` is arriving or being decoded."""
+        return any(
+            fetch.incoming_hash in weights_hashes
+            for fetch in self._fetches.values()
+            if fetch.is_busy or (fetch.request and fetch.request.assembly.chunks)
+        )
+
+    def has_failed_source(self, purpose: str) -> bool:
+        return purpose in self._fetches and bool(self._fetches[purpose].failed_sources)
+
+    def poll(self) -> None:
+        if self._fetches:
+            deadline = self._context.get_time() - STALL_TIMEOUT_S
+            self._fetches = {
+                purpose: fetch
+                for purpose, fetch in self._fetches.items()
+                if fetch.required_at > deadline
+            }
+
+    def _is_request_alive(self, fetch: Fetch, lineage: list[bytes]) -> bool:
+        request = fetch.request
+        if request is None:
+            return False
+        reachable = self._context.topology.get_view().reachable
+        if request.source in reachable:
+            # An older version is still a useful base, so a running transfer may finish.
+            if not request.assembly.chunks and set(lineage).isdisjoint(request.weights_hashes):
+                fetch.request = None
+                return False
+            idle_s = self._context.get_time() - request.updated_at
+            if idle_s > LOST_SITE_TIMEOUT_S and not request.path_sites <= reachable:
+                fetch.request = None
+                return False
+            if idle_s < self.get_stall_timeout_s() * 1.5 ** min(fetch.timeout_count, 5):
+                return True
+            fetch.timeout_count += 1
+            self._context.log_event(
+                "fetch_timed_out", source=self._context.get_site_id(request.source)
+            )
+        fetch.failed_sources.add(request.source)
+        fetch.request = None
+        return False
+
+    def _send_request(
+        self, fetch: Fetch, lineage: list[bytes], find_sources: SourceFinder, priority: int
+    ) -> None:
+        context = self._context
+        reachable, size = context.topology.get_view().reachable, context.snapshot_size
+        redirect_sites = [] if fetch.redirect_site is None else [fetch.redirect_site]
+        fetch.redirect_site = None
+        fetch.failed_sources.difference_update(redirect_sites)
+        for group in (redirect_sites, *find_sources()):
+            sources = sorted((reachable & set(group)) - fetch.failed_sources - {context.site})
+            if sources:
+                break
+        else:
+            fetch.failed_sources.clear()
+            fetch.retry_at = context.get_time() + RETRY_INTERVAL_S
+            return
+        source = min(sources, key=lambda site: context.network.get_cost_s(site, size))
+        # A published version is stored as a snapshot, so the source sends its file as it is.
+        base_count = MAX_BASE_COUNT if priority < PUBLICATION_PRIORITY else 0
+        bases = {base.weights_hash: base for base in self._cache.list_newest(base_count)}
+        request_id = context.create_id()
+        paths = (context.network.get_path(source, length) for length in (CONTROL_SIZE, size))
+        path_sites = {site for path in paths for site in path or ()}
+        fetch.request = Request(
+            request_id, source, lineage, bases, priority, context.get_time(), path_sites
+        )
+        context.network.send(source, WeightsRequest(request_id, lineage, list(bases), priority))
+
+    def _find_fetch(self, request_id: int) -> tuple[Fetch, Request] | None:
+        for fetch in self._fetches.values():
+            if fetch.request is not None and fetch.request.request_id == request_id:
+                return fetch, fetch.request
+        return None
+
+    def _receive_missing(self, origin: int, message: WeightsMissing) -> None:
+        if found := self._find_fetch(message.request_id):
+            fetch, _ = found
+            fetch.request, fetch.redirect_site = None, message.redirect_site
+            fetch.failed_sources.add(origin)
+            self._context.request_poll()
+
+    def _receive_chunk(self, origin: int, chunk: WeightsChunk) -> None:
+        if chunk.request_id is None:
+            self._inbox.receive_chunk(origin, chunk)
+            return
+        found = self._find_fetch(chunk.request_id)
+        if found is None:
+            return
+        fetch, request = found
+        request.updated_at, fetch.incoming_hash = self._context.get_time(), chunk.weights_hash
+        request.assembly.add_chunk(chunk)
+        if request.priority < PUBLICATION_PRIORITY:
+            self._inbox.note_progress()
+        if request.assembly.is_complete:
+            fetch.request = None
+            # A source that sent damaged bytes is not asked again. Success ends the fetch.
+            fetch.failed_sources.add(origin)
+            blob = request.assembly.join_chunks()
+            if chunk.weights_hash == fetch.disk_hash:
+                self._store_snapshot(fetch, chunk.weights_hash, blob)
+                return
+            base = request.bases.get(chunk.base_hash or b"")
+            self._context.host.run_compute(
+                lambda: decode_and_verify(blob, base, chunk.weights_hash),
+                self._start_job(fetch, request.priority),
+            )
+
+    def _store_snapshot(self, fetch: Fetch, weights_hash: bytes, blob: bytes) -> None:
+        def finish_verification(result: ParallaxError | None) -> None:
+            self._finish_job(fetch, result)
+            if result is None:
+                self._fetches = {
+                    key: item for key, item in self._fetches.items() if item is not fetch
+                }
+                self._files.save_snapshot(weights_hash, blob)
+
+        fetch.is_busy = True
+        self._context.host.run_compute(
+            lambda: verify_snapshot(blob, weights_hash), finish_verification
+        )
+
+    def _finish_job(self, fetch: Fetch, result: object) -> None:
+        fetch.is_busy = False
+        self._context.request_poll()
+        if isinstance(result, ParallaxError):
+            self._context.log_event("weights_rejected", cause=str(result))
+        else:
+            fetch.failed_sources.clear()
+
+    def _start_job(
+        self, fetch: Fetch, priority: int
+    ) -> Callable[[CachedWeights | ParallaxError], None]:
+        def finish_job(result: CachedWeights | ParallaxError) -> None:
+            self._finish_job(fetch, result)
+            if isinstance(result, CachedWeights):
+                if priority < PUBLICATION_PRIORITY:
+                    self._inbox.note_progress()
+                self._cache.add(result)
+
+        fetch.is_busy = True
+        return finish_job
+
+    def _create_initial_weights(self) -> CachedWeights:
+        manifest = self._context.manifest
+        weights = self._context.host.create_initial_weights(manifest)
+        if weights.weights_hash != manifest.genesis.weights_hash:
+            self._can_create_initial_weights = False
+            raise CorruptDataError("the current settings do not reproduce the genesis weights")
+        return CachedWeights(weights)

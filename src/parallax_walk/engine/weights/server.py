@@ -1,0 +1,191 @@
+"""Answering other sites' requests for weights."""
+
+from dataclasses import dataclass
+
+from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import WeightsMissing, WeightsRequest
+from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
+from parallax_walk.engine.weights.diff_inbox import DiffInbox
+from parallax_walk.engine.weights.fetcher import Fetcher
+from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+
+# A request can overtake the proposal that announces its weights.
+MIN_WAIT_S = 0.15
+MAX_WAIT_S = 1.8
+MAX_WAITING_REQUEST_COUNT = 64
+# A redirect costs a round trip, so it replaces only a wait that is longer than this.
+MIN_REDIRECT_WAIT_S = 0.1
+MIN_REDIRECT_UPLINK_RATIO = 2.0
+# Sites with many links get a version first, and also relay the control messages of a recovery.
+# They limit their concurrent uploads of it, but refuse only sites that have other neighbors to ask.
+MIN_VERSION_UPLOAD_LIMIT, LINKS_PER_VERSION_UPLOAD = 2, 5
+MIN_REFUSED_LINK_COUNT = 3
+
+
+@dataclass(slots=True)
+class Upload:
+    """A reply to a site with a faster uplink. `ends_at` is an estimate from the declared rate."""
+
+    destination: int
+    weights_hash: bytes
+    priority: int
+    ends_at: float
+
+
+class WeightServer:
+    def __init__(
+        self,
+        context: Context,
+        cache: WeightCache,
+        files: WeightFiles,
+        inbox: DiffInbox,
+        fetcher: Fetcher,
+    ) -> None:
+        self._context = context
+        self._cache = cache
+        self._files = files
+        self._inbox = inbox
+        self._fetcher = fetcher
+        self._upload: Upload | None = None
+        # The estimated end time of each upload of a version.
+        self._version_end_times: list[float] = []
+        self._waiting: list[tuple[int, WeightsRequest, float]] = []
+        context.network.subscribe(WeightsRequest, self._receive_request)
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._waiting)
+
+    def poll(self) -> None:
+        if self._waiting:
+            self._waiting = [item for item in self._waiting if not self._try_answer(*item)]
+
+    def _receive_request(self, origin: int, request: WeightsRequest) -> None:
+        if request.priority >= PUBLICATION_PRIORITY and not self._admit_version_upload(origin):
+            self._context.network.send(origin, WeightsMissing(request.request_id))
+        elif len(self._waiting) < MAX_WAITING_REQUEST_COUNT:
+            self._waiting.append((origin, request, self._context.get_time()))
+            self._context.request_poll()
+
+    def _try_answer(self, origin: int, request: WeightsRequest, received_at: float) -> bool:
+        for weights_hash in request.weights_hashes:
+            if entry := self._cache.get(weights_hash):
+                self._answer_from_memory(origin, request, entry)
+                return True
+        for weights_hash in request.weights_hashes:
+            if weights_hash in self._files:
+                self._answer_from_disk(origin, request, weights_hash)
+                return True
+        waited_s = self._context.get_time() - received_at
+        # The reply has begun, so its source is not waiting for `origin`.
+        if (
+            request.priority < PUBLICATION_PRIORITY
+            and waited_s < self._fetcher.get_stall_timeout_s()
+            and self._fetcher.is_receiving(request.weights_hashes)
+        ):
+            return False
+        # A diff is of no use without its base, for which this site may be asking `origin`.
+        is_coming = any(
+            self._inbox.get_lineage(item)[-1] in self._cache for item in request.weights_hashes
+        )
+        if waited_s < (MAX_WAIT_S if is_coming else MIN_WAIT_S):
+            return False
+        self._context.network.send(origin, WeightsMissing(request.request_id))
+        return True
+
+    def _admit_version_upload(self, origin: int) -> bool:
+        """Count an upload of a version to `origin`, or return False if the limit is reached."""
+        context, now = self._context, self._context.get_time()
+        view = context.topology.get_view()
+        if origin not in view.reachable or len(view.edges[origin]) < MIN_REFUSED_LINK_COUNT:
+            return True
+        end_times = self._version_end_times = [
+            item for item in self._version_end_times if item > now
+        ]
+        link_count = len(view.edges[context.site])
+        if len(end_times) >= max(MIN_VERSION_UPLOAD_LIMIT, link_count // LINKS_PER_VERSION_UPLOAD):
+            return False
+        end_times.append(now + context.network.get_cost_s(origin, context.snapshot_size))
+        return True
+
+    def _answer_from_memory(
+        self, origin: int, request: WeightsRequest, entry: CachedWeights
+    ) -> None:
+        weights_hash = entry.weights.weights_hash
+        if entry.diff is not None and entry.base_hash in request.base_hashes:
+            self._send_blob(origin, request, weights_hash, entry.base_hash, entry.diff)
+            return
+        base = next(filter(None, map(self._cache.get, request.base_hashes)), None)
+        base_hash = base.weights.weights_hash if base else None
+        self._context.host.run_compute(
+            lambda: encode_weights(entry.weights, base.weights) if base else entry.get_snapshot(),
+            lambda blob: self._send_blob(origin, request, weights_hash, base_hash, blob),
+        )
+
+    def _answer_from_disk(self, origin: int, request: WeightsRequest, weights_hash: bytes) -> None:
+        def send_snapshot(blob: bytes | ParallaxError) -> None:
+            self._send_blob(origin, request, weights_hash, None, blob)
+
+        def finish_load(result: CachedWeights | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                send_snapshot(result)
+            else:
+                self._answer_from_memory(origin, request, result)
+
+        if self._files.has_snapshot(weights_hash):
+            self._files.read_snapshot(weights_hash, send_snapshot)
+        else:
+            self._files.load(weights_hash, finish_load)
+
+    def _send_blob(
+        self,
+        origin: int,
+        request: WeightsRequest,
+        weights_hash: bytes,
+        base_hash: bytes | None,
+        blob: bytes | ParallaxError,
+    ) -> None:
+        network = self._context.network
+        if isinstance(blob, ParallaxError) or not blob:
+            network.send(origin, WeightsMissing(request.request_id))
+            return
+        if (site := self._find_redirect_site(origin, request, weights_hash)) is not None:
+            network.send(origin, WeightsMissing(request.request_id, site))
+            return
+        self._record_upload(origin, request, weights_hash, len(blob))
+        tree = network.plan_multicast({origin: request.priority}, len(blob))
+        chunks = network.split_blob(tree, blob, weights_hash, base_hash, request.request_id)
+        network.send_on_tree(tree, None, chunks)
+
+    def _find_redirect_site(
+        self, origin: int, request: WeightsRequest, weights_hash: bytes
+    ) -> int | None:
+        """Return the recipient of an upload of `weights_hash` that `request` would wait for."""
+        upload = self._upload
+        if (
+            upload is not None
+            and upload.weights_hash == weights_hash
+            and upload.destination != origin
+            and upload.priority <= request.priority < PUBLICATION_PRIORITY
+            and upload.ends_at - self._context.get_time() > MIN_REDIRECT_WAIT_S
+            and upload.destination in self._context.topology.get_view().reachable
+        ):
+            return upload.destination
+        return None
+
+    def _record_upload(
+        self, origin: int, request: WeightsRequest, weights_hash: bytes, size: int
+    ) -> None:
+        context = self._context
+        uplinks = context.topology.static_view.uplink_bytes_per_s
+        rate = uplinks[context.site]
+        if (
+            request.priority < PUBLICATION_PRIORITY
+            and uplinks[origin] >= MIN_REDIRECT_UPLINK_RATIO * rate
+        ):
+            self._upload = Upload(
+                origin, weights_hash, request.priority, context.get_time() + size / rate
+            )

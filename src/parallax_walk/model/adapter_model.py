@@ -1,0 +1,86 @@
+"""A base model with its tokenizer and a LoRA adapter whose factors share one flat tensor."""
+
+import warnings
+
+import torch
+
+from parallax_walk.adapter.weights import IntegerArray, split_tensors
+from parallax_walk.config.model import ModelSpec
+from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.lora import attach_lora, list_lora_factors
+from parallax_walk.model.pretrained import load_pretrained_model
+from parallax_walk.model.tiny import create_seeded_llama
+from parallax_walk.model.tokenizer import ByteTokenizer, Tokenizer
+
+# The context length of a model whose configuration states none.
+_DEFAULT_CONTEXT_LENGTH = 2048
+
+
+class AdapterModel:
+    """`module` is the transformers model with PEFT's layers in it. `factors` follow `spec.tensors`.
+
+    The factors are float32 views of `flat_weights`, whatever the type of the base model.
+    """
+
+    def __init__(self, spec: ModelSpec, config: WorkerConfig) -> None:
+        self.spec = spec
+        self.device = select_device(config.device)
+        if config.thread_count is not None or spec.tiny is not None:
+            torch.set_num_threads(config.thread_count or 1)
+        self.tokenizer: Tokenizer
+        if spec.tiny is not None:
+            base_model = create_seeded_llama(spec.tiny, spec.seed, spec.dtype)
+            self.tokenizer = ByteTokenizer()
+        else:
+            base_model, self.tokenizer = load_pretrained_model(spec, config.model_directory)
+        text_config = base_model.config.get_text_config()
+        self.context_length: int = (
+            getattr(text_config, "max_position_embeddings", None) or _DEFAULT_CONTEXT_LENGTH
+        )
+        # Evaluation mode disables dropout, so that a visit is a function of its inputs.
+        self.peft_model = attach_lora(base_model, spec).to(self.device).eval()
+        self.module = self.peft_model.get_base_model()
+        factors = list_lora_factors(self.peft_model)
+        _check_layout(factors, spec)
+        self.flat_weights = torch.zeros(spec.parameter_count, device=self.device)
+        self.factors = [factors[tensor.name] for tensor in spec.tensors]
+        for tensor, view in split_tensors(self.flat_weights, spec):
+            factors[tensor.name].data = view
+
+    def load_values(self, values: IntegerArray, grid_step: float) -> torch.Tensor:
+        """Set the adapter's weights, and return `values` as a tensor on the device."""
+        with warnings.catch_warnings(action="ignore", category=UserWarning):
+            # torch warns about read-only arrays, but this one is only read.
+            integers = torch.from_numpy(values).to(self.device)
+        self.flat_weights.copy_(integers).mul_(grid_step)
+        return integers
+
+    def clear_gradients(self) -> None:
+        for factor in self.factors:
+            factor.grad = None
+
+
+def select_device(name: str) -> torch.device:
+    if name == "auto":
+        name = "cuda" if torch.cuda.is_available() else "cpu"
+    try:
+        device = torch.device(name)
+    except RuntimeError:
+        raise ConfigurationError(f"worker.device {name!r} is not auto, cpu or cuda:N") from None
+    if device.type == "cuda" and (device.index or 0) >= torch.cuda.device_count():
+        raise ConfigurationError(
+            f"worker.device is {name}, but torch finds {torch.cuda.device_count()} CUDA devices"
+        )
+    return device
+
+
+def _check_layout(factors: dict[str, torch.nn.Parameter], spec: ModelSpec) -> None:
+    actual = {name: tuple(factor.shape) for name, factor in factors.items()}
+    expected = {tensor.name: tensor.shape for tensor in spec.tensors}
+    for name in sorted(actual.keys() | expected.keys()):
+        if actual.get(name) != expected.get(name):
+            raise ConfigurationError(
+                f"adapter tensor {name} has shape {actual.get(name)} in this site's model, "
+                f"and {expected.get(name)} in the manifest"
+            )

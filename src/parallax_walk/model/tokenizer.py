@@ -1,0 +1,45 @@
+"""The tokenizer interface, and the byte-level tokenizer of the built-in model."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from parallax_walk.model.chat import ChatMessage
+
+
+class Tokenizer(Protocol):
+    # The tokens before and after a note, and the tokens that end a completion.
+    start_tokens: list[int]
+    end_tokens: list[int]
+    stop_tokens: frozenset[int]
+
+    def encode_text(self, text: str) -> list[int]:
+        """Return the tokens of `text`, in which nothing is interpreted as a special token."""
+
+    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]: ...
+
+    def decode_tokens(self, tokens: Sequence[int]) -> str: ...
+
+
+def join_messages(messages: Sequence[ChatMessage]) -> str:
+    """Return the prompt for a model without a chat template, which continues the last message."""
+    return "\n".join(message.content for message in messages)
+
+
+class ByteTokenizer:
+    """One token per UTF-8 byte, and two more for the start and the end of a note."""
+
+    VOCABULARY_SIZE = 258
+
+    def __init__(self) -> None:
+        self.start_tokens = [256]
+        self.end_tokens = [257]
+        self.stop_tokens = frozenset(self.start_tokens + self.end_tokens)
+
+    def encode_text(self, text: str) -> list[int]:
+        return list(text.encode(errors="replace"))
+
+    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
+        return self.start_tokens + self.encode_text(join_messages(messages))
+
+    def decode_tokens(self, tokens: Sequence[int]) -> str:
+        return bytes(token for token in tokens if token < 256).decode(errors="replace")

@@ -1,0 +1,121 @@
+"""Checks a run's history and ledger against promises P1 to P5."""
+
+import bisect
+import itertools
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.testbed.checks.history import History, Read
+from parallax_walk.testbed.checks.ledger import MergedLedger
+from parallax_walk.testbed.checks.visit_gaps import measure_gaps
+from parallax_walk.testbed.scenario import Scenario
+from parallax_walk.walk.bounds import get_max_gap_hops, get_max_gap_updates
+
+
+def find_violations(
+    scenario: Scenario, manifest: Manifest, history: History, ledger: MergedLedger
+) -> list[str]:
+    records = [row.record for row in ledger.rows]
+    violations = [f"P4: two disks hold different records in slot {slot}" for slot in ledger.forks]
+    violations += check_chain(manifest.genesis, records)
+    violations += check_saves(manifest, history, records)
+    violations += check_reads(history.reads, [manifest.genesis, *records])
+    if manifest.walk.policy == "sweep":
+        violations += check_visit_gaps(scenario, history, records)
+    violations += [
+        f"crash: node {event['site']} exited with code {event['exit_code']} at {event['t']:.1f} s"
+        for event in history.select_events("node_crashed")
+    ]
+    if not history.saves:
+        violations.append("progress: no update was saved")
+    return violations
+
+
+def check_chain(genesis: Record, records: Sequence[Record]) -> Iterator[str]:
+    for parent, record in itertools.pairwise([genesis, *records]):
+        slot = record.slot
+        if slot != parent.slot + 1:
+            yield f"P2: no disk holds slots {parent.slot + 1} to {slot - 1}"
+            continue
+        if record.parent_hash != parent.hash:
+            yield f"P4: slot {slot} does not extend slot {parent.slot}"
+        if record.kind == Kind.RECOVER:
+            continue
+        if record.epoch != parent.epoch + (record.kind == Kind.REGENERATE):
+            yield f"P1: {record.kind} slot {slot} has epoch {record.epoch} after {parent.epoch}"
+        changes_weights = record.kind in (Kind.UPDATE, Kind.ROLLBACK)
+        if record.step != parent.step + changes_weights:
+            yield f"P2: {record.kind} slot {slot} has step {record.step} after {parent.step}"
+        if not changes_weights and record.weights_hash != parent.weights_hash:
+            yield f"P2: {record.kind} slot {slot} changes the weights"
+        holder = parent.next_holder
+        if record.kind == Kind.UPDATE and (holder is None or holder.site != record.author):
+            yield f"P1: the author of slot {slot} was not the holder"
+        if record.published != parent.published and record.published.step <= parent.published.step:
+            yield f"P3: slot {slot} publishes step {record.published.step} after a newer version"
+    visits = Counter(
+        (record.author, record.visit.data_position)
+        for record in records
+        if record.kind == Kind.UPDATE and record.visit
+    )
+    for (author, position), count in visits.items():
+        if count > 1:
+            yield f"P2: data position {position} of site index {author} is applied {count} times"
+
+
+def check_saves(manifest: Manifest, history: History, records: Sequence[Record]) -> Iterator[str]:
+    updates = {record.step: record for record in records if record.kind == Kind.UPDATE}
+    for step, count in Counter(save.step for save in history.saves).items():
+        if count > 1:
+            yield f"P1: step {step} was saved {count} times"
+    for save in history.saves:
+        record = updates.get(save.step)
+        if record is None or (save.author, save.epoch, save.weights_hash) != (
+            manifest.sites[record.author].site_id,
+            record.epoch,
+            record.weights_hash.hex(),
+        ):
+            yield f"P2: step {save.step} of {save.author}, saved by {save.site}, is lost"
+
+
+def check_reads(reads: Sequence[Read], records: Sequence[Record]) -> Iterator[str]:
+    """`reads` is in order of completion."""
+    published = {(r.published.step, r.published.weights_hash.hex()) for r in records}
+    published &= {(record.step, record.weights_hash.hex()) for record in records}
+    newest_by_reader: dict[int, int] = {}
+    end_times: list[float] = []
+    newest_steps = [0]
+    for read in reads:
+        if read.step is None:
+            continue
+        prefix = f"P3: at {read.t:.3f} s reader {read.reader} got step {read.step} from {read.site}"
+        if (read.step, read.weights_hash) not in published:
+            yield f"{prefix}, which is not a published version in the ledger"
+        if read.step < (previous_step := newest_by_reader.get(read.reader, 0)):
+            yield f"{prefix} after step {previous_step}"
+        elif read.min_step is not None and read.step < read.min_step:
+            yield f"{prefix} with min_step {read.min_step}"
+        elif read.min_step is None:
+            # A stock client is anonymous, so it must see whatever any client saw before.
+            visible_step = newest_steps[bisect.bisect_left(end_times, read.start)]
+            if read.step < visible_step:
+                yield f"{prefix} after another reader got step {visible_step}"
+        newest_by_reader[read.reader] = max(previous_step, read.step)
+        end_times.append(read.t)
+        newest_steps.append(max(newest_steps[-1], read.step))
+
+
+def check_visit_gaps(
+    scenario: Scenario, history: History, records: Sequence[Record]
+) -> Iterator[str]:
+    site_count = len(scenario.sites)
+    max_updates = get_max_gap_updates(site_count)
+    max_hops = get_max_gap_hops(site_count, max((save.hops for save in history.saves), default=1))
+    for gap in measure_gaps(scenario, history, records):
+        if gap.stayed_reachable and (gap.updates > max_updates or gap.hops > max_hops):
+            yield (
+                f"P5: {gap.site} waited {gap.updates} updates and {gap.hops} hops; "
+                f"the bounds are {max_updates} and {max_hops}"
+            )

@@ -1,0 +1,52 @@
+"""Turns a scenario into an enrolled consortium and one `node.toml` per site."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from parallax_walk.admin.bootstrap import create_local_consortium
+from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
+from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.spec import create_tiny_model_spec, create_tiny_training_settings
+from parallax_walk.testbed.scenario import MAX_SITE_COUNT, Scenario
+
+SCENARIO_FILE_NAME = "scenario.json"
+# Never dialed: every node.toml overrides the address of each neighbor.
+ADVERTISED_ADDRESS = "127.0.0.1:17400"
+
+
+def create_walk_settings(scenario: Scenario, overrides: Mapping[str, Any]) -> WalkSettings:
+    values = {
+        "publish_interval_s": scenario.publish_interval_s,
+        "start_site_count": len(scenario.sites),
+        "visit_deadline_s": max(WalkSettings().visit_deadline_s, 10 * scenario.train_ms / 1000),
+        **overrides,
+    }
+    try:
+        return msgspec.convert(values, WalkSettings, strict=False)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(f"invalid walk setting: {error}") from error
+
+
+def enrol_sites(scenario: Scenario, directory: Path, walk: WalkSettings) -> Manifest:
+    indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+    sites = [Site(s.id, s.region, (), ADVERTISED_ADDRESS, s.uplink_mbit_s) for s in scenario.sites]
+    links = [Link(indexes[x.a], indexes[x.b], x.mbit_s, x.rtt_ms) for x in scenario.links]
+    model = create_tiny_model_spec(scenario.adapter_mb)
+    training = create_tiny_training_settings(scenario.adapter_mb, scenario.train_ms / 1000)
+    manifest = create_local_consortium(directory, sites, links, model, training, walk)
+    (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.encode(scenario))
+    return manifest
+
+
+def create_notes_config(scenario: Scenario, site_index: int, marker: str | None) -> NotesConfig:
+    synthetic = SyntheticNotesConfig(
+        seed=scenario.seed * MAX_SITE_COUNT + site_index,
+        note_count=scenario.sites[site_index].note_count,
+        skew_alpha=scenario.data_skew_alpha,
+        marker=marker,
+    )
+    return NotesConfig(synthetic=synthetic)

@@ -1,0 +1,1 @@
+"""Faults for clusters of real node processes."""

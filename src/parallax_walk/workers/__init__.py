@@ -1,0 +1,1 @@
+"""Worker processes: channels, shared memory and the fork server."""

@@ -1,0 +1,166 @@
+"""The node's interface to its inference worker. This module does not import torch."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import AsyncGenerator
+from typing import NamedTuple
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.model import ModelSpec
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
+from parallax_walk.inference.types import GenerationChunk, GenerationRequest
+from parallax_walk.workers.connection import WorkerConnection, ignore_exception
+from parallax_walk.workers.messages import (
+    Cancel,
+    Failed,
+    Generate,
+    Generated,
+    LoadVersion,
+    Message,
+    Readiness,
+    VersionLoaded,
+)
+
+# A forked worker is released this long after its last request.
+IDLE_TIMEOUT_S = 20.0
+# A loaded worker that has requests and sends nothing for this long is killed.
+PROGRESS_TIMEOUT_S = 300.0
+
+
+class _Stream(NamedTuple):
+    weights_hash: bytes
+    queue: asyncio.Queue[GenerationChunk | ParallaxError]
+
+
+class _Session:
+    """One worker process with the versions that it holds and the requests that it serves."""
+
+    def __init__(self, config: NodeConfig, model: ModelSpec) -> None:
+        self.error: str | None = None
+        self.streams: dict[int, _Stream] = {}
+        self.connection = WorkerConnection(
+            config, model, "inference", self._handle_message, self._handle_failure
+        )
+        self._loaded_hashes: set[bytes] = set()
+        self._load_lock = asyncio.Lock()
+        self._load_finished = asyncio.Event()
+        self._progress_time = time.monotonic()
+        self._watchdog: asyncio.TimerHandle | None = None
+
+    async def load_version(self, weights: Weights) -> None:
+        if len(self.streams) == 1:
+            self._progress_time = time.monotonic()
+        if weights.weights_hash not in self._loaded_hashes:
+            # The transfer outlives a cancellation, because it occupies the shared memory.
+            task = asyncio.create_task(self._transfer_version(weights))
+            task.add_done_callback(ignore_exception)
+            await asyncio.shield(task)
+
+    async def _transfer_version(self, weights: Weights) -> None:
+        async with self._load_lock:
+            if weights.weights_hash in self._loaded_hashes:
+                return
+            shared = await asyncio.to_thread(
+                self.connection.buffer.write_values, weights.values, weights.grid_step
+            )
+            if self.error is None:
+                self._loaded_hashes &= {stream.weights_hash for stream in self.streams.values()}
+                self._load_finished.clear()
+                self.connection.send(LoadVersion(shared, list(self._loaded_hashes)))
+                await self._load_finished.wait()
+                self._loaded_hashes.add(weights.weights_hash)
+
+    def _handle_message(self, message: Message) -> None:
+        self._progress_time = time.monotonic()
+        if isinstance(message, Readiness):
+            self._check_progress()
+        elif isinstance(message, VersionLoaded):
+            self._load_finished.set()
+        elif isinstance(message, Generated):
+            for request_id, chunk in message.chunks:
+                if request_id in self.streams:
+                    self.streams[request_id].queue.put_nowait(chunk)
+        elif isinstance(message, Failed) and message.request_id in self.streams:
+            error_type = ConfigurationError if message.is_invalid_request else WorkerError
+            self.streams[message.request_id].queue.put_nowait(error_type(message.error))
+
+    def _check_progress(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._watchdog = loop.call_later(PROGRESS_TIMEOUT_S / 2, self._check_progress)
+        if self.streams and time.monotonic() - self._progress_time > PROGRESS_TIMEOUT_S:
+            self.connection.fail(f"the inference worker sent nothing for {PROGRESS_TIMEOUT_S} s")
+
+    def _handle_failure(self, error: str) -> None:
+        self.error = error
+        self._load_finished.set()
+        if self._watchdog is not None:
+            self._watchdog.cancel()
+        for stream in self.streams.values():
+            stream.queue.put_nowait(WorkerError(error))
+
+
+class InferenceClient:
+    """Starts a worker at the first request, and again after a failure or release."""
+
+    def __init__(self, config: NodeConfig, model: ModelSpec) -> None:
+        self._config = config
+        self._model = model
+        self._session: _Session | None = None
+        self._request_ids = itertools.count(1)
+        self._release_timer: asyncio.TimerHandle | None = None
+        self._is_closed = False
+
+    async def generate(
+        self, weights: Weights, request: GenerationRequest
+    ) -> AsyncGenerator[GenerationChunk, None]:
+        """Yield a completion computed wholly from `weights`. Closing the iterator cancels it.
+
+        Raises ConfigurationError for an invalid request, and WorkerError if the worker fails.
+        """
+        if self._is_closed:
+            raise WorkerError("the inference client is closed")
+        if self._session is None or self._session.error is not None:
+            self._session = _Session(self._config, self._model)
+        session, request_id = self._session, next(self._request_ids)
+        stream = session.streams[request_id] = _Stream(weights.weights_hash, asyncio.Queue())
+        is_finished = False
+        try:
+            await session.load_version(weights)
+            try:
+                session.connection.send(Generate(request_id, weights.weights_hash, request))
+            except (OverflowError, UnicodeEncodeError):
+                raise ConfigurationError(
+                    "the request has an integer beyond 64 bits, or text that is not valid Unicode"
+                ) from None
+            while not is_finished:
+                item = await stream.queue.get()
+                if isinstance(item, ParallaxError):
+                    raise item
+                is_finished = item.finish_reason is not None
+                yield item
+        finally:
+            del session.streams[request_id]
+            if not is_finished:
+                session.connection.send(Cancel(request_id))
+            self._schedule_release()
+
+    async def close(self) -> None:
+        self._is_closed = True
+        if self._release_timer is not None:
+            self._release_timer.cancel()
+        if self._session is not None:
+            self._session.connection.fail("the inference client is closed")
+
+    def _schedule_release(self) -> None:
+        if self._release_timer is not None:
+            self._release_timer.cancel()
+        if self._config.worker.fork_server_socket is not None and not self._is_closed:
+            loop = asyncio.get_running_loop()
+            self._release_timer = loop.call_later(IDLE_TIMEOUT_S, self._release_worker)
+
+    def _release_worker(self) -> None:
+        if self._session is not None and not self._session.streams:
+            self._session.connection.fail("the inference worker was released")
+            self._session = None

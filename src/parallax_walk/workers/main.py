@@ -1,0 +1,78 @@
+"""The entry point of a worker process. A spawned worker's standard input is its connection."""
+
+import ctypes
+import os
+import signal
+import socket
+
+from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.workers.channel import WorkerChannel, describe_exception
+from parallax_walk.workers.inference_worker import InferenceWorker
+from parallax_walk.workers.messages import (
+    Hello,
+    Readiness,
+    Started,
+    WeightBuffer,
+    get_pid_namespace,
+)
+from parallax_walk.workers.trainer_worker import TrainerWorker
+
+_INFERENCE_NICENESS = 10
+_PR_SET_PDEATHSIG = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) -> None:
+    """Serve one node until it closes `connection`, which raises SystemExit."""
+    _configure_process()
+    _, descriptors, _, _ = socket.recv_fds(connection, 1, 1)
+    channel = WorkerChannel(connection)
+    hello = channel.receive()
+    assert isinstance(hello, Hello)
+    channel.send(Started(os.getpid(), get_pid_namespace()))
+    try:
+        if hello.role == "inference":
+            os.nice(_INFERENCE_NICENESS)
+        model = _get_model(hello, preloaded)
+        buffer = WeightBuffer(descriptors[0], hello.model.parameter_count)
+        worker_type = TrainerWorker if hello.role == "trainer" else InferenceWorker
+        worker = worker_type(channel, buffer, model, hello)
+        channel.send(Readiness(None))
+        worker.serve_requests()
+    except Exception as error:
+        channel.send(Readiness(describe_exception(error)))
+        # The node needs this process to exist until it has read the error.
+        while True:
+            channel.receive()
+
+
+def _get_model(hello: Hello, preloaded: AdapterModel | None) -> AdapterModel:
+    if preloaded is None:
+        try:
+            return AdapterModel(hello.model, hello.worker)
+        except ParallaxError:
+            raise
+        except Exception as error:
+            # No note has been read yet, so the library's message is safe to report.
+            raise ConfigurationError(f"cannot load model {hello.model.name}: {error}") from None
+    if preloaded.spec != hello.model:
+        raise ConfigurationError(
+            f"the fork server at {hello.worker.fork_server_socket} has loaded another model; "
+            "restart `parallax worker` with this site's manifest"
+        )
+    return preloaded
+
+
+def _configure_process() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    libc = ctypes.CDLL(None)
+    libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    # By default glibc unmaps large freed blocks, and every step would fault its activations in.
+    libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    libc.mallopt(_M_TRIM_THRESHOLD, 1 << 30)
+
+
+if __name__ == "__main__":
+    serve_connection(socket.socket(fileno=0), None)

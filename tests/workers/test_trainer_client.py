@@ -1,0 +1,194 @@
+import asyncio
+import subprocess
+import sys
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.errors import WorkerError
+from parallax_walk.training.replay import evaluate_loss, replay_visit
+from parallax_walk.workers import trainer_client
+from tests.workers.worker_setup import (
+    INITIAL_WEIGHTS,
+    MODEL,
+    NOTES,
+    SETTINGS,
+    TIMEOUT_S,
+    ForkServer,
+    start_trainer,
+    wait_until,
+)
+
+
+@pytest.fixture(autouse=True)
+def keep_idle_workers(monkeypatch):
+    monkeypatch.setattr(trainer_client, "IDLE_TIMEOUT_S", TIMEOUT_S)
+
+
+async def train_and_replay(trainer, weights, settings=SETTINGS, step=0, deadline_s=TIMEOUT_S):
+    result = await trainer.train(weights, settings, step, 4 * step, deadline_s)
+    expected = replay_visit(
+        weights, MODEL, settings, NOTES, step, 4 * step, result.visit.step_count
+    )
+    assert result.weights == expected != weights
+    assert decode_weights(result.diff, weights) == expected
+    return result
+
+
+def test_clients_do_not_import_torch():
+    modules = ("trainer_client", "inference_client", "model_spec", "fork_server")
+    imports = "".join(f"import parallax_walk.training.{module}\n" for module in modules)
+    subprocess.run(
+        [sys.executable, "-c", f"{imports}import sys; assert 'torch' not in sys.modules"],
+        check=True,
+    )
+
+
+@pytest.mark.parametrize("is_forked", [True, False])
+def test_visits_learn_and_replay_bit_for_bit(fork_server, is_forked):
+    config = fork_server.create_config() if is_forked else NodeConfig("site", NOTES)
+    settings = replace(SETTINGS, warmup_steps=3, decay_steps=20)
+
+    async def run():
+        async with start_trainer(config) as trainer:
+            weights = INITIAL_WEIGHTS
+            for step in range(9):
+                if step % 3:
+                    # Every other preparation is for a position that is not the next one.
+                    trainer.prepare(settings, 4 * step + step % 3 - 1)
+                    await asyncio.sleep(0.05)
+                result = await train_and_replay(trainer, weights, settings, step)
+                weights = result.weights
+            return result
+
+    result = asyncio.run(run())
+    initial_loss = evaluate_loss(INITIAL_WEIGHTS, MODEL, SETTINGS, NOTES)
+    assert evaluate_loss(result.weights, MODEL, SETTINGS, NOTES) < 0.8 * initial_loss
+    assert result.visit.held_out_loss < 0.9 * initial_loss
+    assert result.visit.step_count == result.visit.planned_step_count == 4
+
+
+def test_deadline_returns_the_completed_steps(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config(min_visit_s=8.0)) as trainer:
+            visit = (await train_and_replay(trainer, INITIAL_WEIGHTS, deadline_s=3.9)).visit
+            assert (visit.step_count, visit.planned_step_count) == (1, 4)
+            assert visit.train_s >= 2.0
+            with pytest.raises(WorkerError, match="before the first step"):
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 0.1)
+
+    asyncio.run(run())
+
+
+def test_visit_after_a_cancellation_is_correct(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config(min_visit_s=0.1)) as trainer:
+            other = Weights(INITIAL_WEIGHTS.values + 1, INITIAL_WEIGHTS.grid_step)
+            for delay_s in (None, 0, 0.001, 0.02, 0.09, 0.1):
+                task = asyncio.create_task(trainer.train(other, SETTINGS, 5, 99, TIMEOUT_S))
+                if delay_s is not None:
+                    await asyncio.sleep(delay_s)
+                task.cancel()
+                await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("fault", ["kill", "suspend"])
+def test_dead_or_hung_worker_fails_the_visit_and_is_replaced(fork_server, monkeypatch, fault):
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            await fork_server.wait_for_worker_count(0)
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            (worker,) = fork_server.list_workers()
+            getattr(worker, fault)()
+            with monkeypatch.context() as patch, pytest.raises(WorkerError):
+                patch.setattr(trainer_client, "DEADLINE_GRACE_S", 0.1)
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, 0.2)
+            assert not trainer.is_ready and trainer.error
+            await wait_until(lambda: trainer.is_ready and not worker.is_running())
+            assert trainer.error is None
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
+def test_diverged_visit_is_refused_and_the_worker_survives(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            diverged = replace(SETTINGS, learning_rate=1e30)
+            with pytest.raises(WorkerError, match=r"not finite|nan"):
+                await trainer.train(Weights(INITIAL_WEIGHTS.values + 1, 1e30), diverged, 0, 0, 99)
+            assert trainer.is_ready
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
+def test_worker_out_of_memory_fails_the_visit_and_is_replaced(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            await fork_server.wait_for_worker_count(0)
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            (worker,) = fork_server.list_workers()
+            limit = worker.memory_info().vms + (64 << 20)
+            worker.rlimit(psutil.RLIMIT_AS, (limit, limit))
+            oversized = replace(SETTINGS, batch_size=1024, sequence_length=512)
+            with pytest.raises(WorkerError, match="out of memory"):
+                await trainer.train(INITIAL_WEIGHTS, oversized, 0, 0, TIMEOUT_S)
+            await wait_until(lambda: trainer.is_ready and not worker.is_running())
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    asyncio.run(run())
+
+
+def test_idle_trainer_releases_its_forked_worker_and_stays_ready(fork_server, monkeypatch):
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+            await fork_server.wait_for_worker_count(0)
+            assert trainer.is_ready
+            await train_and_replay(trainer, INITIAL_WEIGHTS)
+
+    monkeypatch.setattr(trainer_client, "IDLE_TIMEOUT_S", 0.05)
+    asyncio.run(run())
+
+
+def test_fork_server_with_another_model_is_refused(fork_server):
+    async def run():
+        async with start_trainer(fork_server.create_config(), replace(MODEL, seed=7)) as trainer:
+            assert not trainer.is_ready and "another model" in trainer.error
+
+    asyncio.run(run())
+
+
+def test_trainer_waits_for_its_fork_server_and_workers_die_with_it(tmp_path):
+    socket_path = tmp_path / "late.sock"
+    config = NodeConfig("site", NOTES, worker=WorkerConfig(fork_server_socket=str(socket_path)))
+
+    def has_exited(process):
+        try:
+            return process.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    async def run():
+        async with start_trainer(config) as trainer:
+            assert not trainer.is_ready and str(socket_path) in trainer.error
+            server = ForkServer(socket_path)
+            try:
+                assert socket_path.stat().st_mode & 0o077 == 0
+                await wait_until(lambda: trainer.is_ready)
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
+                workers = server.list_workers()
+                server.process.kill()
+                await wait_until(lambda: not trainer.is_ready and all(map(has_exited, workers)))
+            finally:
+                server.stop()
+
+    asyncio.run(run())
