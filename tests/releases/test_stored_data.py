@@ -1,0 +1,117 @@
+"""What releases 0.1.0 and 0.2.0 stored must open whole. Never regenerate the fixtures."""
+
+import asyncio
+import json
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.admin.authority import Authority
+from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.notes.store import NoteStore
+from parallax_walk.storage import layout
+from parallax_walk.storage.ledger_reader import read_ledger, read_manifests
+from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
+from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
+from parallax_walk.testbed.scenario import Scenario
+from parallax_walk.training.privacy.budget import PrivacyBudget
+from tests.admin.consortia import run_command
+from tests.admin.test_live_operations import OperatedCluster
+
+
+class StoredCluster(OperatedCluster):
+    def __init__(self, directory):
+        super().__init__(directory)
+        scenario = msgspec.json.decode((directory / SCENARIO_FILE_NAME).read_bytes(), type=Scenario)
+        options = ClusterOptions(
+            is_enrolled=True,
+            edit_config=lambda config: replace(config, notes=NotesConfig(directory="notes")),
+        )
+        LocalCluster.__init__(self, scenario, directory, options)
+
+
+@pytest.fixture(params=["0_1_0", "0_2_0"])
+def expected(request, tmp_path):
+    """Extract a release's consortium into `tmp_path`, and return what that release read from it."""
+    with tarfile.open(Path(__file__).with_name(f"release_{request.param}.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+def describe_record(record):
+    return [record.slot, record.kind.name, record.step, record.hash.hex()]
+
+
+def load_weights(store, weights_hash):
+    base_hash = dict(map(layout.parse_blob_name, store.list_blobs()))[weights_hash]
+    blob = store.read_blob(layout.get_blob_name(weights_hash, base_hash))
+    return decode_weights(blob, base_hash and load_weights(store, base_hash))
+
+
+def test_state_directories_keep_their_store_ids_ledgers_and_versions(expected, tmp_path):
+    kinds = set()
+    for site_id, site in expected["sites"].items():
+        state_directory = tmp_path / "sites" / site_id / "state"
+        # Once before the node has opened the directory, and once after any migration.
+        for _ in range(2):
+            assert run_command("audit", state_directory)["errors"] == []
+            records = [row.record for row in read_ledger(state_directory)]
+            assert list(map(describe_record, records)) == site["ledger"]
+            assert len(read_manifests(state_directory)) == site["manifest_count"]
+            with closing(StateDirectory(state_directory)) as store:
+                assert store.store_id == site["store_id"]
+                versions = layout.decode_versions(store.read_value(layout.VERSIONS_KEY))
+                assert [[v.step, v.weights_hash.hex()] for v in versions] == site["versions"]
+                for version in versions:
+                    weights = load_weights(store, version.weights_hash)
+                    assert weights.weights_hash == version.weights_hash
+        kinds.update(record.kind.name for record in records)
+    assert {"UPDATE", "ROLLBACK", "RECOVER"} <= kinds
+
+
+def test_notes_keep_their_splits_and_budgets_their_charges(expected, tmp_path):
+    for site_id, site in expected["sites"].items():
+        site_directory = tmp_path / "sites" / site_id
+        budget = PrivacyBudget(site_directory / "privacy-budget.sqlite")
+        assert site["epsilon"]["training"] > 0
+        with closing(NoteStore(site_directory / "notes")) as notes:
+            for split, texts in site["notes"].items():
+                indexes = range(notes.count_notes(split))
+                assert sorted(notes.read_note(split, index) for index in indexes) == sorted(texts)
+                assert budget.get_epsilon(split, 1e-7) == pytest.approx(site["epsilon"][split])
+
+
+def test_authority_verifies_every_manifest_and_signs_a_successor(expected, tmp_path):
+    authority = Authority(tmp_path / "authority")
+    paths = sorted((authority.directory / "manifests").iterdir())
+    serials = [authority.verify_manifest(path.read_bytes()).serial for path in paths]
+    assert serials == list(range(1, expected["manifest_serial"] + 1))
+    run_command("consortium", "pause", "--authority", authority.directory)
+    assert authority.load_manifest().serial == expected["manifest_serial"] + 1
+
+
+def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
+    async def resume_cluster():
+        cluster = StoredCluster(tmp_path)
+        try:
+            await cluster.start_nodes()
+            for site_id in cluster.site_ids:
+                await cluster.wait_for_update(site_id)
+            await cluster.apply_change("set", "walk.publish_interval_s=2")
+            await cluster.wait_for_event("version_published", start_index=len(cluster.events))
+            return await cluster.check_ledgers()
+        finally:
+            await cluster.stop_nodes()
+
+    records = asyncio.run(resume_cluster())
+    for site in expected["sites"].values():
+        assert all(describe_record(records[row[0] - 1]) == row for row in site["ledger"])
+    committed = [[record.step, record.weights_hash.hex()] for record in records]
+    assert all(save in committed for save in expected["saved"])
+    assert records[-1].generation == 1
