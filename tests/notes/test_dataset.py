@@ -1,4 +1,6 @@
 import collections
+import itertools
+import random
 
 import pytest
 
@@ -74,3 +76,15 @@ def test_sites_of_a_topic_region_share_their_main_specialty():
 def test_invalid_config_is_refused(config, message):
     with pytest.raises(ConfigurationError, match=message):
         open_notes(config)
+
+
+def test_units_partition_the_notes_and_are_sampled_up_to_the_limit():
+    config = SyntheticNotesConfig(1, 25, notes_per_patient=10)
+    dataset, generator = open_notes(NotesConfig(synthetic=config)), random.Random(0)
+    assert dataset.training_unit_count == 3
+    units = [dataset.read_unit_notes("training", index, 10, generator) for index in range(3)]
+    assert list(map(len, units)) == [10, 10, 5]
+    assert sorted(itertools.chain(*units)) == sorted(map(dataset.get_training_note, range(25)))
+    samples = [dataset.read_unit_notes("training", 0, 2, generator) for _ in range(100)]
+    assert {len(sample) for sample in samples} == {2}
+    assert set(itertools.chain(*samples)) == set(units[0])

@@ -14,6 +14,7 @@ class SyntheticNotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=Tr
     skew_alpha: float = 0.1
     marker: str | None = None
     topic_region: str | None = None
+    notes_per_patient: int = 1
 
 
 class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,44 +1,64 @@
 """The interface through which training reads a site's notes, real or synthetic."""
 
+import contextlib
+import random
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, Protocol
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.notes.corpus import Corpus, Split
+from parallax_walk.notes.note import Note
 from parallax_walk.notes.shuffle import permute_index
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.notes.synthetic import SyntheticCorpus
 
-Split = Literal["training", "held_out"]
-
-
-class Corpus(Protocol):
-    """Random access to the notes of two disjoint splits. An index always names the same note."""
-
-    def count_notes(self, split: Split) -> int: ...
-
-    def read_note(self, split: Split, index: int) -> str: ...
-
 
 class NoteDataset:
-    """Maps an unbounded data position to a note. Each epoch is a new permutation of the split."""
+    """Reads notes by privacy unit, or by data position. No read depends on the corpus's size.
+
+    A privacy unit is a patient with all their notes where the data names one, else one note.
+    Data positions are unbounded, and each epoch is a new permutation of the split's notes.
+    """
 
     def __init__(self, corpus: Corpus) -> None:
         self._corpus = corpus
         self.refresh_counts()
 
-    def refresh_counts(self) -> None:
-        """Include the notes appended since the last call. Call it once before each visit."""
-        self.training_note_count = self._corpus.count_notes("training")
-        self.held_out_note_count = self._corpus.count_notes("held_out")
+    @contextlib.contextmanager
+    def hold_snapshot(self) -> Iterator[None]:
+        """Refresh the counts, and hide `data prepare` and `data remove` until the block ends.
 
-    def get_training_note(self, position: int) -> str:
+        Hold it for a visit and not between visits: `data remove` waits for it. Reentrant.
+        """
+        with self._corpus.hold_snapshot():
+            self.refresh_counts()
+            yield
+
+    def refresh_counts(self) -> None:
+        with self._corpus.hold_snapshot():
+            self.training_note_count = self._corpus.count_notes("training")
+            self.held_out_note_count = self._corpus.count_notes("held_out")
+            self.training_unit_count = self._corpus.count_units("training")
+            self.held_out_unit_count = self._corpus.count_units("held_out")
+
+    def read_unit_notes(
+        self, split: Split, unit_index: int, max_note_count: int, generator: random.Random
+    ) -> list[Note]:
+        """Return the unit's notes, or a uniform sample of `max_note_count` if it has more."""
+        indices = self._corpus.get_note_indices(split, unit_index)
+        if len(indices) > max_note_count:
+            sample = generator.sample(indices, max_note_count)
+            return [self._corpus.read_note(split, index) for index in sample]
+        return [self._corpus.read_note(split, index) for index in indices]
+
+    def get_training_note(self, position: int) -> Note:
         return self._read_shuffled_note("training", position, self.training_note_count)
 
-    def get_held_out_note(self, position: int) -> str:
+    def get_held_out_note(self, position: int) -> Note:
         return self._read_shuffled_note("held_out", position, self.held_out_note_count)
 
-    def _read_shuffled_note(self, split: Split, position: int, note_count: int) -> str:
+    def _read_shuffled_note(self, split: Split, position: int, note_count: int) -> Note:
         if note_count == 0:
             raise ConfigurationError(
                 f"the {split} split has no notes; add notes with `parallax data prepare`"

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from parallax_walk.errors import ConfigurationError, StorageError
+from parallax_walk.notes.corpus import Corpus
 
 DATABASE_NAME = "notes.sqlite"
 NOTES_FORMAT_VERSION = 1
@@ -25,7 +26,7 @@ COMMIT;
 """
 
 
-class NoteStore:
+class NoteStore(Corpus):
     """Append-only. Each split is indexed from 0, and no text occurs twice in the store."""
 
     def __init__(self, directory: Path, create: bool = False) -> None:
@@ -56,6 +57,14 @@ class NoteStore:
 
     def close(self) -> None:
         self._connection.close()
+
+    @contextlib.contextmanager
+    def hold_snapshot(self) -> Iterator[None]:
+        self._connection.execute("SAVEPOINT snapshot")
+        try:
+            yield
+        finally:
+            self._connection.execute("RELEASE snapshot")
 
     def count_notes(self, split: str) -> int:
         with self._translate_errors():

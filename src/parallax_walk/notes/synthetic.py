@@ -6,6 +6,7 @@ import random
 from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes import synthetic_vocabulary as vocabulary
+from parallax_walk.notes.corpus import Corpus
 from parallax_walk.notes.synthetic_vocabulary import SPECIALTIES, STYLE_TEMPLATES, Specialty
 
 STYLE_SKEW_ALPHA = 0.5
@@ -40,14 +41,15 @@ def sample_specialty_weights(config: SyntheticNotesConfig) -> list[float]:
     ]
 
 
-class SyntheticCorpus:
+class SyntheticCorpus(Corpus):
     """`note_count` training notes and a held-out split from the same distribution."""
 
     def __init__(self, config: SyntheticNotesConfig) -> None:
-        if config.note_count < 1 or not config.skew_alpha > 0:
+        if min(config.note_count, config.notes_per_patient) < 1 or not config.skew_alpha > 0:
             raise ConfigurationError(
-                "[notes.synthetic] needs note_count >= 1 and skew_alpha > 0, got "
-                f"note_count={config.note_count} and skew_alpha={config.skew_alpha}"
+                "[notes.synthetic] needs note_count >= 1, notes_per_patient >= 1 and "
+                f"skew_alpha > 0, got note_count={config.note_count}, "
+                f"notes_per_patient={config.notes_per_patient} and skew_alpha={config.skew_alpha}"
             )
         self._config = config
         generator = random.Random(f"styles {config.seed}")
@@ -61,6 +63,13 @@ class SyntheticCorpus:
         if split == "training":
             return note_count
         return max(MIN_HELD_OUT_NOTE_COUNT, note_count // TRAINING_NOTES_PER_HELD_OUT_NOTE)
+
+    def count_units(self, split: str) -> int:
+        return -(-self.count_notes(split) // self._config.notes_per_patient)
+
+    def get_note_indices(self, split: str, unit_index: int) -> range:
+        start = unit_index * self._config.notes_per_patient
+        return range(start, min(start + self._config.notes_per_patient, self.count_notes(split)))
 
     def read_note(self, split: str, index: int) -> str:
         generator = random.Random(f"{self._config.seed} {split} {index}")

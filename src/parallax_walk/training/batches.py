@@ -11,6 +11,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.notes.note import Note, get_note_text
 
 IGNORED_LABEL = -100
 # A long note is cut to this many characters per token of a sequence before it is tokenized.
@@ -46,7 +47,7 @@ def create_held_out_batches(
 
 
 def _read_batch(
-    model: AdapterModel, get_note: Callable[[int], str], settings: TrainingSettings, index: int
+    model: AdapterModel, get_note: Callable[[int], Note], settings: TrainingSettings, index: int
 ) -> Batch:
     positions = range(index * settings.batch_size, (index + 1) * settings.batch_size)
     texts = [get_note(position) for position in positions]
@@ -54,7 +55,7 @@ def _read_batch(
 
 
 def create_batch(
-    model: AdapterModel, texts: Sequence[str], sequence_length: int, first_position: int
+    model: AdapterModel, texts: Sequence[Note], sequence_length: int, first_position: int
 ) -> Batch:
     """Return one row per note. A note's position selects the window if the note is too long."""
     if sequence_length > model.context_length:
@@ -63,7 +64,7 @@ def create_batch(
             f"{model.spec.name} has {model.context_length} tokens"
         )
     rows = [
-        select_window(model.tokenizer, text, sequence_length, position)
+        select_window(model.tokenizer, get_note_text(text), sequence_length, position)
         for position, text in enumerate(texts, first_position)
     ]
     width = max(2, *map(len, rows))

@@ -68,12 +68,13 @@ class TrainerWorker:
             message = self._pending_train or self._channel.receive(deadline)
             if isinstance(message, Train):
                 self._requested = self._pending_train = None
-                self._handle_train(message)
+                with self._notes.hold_snapshot():
+                    self._handle_train(message)
             elif isinstance(message, Prepare):
                 self._requested = message
             elif message is None and self._requested is not None:
                 # The visit meets the same error again, and reports it.
-                with contextlib.suppress(Exception):
+                with contextlib.suppress(Exception), self._notes.hold_snapshot():
                     self._prepare_visit(self._requested)
                 self._requested = None
 

@@ -13,6 +13,7 @@ from parallax_walk.adapter.weights import split_tensors
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.notes.note import Note
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.privacy.loss import LossBackpropagator
 from parallax_walk.training.privacy.randomness import (
@@ -51,7 +52,9 @@ class PrivateGradients:
             noise = sample_gaussian_noise(len(part), part.device)
             part.copy_(noise.mul_(settings.privacy.noise_multiplier * CLIPPING_NORM).add_(part))
 
-    def compute_clipped_sum(self, texts: Sequence[str], settings: TrainingSettings) -> torch.Tensor:
+    def compute_clipped_sum(
+        self, texts: Sequence[Note], settings: TrainingSettings
+    ) -> torch.Tensor:
         """Return the flat sum of the notes' clipped gradients. Each factor's `grad` views it."""
         clipped_sum = torch.zeros_like(self._model.flat_weights)
         batches = list(self._create_batches(texts, settings))
@@ -68,7 +71,7 @@ class PrivateGradients:
             factor.grad = view
         return clipped_sum
 
-    def _create_batches(self, texts: Sequence[str], settings: TrainingSettings) -> Iterator[Batch]:
+    def _create_batches(self, texts: Sequence[Note], settings: TrainingSettings) -> Iterator[Batch]:
         """Group the notes by token count, which minimizes padding. Skip notes without labels."""
         if not texts:
             return

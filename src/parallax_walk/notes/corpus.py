@@ -1,0 +1,30 @@
+"""The random access that a prepared store and the synthetic corpus both provide."""
+
+import contextlib
+from typing import Literal, Protocol
+
+from parallax_walk.notes.note import Note
+
+Split = Literal["training", "held_out"]
+SPLITS: tuple[Split, ...] = ("training", "held_out")
+
+
+class Corpus(Protocol):
+    """Two disjoint splits of privacy units. A unit's notes have consecutive indices.
+
+    The default methods describe an immutable corpus in which each note is a unit.
+    """
+
+    def count_notes(self, split: Split) -> int: ...
+
+    def read_note(self, split: Split, index: int) -> Note: ...
+
+    def count_units(self, split: Split) -> int:
+        return self.count_notes(split)
+
+    def get_note_indices(self, split: Split, unit_index: int) -> range:
+        return range(unit_index, unit_index + 1)
+
+    def hold_snapshot(self) -> contextlib.AbstractContextManager[None]:
+        """Within the block, counts and indices are unaffected by other processes. Reentrant."""
+        return contextlib.nullcontext()
