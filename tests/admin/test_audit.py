@@ -38,8 +38,7 @@ class Ledger:
     def append_row(self, kind, vote_count=0, **fields):
         parent = self.rows[-1].record if self.rows else self.manifest.genesis
         defaults = {"ballot": parent.child_ballot, "next_acceptors": None}
-        record = replace(
-            parent,
+        record = parent.replace_fields(
             slot=parent.slot + 1,
             epoch=parent.epoch + (kind is not Kind.UPDATE),
             step=parent.step + (kind is Kind.UPDATE),
@@ -87,7 +86,7 @@ def test_retention_horizon_and_gaps_are_reported(ledger):
 
 
 def test_edited_record_breaks_the_hash_chain(ledger):
-    ledger.rows[3] = LedgerRow(replace(ledger.rows[3].record, weights_hash=b"x"), None)
+    ledger.rows[3] = LedgerRow(ledger.rows[3].record.replace_fields(weights_hash=b"x"), None)
     errors = audit_rows(ledger.rows, [ledger.manifest]).errors
     assert errors == ["slot 5: parent_hash does not follow from its parent"]
 

@@ -54,7 +54,9 @@ def test_each_generation_gets_one_fence_and_then_one_plan(authority):
     fence = RecoveryRequest(genesis.hash, 1)
     first, second = (
         replace(fence, plan=RecoveryPlan(Entry(record, b""), False, ""))
-        for record in (replace(genesis, kind=Kind.RECOVER, generation=1, slot=n) for n in (5, 6))
+        for record in (
+            genesis.replace_fields(kind=Kind.RECOVER, generation=1, slot=n) for n in (5, 6)
+        )
     )
     for request in (first, replace(fence, generation=2), replace(fence, genesis_hash=b"x")):
         with pytest.raises(ConfigurationError, match="recovery request"):

@@ -61,12 +61,14 @@ def test_invalid_link_is_never_signed(authority, link, message):
 def test_successor_keeps_everything_that_nodes_rely_on(authority):
     first = authority.load_manifest()
     old = changes.revoke_certificates(changes.remove_site(first, "s7"), ["ab"])
-    old = replace(old, generation=1, recovery=Entry(replace(first.genesis, generation=1), b""))
+    old = replace(
+        old, generation=1, recovery=Entry(first.genesis.replace_fields(generation=1), b"")
+    )
     new = replace(old, serial=5)
     check_successor(old, new)
     invalid_successors = {
         "serial": old,
-        "genesis": replace(new, genesis=replace(old.genesis, parent_hash=b"x")),
+        "genesis": replace(new, genesis=old.genesis.replace_fields(parent_hash=b"x")),
         "model": replace(new, model=replace(old.model, seed=1)),
         "generation 0": replace(new, generation=0),
         "fewer": replace(new, sites=old.sites[:-1]),

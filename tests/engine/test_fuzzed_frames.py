@@ -22,6 +22,8 @@ SITE_COUNT = 8
 INTEGERS = (-(2**63), -1, 0, 1, SITE_COUNT, 1000, 2**31, 2**63 - 1, 2**64 - 1)
 FLOATS = (float("nan"), float("inf"), -1.0, 0.0)
 MUTATION_COUNT = 40
+# An array of three: format version 2, then the array of header fields.
+RECORD_PREFIX = b"\x93\x02\x9f"
 
 
 class FuzzedNetwork:
@@ -89,6 +91,8 @@ def mutate_value(value, random):
         return random.choice((*INTEGERS, max(0, value - 1), min(value + 1, 2**64 - 1)))
     if isinstance(value, float):
         return random.choice(FLOATS)
+    if isinstance(value, bytes) and value.startswith(RECORD_PREFIX) and random.random() < 0.9:
+        return msgspec.msgpack.encode(mutate_value(msgspec.msgpack.decode(value), random))
     if isinstance(value, bytes):
         return random.choice((b"", value[:-1], value + b"\0", random.randbytes(len(value))))
     return random.choice((None, 0, "skip", "recover", "genesis"))
@@ -141,7 +145,7 @@ def test_forged_ledger_rows_do_not_stop_the_walk_or_skip_the_ledger(monkeypatch)
     for _ in range(MUTATION_COUNT):
         sender, receiver, frame = network.choose_frame(messages.LedgerRows)
         network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
-    row = LedgerRow(replace(simulation.checker.chosen[1], slot=2**31), None)
+    row = LedgerRow(simulation.checker.chosen[1].replace_fields(slot=2**31), None)
     network.deliver_message(1, 0, messages.LedgerRows(1, [row]))
     saved_count = simulation.event_counts["saved"]
     simulation.loop.run_for(5)

@@ -230,7 +230,7 @@ def create_refused_manifest(network, defect):
         case "old_key":
             network.edit_site(1, public_keys=(*manifest.sites[1].public_keys, bytes(32)))
         case "genesis":
-            return replace(manifest, genesis=replace(manifest.genesis, parent_hash=b"other"))
+            return replace(manifest, genesis=manifest.genesis.replace_fields(parent_hash=b"other"))
         case "expired":
             network.create_certificate(1, timedelta(hours=-1), network.keys[1])
         case "foreign_ca":

@@ -135,8 +135,7 @@ class FakeBackend:
     def create_record(self, slot):
         is_update = slot % REGENERATION_INTERVAL != 0
         loss = 1 + 4 * math.exp(-slot / 800) + random.Random(slot).random() / 4
-        return msgspec.structs.replace(
-            self.manifest.genesis,
+        return self.manifest.genesis.replace_fields(
             slot=slot,
             kind=Kind.UPDATE if is_update else Kind.REGENERATE,
             epoch=slot // REGENERATION_INTERVAL,

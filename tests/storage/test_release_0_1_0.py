@@ -8,7 +8,6 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from parallax_walk.adapter.codec import decode_weights
@@ -33,7 +32,7 @@ def store(tmp_path):
 
 
 def read_chain(store):
-    return msgspec.msgpack.decode(store.read_value(layout.ACCEPTOR_KEY), type=AcceptorState).chain
+    return layout.decode_stored(store.read_value(layout.ACCEPTOR_KEY), AcceptorState).chain
 
 
 def test_site_keeps_its_store_id_manifest_and_walk_state(store):

@@ -2,7 +2,6 @@ import sqlite3
 import stat
 from contextlib import closing
 
-import msgspec
 import pytest
 
 from parallax_walk.errors import ConfigurationError, StorageError
@@ -61,7 +60,7 @@ def test_retention_passes_a_gap_that_is_never_filled(tmp_path):
 
 
 def test_recovery_replaces_rows_of_older_generations(tmp_path):
-    recovery = LedgerRow(msgspec.structs.replace(ROWS[4].record, generation=1), None)
+    recovery = LedgerRow(ROWS[4].record.replace_fields(generation=1), None)
     with closing(StateDirectory(tmp_path)) as store:
         store.write_batch({}, ROWS)
         store.write_batch({}, [recovery])

@@ -26,8 +26,7 @@ def manifest(tmp_path_factory):
 def create_run(manifest, authors=FAIR_AUTHORS, changes_by_step=None):
     """Return a run with one update per second, in which each record publishes its parent."""
     genesis = manifest.genesis
-    first = replace(
-        genesis,
+    first = genesis.replace_fields(
         slot=1,
         kind=Kind.MEMBERSHIP,
         parent_hash=genesis.hash,
@@ -47,7 +46,7 @@ def create_run(manifest, authors=FAIR_AUTHORS, changes_by_step=None):
             "published": Version(parent.step, parent.weights_hash, 0, None),
             "visit": Visit(step, 1, 1, 0.5, None, None),
         }
-        record = replace(parent, **(fields | (changes_by_step or {}).get(step, {})))
+        record = parent.replace_fields(**(fields | (changes_by_step or {}).get(step, {})))
         records.append(record)
         site_ids = SCENARIO.sites[receiver].id, SCENARIO.sites[author].id
         weights_hash = record.weights_hash.hex()

@@ -16,6 +16,7 @@ from parallax_walk.config.keys import get_public_key
 from parallax_walk.config.manifest import MANIFEST_FORMAT_VERSION, Manifest
 from parallax_walk.config.manifest_validation import validate_manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.record_format_1 import wrap_records
 
 MAX_SIGNED_MANIFEST_BYTES = 16 * 2**20
 
@@ -121,6 +122,10 @@ def _decode_envelope(signed: bytes) -> tuple[bytes, bytes]:
 
 def _decode_manifest(body: bytes) -> Manifest:
     try:
-        return msgspec.json.decode(body, type=Manifest)
+        fields = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+        for name in fields.keys() & {"genesis", "recovery"}:
+            value = wrap_records(msgspec.json.decode(fields[name]))
+            fields[name] = msgspec.Raw(msgspec.json.encode(value))
+        return msgspec.json.decode(msgspec.json.encode(fields), type=Manifest)
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"the manifest is invalid for this release: {error}") from None

@@ -13,7 +13,13 @@ from typing import Protocol
 from parallax_walk.config.addresses import parse_address
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.connection import Connection, ConnectionHandler, LinkLostError
-from parallax_walk.overlay.link_messages import Accept, Hello, LinkMessage, verify_hello
+from parallax_walk.overlay.link_messages import (
+    Accept,
+    Hello,
+    LinkMessage,
+    negotiate_wire_version,
+    verify_hello,
+)
 from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity
 
 
@@ -37,6 +43,7 @@ class Handshake(ConnectionHandler):
     identity: PeerIdentity
     peer: int
     peer_hello: Hello
+    wire_version: int
 
     def __init__(
         self,
@@ -95,6 +102,7 @@ class Handshake(ConnectionHandler):
         self._owner.authorize_identity(self.identity)
         if isinstance(message, Hello) and not self._has_hello:
             verify_hello(message, self._owner.genesis_hash)
+            self.wire_version = negotiate_wire_version(message)
             self.peer_hello, self._has_hello = message, True
             if self.is_dialer:
                 self.round_trip_s = time.monotonic() - self._hello_sent_at

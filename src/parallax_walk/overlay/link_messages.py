@@ -8,7 +8,11 @@ import msgspec
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.tls import LinkRefusedError
 
-WIRE_PROTOCOL_VERSION = 1
+# The layout of Hello. Every release reads it, so that a refusal can explain the other versions.
+HANDSHAKE_VERSION = 1
+# The versions of the messages between sites that this release speaks. Version 1 is that of
+# releases 0.1.0 and 0.2.0.
+WIRE_VERSIONS = (2,)
 
 
 class Hello(msgspec.Struct, frozen=True, tag="hello"):
@@ -26,6 +30,7 @@ class Hello(msgspec.Struct, frozen=True, tag="hello"):
     link_count: int = 0
     has_link: bool = False
     is_probe: bool = False
+    wire_versions: tuple[int, ...] = (1,)
 
 
 class Accept(msgspec.Struct, frozen=True, tag="accept"):
@@ -49,14 +54,26 @@ def decode_link_message(data: bytes) -> LinkMessage:
 
 
 def create_hello(genesis_hash: bytes, **fields: Any) -> Hello:
-    return Hello(WIRE_PROTOCOL_VERSION, genesis_hash, time.time(), **fields)
+    return Hello(
+        HANDSHAKE_VERSION, genesis_hash, time.time(), wire_versions=WIRE_VERSIONS, **fields
+    )
+
+
+def negotiate_wire_version(hello: Hello) -> int:
+    """Return the highest version that both ends speak, or raise LinkRefusedError."""
+    if common_versions := set(hello.wire_versions).intersection(WIRE_VERSIONS):
+        return max(common_versions)
+    older, newer = sorted((max(hello.wire_versions, default=0), max(WIRE_VERSIONS)))
+    release = " (parallax-walk 0.2.0 or earlier)" if older == 1 else ""
+    raise LinkRefusedError(
+        f"one end of this link speaks wire version {older}{release} and the other version "
+        f"{newer}; upgrade the site with the older release, keeping its state directory"
+    )
 
 
 def verify_hello(hello: Hello, genesis_hash: bytes) -> None:
-    if hello.version != WIRE_PROTOCOL_VERSION:
-        raise LinkRefusedError(
-            f"wire protocol version {hello.version} differs from {WIRE_PROTOCOL_VERSION}"
-        )
+    if hello.version != HANDSHAKE_VERSION:
+        raise LinkRefusedError(f"handshake version {hello.version} is not {HANDSHAKE_VERSION}")
     if hello.genesis_hash != genesis_hash:
         raise LinkRefusedError(
             f"genesis hash {hello.genesis_hash[:8].hex()} differs from {genesis_hash[:8].hex()}"

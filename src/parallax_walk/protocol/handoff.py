@@ -2,8 +2,6 @@
 
 from typing import Any
 
-import msgspec
-
 from parallax_walk.protocol.records import (
     Ballot,
     Certificate,
@@ -36,8 +34,7 @@ def create_child(
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,
     }
-    # A new instance, because a copy could carry the parent's cached hash.
-    return Entry(Record(**(msgspec.structs.asdict(parent) | fields | changes)), walk_state)
+    return Entry(parent.replace_fields(**(fields | changes)), walk_state)
 
 
 class Tally:

@@ -1,15 +1,22 @@
 """The records that make up the ledger, and the certificates that commit them.
 
-Sites are identified by their index in the manifest. Field order is part of the wire protocol
-and of every record hash.
+Sites are identified by their index in the manifest. A record is its encoded bytes, and its hash
+covers them, so decoding them with more fields changes no hash. To extend `Payload`, `Visit` or
+`Version`, append a field whose default describes the records written without it.
 """
 
 from enum import StrEnum
-from functools import cached_property
-from typing import NamedTuple
+from functools import lru_cache
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
+
+from parallax_walk.protocol import record_format_1
+
+RECORD_FORMAT_VERSION = 2
+# A proposal repeats every uncommitted record, so most received records were decoded before.
+DECODED_RECORD_CACHE_SIZE = 128
 
 
 class Kind(StrEnum):
@@ -70,8 +77,8 @@ class Visit(msgspec.Struct, frozen=True, array_like=True):
     held_out_loss: float | None
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
-    """The value of one slot.
+class Header(msgspec.Struct, frozen=True, array_like=True):
+    """The fields that consensus depends on.
 
     A term is a run of slots that share `acceptors`. A record that sets `next_acceptors` closes
     its term. `ballot` is the ballot in which the record was created.
@@ -90,9 +97,14 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     next_acceptors: Committee | None
     next_holder: Holder | None
     weights_hash: bytes
-    diff_size: int
     walk_state_hash: bytes
     manifest_serial: int
+
+
+class Payload(msgspec.Struct, frozen=True, array_like=True):
+    """What a record says about training and publication. A child inherits these fields."""
+
+    diff_size: int
     walk_time_ms: int
     staged: Version
     published: Version
@@ -107,9 +119,39 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     # Links between the author and the next holder.
     hop_count: int = 0
 
-    @cached_property
-    def hash(self) -> bytes:
-        return compute_hash(msgspec.msgpack.encode(self))
+
+if TYPE_CHECKING:
+
+    class _RecordAttributes(Payload, Header, frozen=True):
+        format_version: int = 0
+        hash: bytes = b""
+
+else:
+    _RecordAttributes = msgspec.Struct
+
+
+class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):
+    """The value of one slot. Create one with `create_record` or `replace_fields`.
+
+    `data` encodes the format version, the header and the payload. Their fields, `format_version`
+    and `hash` are attributes of the record.
+    """
+
+    data: bytes  # type: ignore[misc]
+
+    if TYPE_CHECKING:
+
+        def __init__(self, data: bytes) -> None: ...
+
+    def __post_init__(self) -> None:
+        self.__dict__.update(_decode_attributes(self.data))
+
+    def __repr__(self) -> str:
+        return f"<Record {self.kind.value} {self.generation}/{self.slot} {self.hash[:4].hex()}>"
+
+    def replace_fields(self, **changes: Any) -> "Record":
+        """Return a record of the current format that has `changes` applied."""
+        return create_record(**({name: getattr(self, name) for name in _FIELD_NAMES} | changes))
 
     @property
     def position(self) -> tuple[int, int]:
@@ -166,6 +208,32 @@ def compute_hash(data: bytes) -> bytes:
     return blake3(data).digest()
 
 
+_FIELD_NAMES = Header.__struct_fields__ + Payload.__struct_fields__
+_PARTS_DECODER = msgspec.msgpack.Decoder(tuple[int, Header, Payload])
+
+
+def create_record(**fields: Any) -> Record:
+    """Return the record with `fields`, which are those of `Header` and `Payload`."""
+    header = Header(*[fields.pop(name) for name in Header.__struct_fields__])
+    return Record(msgspec.msgpack.encode((RECORD_FORMAT_VERSION, header, Payload(**fields))))
+
+
+@lru_cache(DECODED_RECORD_CACHE_SIZE)
+def _decode_attributes(data: bytes) -> dict[str, Any]:
+    if data.startswith(record_format_1.PREFIX):
+        parts = msgspec.convert(record_format_1.split_record(data), tuple[int, Header, Payload])
+    else:
+        parts = _PARTS_DECODER.decode(data)
+    format_version, header, payload = parts
+    if format_version > RECORD_FORMAT_VERSION:
+        raise msgspec.ValidationError(
+            f"record format {format_version} is above {RECORD_FORMAT_VERSION}; "
+            "upgrade parallax-walk"
+        )
+    fields = msgspec.structs.asdict(header) | msgspec.structs.asdict(payload)
+    return fields | {"format_version": format_version, "hash": compute_hash(data)}
+
+
 def get_quorum_size(acceptor_count: int) -> int:
     """Return the smallest size at which any two quorums share three acceptors."""
     return min(acceptor_count, (acceptor_count + 4) // 2)
@@ -179,7 +247,7 @@ def encode_vote(record_hash: bytes, ballot: Ballot) -> bytes:
 def create_genesis_record(nonce: bytes, weights_hash: bytes, acceptors: Committee) -> Record:
     """Return slot 0. Its walk state is empty, and its acceptors elect the first holder."""
     version = Version(0, weights_hash, 0)
-    return Record(
+    return create_record(
         generation=0,
         slot=0,
         epoch=0,

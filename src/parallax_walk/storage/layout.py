@@ -1,8 +1,13 @@
 """The keys of stored values and the names of weight files."""
 
+from typing import TypeVar
+
 import msgspec
 
+from parallax_walk.protocol.record_format_1 import wrap_records
 from parallax_walk.protocol.records import Version
+
+T = TypeVar("T")
 
 ACCEPTOR_KEY = "acceptor"
 VERSIONS_KEY = "versions"
@@ -12,6 +17,14 @@ MANIFEST_HISTORY_PREFIX = "manifest/"
 
 def get_manifest_key(serial: int) -> str:
     return f"{MANIFEST_HISTORY_PREFIX}{serial:012d}"
+
+
+def decode_stored(value: bytes, value_type: type[T]) -> T:
+    """Decode a `value` that contains records, also if state format 1 stored them as flat arrays."""
+    try:
+        return msgspec.msgpack.decode(value, type=value_type)
+    except msgspec.ValidationError:
+        return msgspec.convert(wrap_records(msgspec.msgpack.decode(value)), value_type)
 
 
 def decode_versions(value: bytes | None) -> list[Version]:

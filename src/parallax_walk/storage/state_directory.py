@@ -14,10 +14,11 @@ import msgspec
 
 from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
 from parallax_walk.protocol.records import LedgerRow, compute_hash
+from parallax_walk.storage.layout import decode_stored
 
 logger = logging.getLogger(__name__)
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 DATABASE_NAME = "state.db"
 BLOB_DIRECTORY_NAME = "weights"
 # SQLite silently drops the transactions after a damaged frame of its write-ahead log. This file
@@ -46,12 +47,11 @@ _CHECKSUMMED_COLUMNS = {
     "state": "key, value",
     "ledger": "slot, generation, hash, row",
 }
-_ROW_DECODER = msgspec.msgpack.Decoder(LedgerRow)
 
 
 def decode_row(slot: int, record_hash: bytes, data: bytes) -> LedgerRow:
     try:
-        row = _ROW_DECODER.decode(data)
+        row = decode_stored(data, LedgerRow)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise CorruptDataError(f"ledger slot {slot} does not decode: {error}") from error
     if row.record.hash != record_hash:
@@ -224,6 +224,9 @@ class StateDirectory:
                 self._write_identity(secrets.randbits(53), 0, 0)
                 database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
         self._verify_database()
+        if 0 < version < STATE_FORMAT_VERSION:
+            # The stored rows stay as they are. An older release could not read the new ones.
+            database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
         self._count_descriptor = os.open(self._path / WRITE_COUNT_NAME, os.O_WRONLY)
         # A crash may have left renames, or the directories themselves, unsynced.
         os.fsync(self._directory_descriptor)

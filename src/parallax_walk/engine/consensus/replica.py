@@ -11,7 +11,7 @@ from parallax_walk.protocol.acceptor import AcceptorState, learn_commit
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain, get_term_id
 from parallax_walk.protocol.records import INITIAL_BALLOT, Entry, Kind, LedgerRow, Record
 from parallax_walk.protocol.verification import check_chain, verify_certificate
-from parallax_walk.storage.layout import ACCEPTOR_KEY
+from parallax_walk.storage.layout import ACCEPTOR_KEY, decode_stored
 
 # Changes that no reply depends on are written at most this often.
 LAZY_WRITE_INTERVAL_S = 5.0
@@ -34,7 +34,7 @@ class Replica:
         if stored is None:
             self.state = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
         else:
-            self.state = msgspec.msgpack.decode(stored, type=AcceptorState)
+            self.state = decode_stored(stored, AcceptorState)
         self.committed = self.state.chain.get_prefix(1)
         self.latest = Proposal(self.state.accepted_ballot, self.state.chain)
         self.uncommitted = {entry.record.hash: entry for entry in self.state.chain.entries[1:]}
