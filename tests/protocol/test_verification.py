@@ -3,7 +3,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Certificate, Entry, Kind, Signature, encode_vote
+from parallax_walk.protocol.records import Certificate, Entry, Kind, Record, Signature, encode_vote
 from parallax_walk.protocol.verification import check_chain, verify_certificate
 from tests.protocol.chains import FIRST_BALLOT, SECOND_BALLOT, append_record, create_started_chain
 
@@ -52,5 +52,15 @@ def test_walk_state_must_match_its_hash():
         check_chain(Chain(chain.certificate, (Entry(chain.anchor, b"other"),)), 7)
 
 
-def test_record_encoding_is_stable():
-    assert RECORD.hash.hex() == "fd5a30b3993e35644467c12e9a4d76518facb02143bc712e2f7243612ec9f316"
+def test_record_of_format_1_keeps_its_hash_and_fields():
+    data = bytes.fromhex(
+        "dc001900020001a6757064617465c42063dc25a926d91dd1c7adf75b3814e52422a5da3ef978a7b157002e80"
+        "da9e20ec0101930100019792006492016592026692036792046892056992066ac0920201c42086851ab12340"
+        "fe544daef0c399cbca09fffe05e7eda05917fec3e2641d3ece1000c420af1349b9f5f9a1a6a0404dea36dcc9"
+        "499bcb25c9adc112b7cc9a93cae41f326200009400c4077765696768747300c09400c4077765696768747300"
+        "c0c00000c00000"
+    )
+    record = Record(data)
+    assert record.hash.hex() == "fd5a30b3993e35644467c12e9a4d76518facb02143bc712e2f7243612ec9f316"
+    assert (record.format_version, record.slot, record.next_holder) == (1, 2, RECORD.next_holder)
+    assert (record.acceptors, record.published) == (RECORD.acceptors, RECORD.published)
