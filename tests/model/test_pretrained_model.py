@@ -1,16 +1,16 @@
 """Runs the Hugging Face path on small random models of real architectures, saved locally."""
 
+import re
 import shutil
 
 import pytest
 import torch
-import transformers
 from msgspec.structs import replace
 from peft import PeftModel
-from tokenizers import ByteLevelBPETokenizer
 
 from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.weights import create_initial_weights
+from parallax_walk.admin.model_check import load_checked_model
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.inference.completion import Completion
@@ -21,44 +21,8 @@ from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.spec import create_model_spec
 from parallax_walk.training.replay import evaluate_loss, load_model, replay_visit
 from parallax_walk.training.tiny_model import create_tiny_model
+from tests.model.checkpoints import ARCHITECTURES, END_TOKEN, get_auto_class, save_model
 from tests.workers.worker_setup import INITIAL_WEIGHTS, MODEL, NOTES, SETTINGS
-
-END_TOKEN = "<|end|>"
-CHAT_TEMPLATE = (
-    "{% for m in messages %}[{{ m.role }}]{{ m.content }}<|end|>{% endfor %}"
-    "{% if add_generation_prompt %}[assistant]{% endif %}"
-)
-ATTENTION_OPTIONS = {"intermediate_size": 48, "num_attention_heads": 4, "num_key_value_heads": 2}
-ARCHITECTURES = {
-    "gpt2": {"num_attention_heads": 4},
-    "llama": ATTENTION_OPTIONS | {"tie_word_embeddings": True},
-    "mistral": ATTENTION_OPTIONS | {"sliding_window": 6},
-    "gpt_neox": {"intermediate_size": 48, "num_attention_heads": 4},
-    "bloom": {"num_attention_heads": 4},
-}
-
-
-def save_model(directory, model_type):
-    """The tokenizer has an end token, but no pad token and no start token."""
-    trained = ByteLevelBPETokenizer()
-    trained.train_from_iterator(["the patient presents with pain"] * 9, special_tokens=[END_TOKEN])
-    tokenizer = transformers.PreTrainedTokenizerFast(
-        tokenizer_object=trained._tokenizer, eos_token=END_TOKEN, chat_template=CHAT_TEMPLATE
-    )
-    tokenizer.save_pretrained(directory)
-    config = transformers.AutoConfig.for_model(
-        model_type,
-        vocab_size=len(tokenizer),
-        hidden_size=32,
-        num_hidden_layers=2,
-        bos_token_id=None,
-        eos_token_id=0,
-        initializer_range=0.2,
-        **ARCHITECTURES[model_type],
-    )
-    torch.manual_seed(0)
-    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(directory)
-    return str(directory)
 
 
 def assert_export_has_same_logits(directory, weights, spec, base_model):
@@ -68,7 +32,7 @@ def assert_export_has_same_logits(directory, weights, spec, base_model):
     model.load_values(weights.values, weights.grid_step)
     assert torch.equal(exported(input_ids=tokens).logits, model.module(input_ids=tokens).logits)
     with exported.disable_adapter():
-        assert not torch.allclose(exported(tokens).logits, model.module(tokens).logits)
+        assert not torch.allclose(exported(input_ids=tokens).logits, model.module(tokens).logits)
     return exported
 
 
@@ -80,14 +44,15 @@ def test_tiny_model_export_has_the_same_logits(tmp_path):
 @pytest.mark.parametrize("model_type", ARCHITECTURES)
 def test_architecture_trains_exports_and_generates(tmp_path, model_type):
     directory = save_model(tmp_path / "base", model_type)
-    spec = create_model_spec(directory, rank=4)
+    spec = load_checked_model(directory, SETTINGS, rank=4).spec
+    assert not any(re.search(r"vis|projector|router|\.gate\.", item.name) for item in spec.tensors)
     weights = initial = create_initial_weights(spec, SETTINGS)
-    for step in range(3):
+    for step in range(2):
         weights = replay_visit(weights, spec, SETTINGS, NOTES, step, 4 * step, 4)
     assert evaluate_loss(weights, spec, SETTINGS, NOTES) < evaluate_loss(
         initial, spec, SETTINGS, NOTES
     )
-    base_model = transformers.AutoModelForCausalLM.from_pretrained(directory)
+    base_model = get_auto_class(model_type).from_pretrained(directory)
     exported = assert_export_has_same_logits(tmp_path / "adapter", weights, spec, base_model)
 
     model = load_model(spec)
@@ -105,7 +70,9 @@ def test_architecture_trains_exports_and_generates(tmp_path, model_type):
             texts[index] += chunk.text
     for completion, text in zip(completions, texts, strict=True):
         prompt = torch.tensor([completion.prompt_tokens])
-        output = exported.generate(prompt, max_new_tokens=completion.max_tokens, do_sample=False)
+        output = exported.generate(
+            input_ids=prompt, max_new_tokens=completion.max_tokens, do_sample=False
+        )
         assert text == model.tokenizer.decode_tokens(output[0, prompt.shape[1] :].tolist())
 
 

@@ -23,7 +23,6 @@ from parallax_walk.cli.api_options import (
     create_client,
 )
 from parallax_walk.cli.recover import sign_recovery
-from parallax_walk.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from parallax_walk.admin.topology import TopologyReport
@@ -38,7 +37,6 @@ LinkFileOption = Annotated[
         "--links", help="CSV or TOML with a, b, and optionally mbit_s, rtt_ms. Default: proposed."
     ),
 ]
-TINY_ADAPTER_MB = 0.5
 
 
 def check_topology(
@@ -79,10 +77,10 @@ def initialize_consortium(
     alpha: Annotated[float | None, typer.Option(help="LoRA alpha.", show_default="2 rank")] = None,
     target_modules: Annotated[
         list[str] | None,
-        typer.Option("--target-module", help="Repeatable.", show_default="all linear layers"),
+        typer.Option("--target-module", help="Repeatable.", show_default="the text layers"),
     ] = None,
     dtype: Annotated[
-        Literal["float32", "bfloat16"] | None,
+        Literal["float32", "bfloat16", "nf4"] | None,
         typer.Option(help="The base model's type.", show_default="float32"),
     ] = None,
     revision: Annotated[str | None, typer.Option(help="The model's revision.")] = None,
@@ -99,7 +97,6 @@ def initialize_consortium(
     from parallax_walk.admin.certificates import load_signing_requests
     from parallax_walk.admin.changes import create_initial_settings
     from parallax_walk.admin.genesis import create_first_manifest
-    from parallax_walk.model import spec as model_spec
 
     sites = inventory.load_sites(site_file)
     links = inventory.load_or_propose_links(sites, site_file, link_file)
@@ -109,18 +106,14 @@ def initialize_consortium(
     settings = create_initial_settings(assignments or [])
     authority = Authority.create(authority_directory)
     authority.check_genesis_unsigned()
-    if model_name != model_spec.TINY_MODEL_NAME:
-        model = model_spec.create_model_spec(
-            model_name, rank or 8, alpha, target_modules, dtype or "float32", revision
-        )
-    elif any(option is not None for option in (rank, alpha, target_modules, dtype, revision)):
-        raise ConfigurationError(
-            f"{model_name} takes none of --rank, --alpha, --target-module, --dtype and --revision"
-        )
-    else:
-        model = model_spec.create_tiny_model_spec(TINY_ADAPTER_MB)
+    # Imports torch, which takes seconds, so the other inputs are checked first.
+    from parallax_walk.admin.model_check import load_checked_model
+
+    loaded = load_checked_model(
+        model_name, settings.training, rank, alpha, target_modules, dtype, revision
+    )
     manifest = create_first_manifest(
-        name, sites, requests, links, model, settings.training, settings.walk
+        name, sites, requests, links, loaded.spec, settings.training, settings.walk
     )
     for request in requests:
         authority.create_certificate(

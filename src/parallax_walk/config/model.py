@@ -12,6 +12,9 @@ from parallax_walk.errors import ConfigurationError
 # the learning rate moves the weights to another grid.
 _SCHEDULE_LEVELS_PER_OCTAVE = 4
 
+# "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
+BaseDtype = Literal["float32", "bfloat16", "nf4"]
+
 
 class TensorSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One LoRA factor, under the name that PEFT gives it in `adapter_model.safetensors`."""
@@ -53,7 +56,7 @@ class ModelSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # True if the target modules store their weights transposed, as GPT-2 does.
     fan_in_fan_out: bool = False
     seed: int = 0
-    dtype: Literal["float32", "bfloat16"] = "float32"
+    dtype: BaseDtype = "float32"
     revision: str | None = None
     # BLAKE3 digests, in hexadecimal, of the weight, configuration and tokenizer files by name.
     file_hashes: dict[str, str] = {}

@@ -1,6 +1,7 @@
 """A base model with its tokenizer and a LoRA adapter whose factors share one flat tensor."""
 
 import warnings
+from typing import Any
 
 import torch
 
@@ -8,7 +9,7 @@ from parallax_walk.adapter.weights import IntegerArray, split_tensors
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.model.lora import attach_lora, list_lora_factors
+from parallax_walk.model.lora import attach_lora
 from parallax_walk.model.pretrained import load_pretrained_model
 from parallax_walk.model.tiny import create_seeded_llama
 from parallax_walk.model.tokenizer import ByteTokenizer, Tokenizer
@@ -23,30 +24,35 @@ class AdapterModel:
     The factors are float32 views of `flat_weights`, whatever the type of the base model.
     """
 
-    def __init__(self, spec: ModelSpec, config: WorkerConfig) -> None:
+    def __init__(
+        self, spec: ModelSpec, config: WorkerConfig, loaded: tuple[Any, Tokenizer] | None = None
+    ) -> None:
+        """`loaded` is the base model and the tokenizer of `spec`, if the caller has them."""
         self.spec = spec
         self.device = select_device(config.device)
         if config.thread_count is not None or spec.tiny is not None:
             torch.set_num_threads(config.thread_count or 1)
         self.tokenizer: Tokenizer
-        if spec.tiny is not None:
+        if loaded is not None:
+            base_model, self.tokenizer = loaded
+        elif spec.tiny is not None:
             base_model = create_seeded_llama(spec.tiny, spec.seed, spec.dtype)
             self.tokenizer = ByteTokenizer()
         else:
-            base_model, self.tokenizer = load_pretrained_model(spec, config.model_directory)
+            base_model, self.tokenizer = load_pretrained_model(
+                spec, config.model_directory, self.device
+            )
         text_config = base_model.config.get_text_config()
         self.context_length: int = (
             getattr(text_config, "max_position_embeddings", None) or _DEFAULT_CONTEXT_LENGTH
         )
+        self.peft_model, self.factors = attach_lora(base_model, spec)
         # Evaluation mode disables dropout, so that a visit is a function of its inputs.
-        self.peft_model = attach_lora(base_model, spec).to(self.device).eval()
-        self.module = self.peft_model.get_base_model()
-        factors = list_lora_factors(self.peft_model)
-        _check_layout(factors, spec)
+        self.module = self.peft_model.to(self.device).eval().get_base_model()
         self.flat_weights = torch.zeros(spec.parameter_count, device=self.device)
-        self.factors = [factors[tensor.name] for tensor in spec.tensors]
-        for tensor, view in split_tensors(self.flat_weights, spec):
-            factors[tensor.name].data = view
+        views = split_tensors(self.flat_weights, spec)
+        for factor, (_, view) in zip(self.factors, views, strict=True):
+            factor.data = view
 
     def load_values(self, values: IntegerArray, grid_step: float) -> torch.Tensor:
         """Set the adapter's weights, and return `values` as a tensor on the device."""
@@ -73,14 +79,3 @@ def select_device(name: str) -> torch.device:
             f"worker.device is {name}, but torch finds {torch.cuda.device_count()} CUDA devices"
         )
     return device
-
-
-def _check_layout(factors: dict[str, torch.nn.Parameter], spec: ModelSpec) -> None:
-    actual = {name: tuple(factor.shape) for name, factor in factors.items()}
-    expected = {tensor.name: tensor.shape for tensor in spec.tensors}
-    for name in sorted(actual.keys() | expected.keys()):
-        if actual.get(name) != expected.get(name):
-            raise ConfigurationError(
-                f"adapter tensor {name} has shape {actual.get(name)} in this site's model, "
-                f"and {expected.get(name)} in the manifest"
-            )

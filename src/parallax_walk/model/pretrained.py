@@ -1,5 +1,6 @@
 """Loads any Hugging Face causal language model. Code in a model's repository is never run."""
 
+import importlib.util
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -7,18 +8,19 @@ from typing import Any
 import jinja2
 import msgspec
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
-from transformers.pytorch_utils import Conv1D
+from transformers import (
+    MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING,
+    AutoConfig,
+    AutoModelForCausalLM,
+    AutoModelForImageTextToText,
+    AutoTokenizer,
+    BitsAndBytesConfig,
+)
 
-from parallax_walk.config.model import ModelSpec, TensorSpec
+from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
-from parallax_walk.model.files import (
-    compute_file_hashes,
-    find_model_directory,
-    verify_file_hashes,
-)
-from parallax_walk.model.lora import attach_lora, list_lora_factors
+from parallax_walk.model.files import find_model_directory, verify_file_hashes
 from parallax_walk.model.tokenizer import join_messages
 
 
@@ -33,11 +35,17 @@ class PretrainedTokenizer:
         if isinstance(generation_stop_tokens, int):
             generation_stop_tokens = [generation_stop_tokens]
         self.stop_tokens = frozenset(self.end_tokens + (generation_stop_tokens or []))
-        self._special_texts = [
+        self._special_texts = {
             token.content
             for token in self._tokenizer.added_tokens_decoder.values()
             if token.special
-        ]
+        }
+
+    def find_max_text_token(self) -> int:
+        """Return the highest id that a note can contain, including its start and end tokens."""
+        vocabulary = self._tokenizer.get_vocab()
+        tokens = [token for text, token in vocabulary.items() if text not in self._special_texts]
+        return max(tokens + self.start_tokens + self.end_tokens, default=0)
 
     def encode_text(self, text: str) -> list[int]:
         return self._tokenizer.encode(
@@ -66,76 +74,61 @@ class PretrainedTokenizer:
 
 
 def load_pretrained_model(
-    spec: ModelSpec, model_directory: str | None
+    spec: ModelSpec, model_directory: str | None, device: torch.device
 ) -> tuple[Any, PretrainedTokenizer]:
     directory = find_model_directory(spec, model_directory)
     verify_file_hashes(directory, spec.file_hashes)
-    model = AutoModelForCausalLM.from_pretrained(
-        directory, dtype=spec.dtype, use_safetensors=True, trust_remote_code=False
+    return load_checkpoint(spec, directory, device)
+
+
+def load_checkpoint(
+    spec: ModelSpec, directory: Path, device: torch.device
+) -> tuple[Any, PretrainedTokenizer]:
+    """Raise a ConfigurationError unless the files in `directory` determine every weight."""
+    config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
+    model, loading_info = _select_model_class(config).from_pretrained(
+        directory,
+        use_safetensors=True,
+        trust_remote_code=False,
+        output_loading_info=True,
+        # Reports a mismatch in `loading_info`, instead of an exception that names no tensor.
+        ignore_mismatched_sizes=True,
+        **_create_dtype_options(spec, device),
     )
-    return model, PretrainedTokenizer(directory, model.generation_config.eos_token_id)
-
-
-def describe_pretrained_model(spec: ModelSpec) -> ModelSpec:
-    """Complete `spec` with its tensors and file hashes, without loading the weights."""
-    directory = find_model_directory(spec, None)
-    file_hashes = compute_file_hashes(directory)
-    if not any(name.endswith(".safetensors") for name in file_hashes):
-        raise ConfigurationError(
-            f"{spec.name} has no model.safetensors; pickled weights are not loaded"
-        )
-    try:
-        config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
-        with torch.device("meta"):
-            model = AutoModelForCausalLM.from_config(config, trust_remote_code=False)
-        tokenizer = PretrainedTokenizer(directory, None)
-    except (OSError, ValueError) as error:
-        summary = str(error).partition("\n")[0]
-        raise ConfigurationError(f"{spec.name} is not a causal language model: {summary}") from None
-    if not tokenizer.encode_text("note"):
-        raise ConfigurationError(f"{spec.name} has no tokenizer files")
-    target_modules = spec.target_modules or _list_linear_names(model)
-    layers = [layer for name in target_modules for layer in _find_target_layers(model, name)]
-    is_local = Path(spec.name).expanduser().is_dir()
-    spec = msgspec.structs.replace(
-        spec,
-        name=str(directory.resolve()) if is_local else spec.name,
-        # A snapshot directory is named by its commit, which a later push cannot change.
-        revision=None if is_local else directory.name,
-        target_modules=target_modules,
-        fan_in_fan_out=any(isinstance(layer, Conv1D) for layer in layers),
-        file_hashes=file_hashes,
+    names = sorted(
+        [*loading_info["missing_keys"], *(item[0] for item in loading_info["mismatched_keys"])]
     )
-    try:
-        with torch.device("meta"):
-            factors = list_lora_factors(attach_lora(model, spec))
-    except ValueError as error:
-        raise ConfigurationError(f"PEFT rejects target_modules {target_modules}: {error}") from None
-    tensors = tuple(TensorSpec(name, tuple(factor.shape)) for name, factor in factors.items())
-    return msgspec.structs.replace(spec, tensors=tensors)
+    if names:
+        raise ConfigurationError(
+            f"the checkpoint of {spec.name} is incomplete: {len(names)} tensors of "
+            f"{type(model).__name__} are missing or have another shape, such as "
+            f"{', '.join(names[:3])}. Each site would fill them with different random values"
+        )
+    return model.eval(), PretrainedTokenizer(directory, model.generation_config.eos_token_id)
 
 
-def _list_linear_names(model: Any) -> tuple[str, ...]:
-    names = (
-        name.rpartition(".")[2]
-        for name, layer in model.named_modules()
-        if isinstance(layer, torch.nn.Linear | Conv1D)
-        and layer is not model.get_output_embeddings()
+def _select_model_class(config: Any) -> Any:
+    """Load a multimodal checkpoint whole, so that adapter keys have the prefixes that vLLM uses."""
+    if getattr(config, "is_encoder_decoder", False):
+        raise ValueError(f"{config.model_type} is an encoder-decoder architecture")
+    is_multimodal = type(config) in MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING
+    if is_multimodal and config.get_text_config() is not config:
+        return AutoModelForImageTextToText
+    return AutoModelForCausalLM
+
+
+def _create_dtype_options(spec: ModelSpec, device: torch.device) -> dict[str, Any]:
+    if spec.dtype != "nf4":
+        return {"dtype": spec.dtype}
+    if importlib.util.find_spec("bitsandbytes") is None:
+        raise ConfigurationError(
+            "dtype nf4 needs the package bitsandbytes; install parallax-walk[nf4]"
+        )
+    quantization = BitsAndBytesConfig(
+        load_in_4bit=True,
+        bnb_4bit_quant_type="nf4",
+        bnb_4bit_use_double_quant=True,
+        bnb_4bit_compute_dtype=torch.bfloat16,
     )
-    return tuple(dict.fromkeys(names))
-
-
-def _find_target_layers(model: Any, target: str) -> list[torch.nn.Module]:
-    layers = [layer for name, layer in model.named_modules() if f".{name}".endswith(f".{target}")]
-    if not layers or not all(isinstance(layer, torch.nn.Linear | Conv1D) for layer in layers):
-        raise ConfigurationError(
-            f"target module {target} is not a linear layer of the model; "
-            f"choose from {', '.join(_list_linear_names(model))}"
-        )
-    is_tied = getattr(model.config.get_text_config(), "tie_word_embeddings", False)
-    if is_tied and model.get_output_embeddings() in layers:
-        raise ConfigurationError(
-            f"target module {target} is tied to the input embeddings, so merging the adapter "
-            "would change both; remove it from target_modules"
-        )
-    return layers
+    # Each tensor is quantized as it reaches the device, which never holds the 16-bit model.
+    return {"dtype": "bfloat16", "quantization_config": quantization, "device_map": {"": device}}

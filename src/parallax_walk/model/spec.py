@@ -1,8 +1,6 @@
 """Creates the model entry of a manifest. Importing this module does not import torch."""
 
-import math
-from collections.abc import Sequence
-from typing import Literal
+from typing import Any
 
 from parallax_walk.config.model import ModelSpec, TensorSpec, TinyArchitecture, TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
@@ -108,32 +106,8 @@ def _estimate_step_s(model: ModelSpec, token_count: int) -> float:
     return tiny.layer_count * _LAYER_OVERHEAD_S + flops / _FLOPS
 
 
-def create_model_spec(
-    name_or_directory: str,
-    rank: int = 8,
-    alpha: float | None = None,
-    target_modules: Sequence[str] | None = None,
-    dtype: Literal["float32", "bfloat16"] = "float32",
-    revision: str | None = None,
-    seed: int = 0,
-) -> ModelSpec:
-    """Describe a Hugging Face causal LM and pin the hashes of its files. This imports torch.
+def create_model_spec(*arguments: Any, **options: Any) -> ModelSpec:
+    """Return the manifest entry of `pinning.pin_model(...)`. This imports torch."""
+    from parallax_walk.model.pinning import pin_model
 
-    `alpha` defaults to twice the rank, and `target_modules` to every linear layer but the head.
-    """
-    from parallax_walk.model.pretrained import describe_pretrained_model
-
-    if rank < 1 or (alpha is not None and not 0 < alpha < math.inf):
-        raise ConfigurationError(f"rank and alpha must be positive, got {rank} and {alpha}")
-    return describe_pretrained_model(
-        ModelSpec(
-            name=name_or_directory,
-            rank=rank,
-            tensors=(),
-            alpha=float(alpha or 2 * rank),
-            target_modules=tuple(target_modules or ()),
-            seed=seed,
-            dtype=dtype,
-            revision=revision,
-        )
-    )
+    return pin_model(*arguments, **options).spec
