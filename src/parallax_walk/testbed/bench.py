@@ -129,6 +129,7 @@ def write_results(
     walk = report.summarize_walk(scenario, history, records)
     result = {
         "scenario": scenario.name,
+        "private": manifest.training.privacy.enabled,
         "site_count": len(scenario.sites),
         "duration_s": scenario.duration_s,
         "violations": find_violations(scenario, manifest, history, ledger),

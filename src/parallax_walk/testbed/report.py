@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.testbed.checks.history import History, Read, Saved
 from parallax_walk.testbed.checks.visit_gaps import measure_gaps
 from parallax_walk.testbed.cluster.usage import Usage
@@ -43,6 +43,7 @@ def summarize_walk(
         for parent, save in itertools.pairwise(sorted(saves, key=lambda save: save.step))
         if save.step == parent.step + 1
     ]
+    diff_sizes = [record.diff_size for record in records if record.kind is Kind.UPDATE]
     gaps = measure_gaps(scenario, history, records)
     running_since = duration_s - RUNNING_ALLOWANCE_S - 2 * max(visit_s.values())
     return {
@@ -59,6 +60,7 @@ def summarize_walk(
         "train_overrun_ms_mean": compute_ratio(
             1000 * (sum(save.train_s for save in saves) - sum_visit_time(saves)), len(saves)
         ),
+        "diff_bytes_mean": compute_ratio(sum(diff_sizes), len(diff_sizes)),
         "hops_per_update": compute_ratio(sum(save.hops for save in saves), len(saves)),
         "max_visit_gap_hops": max(gap.hops for gap in gaps),
         "max_visit_gap_updates": max(gap.updates for gap in gaps),

@@ -57,6 +57,7 @@ class Scenario(msgspec.Struct, frozen=True):
     ]
     links: tuple[ScenarioLink, ...]
     name: str = "scenario"
+    private: bool = False
     seed: Annotated[int, msgspec.Meta(ge=0)] = 0
     data_skew_alpha: Positive = 0.1
     publish_interval_s: Positive = 120.0
