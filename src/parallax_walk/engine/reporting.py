@@ -118,7 +118,7 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
             f"sites skip their visits, and the last {record_count} records hold no update; "
             f"see the visit_failed log event of {context.get_site_id(anchor.author)}"
         ), []
-    transfer_s = MAX_WAIT_TRANSFER_COUNT * site.weights.fetcher.get_stall_timeout_s()
+    transfer_s = MAX_WAIT_TRANSFER_COUNT * site.weights.get_stall_timeout_s()
     idle_s = context.get_time() - site.replica.committed_at
     if idle_s > manifest.walk.visit_deadline_s + transfer_s + STALL_MARGIN_S:
         return (

@@ -26,7 +26,6 @@ from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
-from parallax_walk.engine.weights.follower import Follower
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.protocol.chain import create_root_chain
@@ -57,7 +56,7 @@ class Site:
         self.neighbors = neighbors = Neighbors()
         self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
         self.reads = Reads(context, replica, self.publisher)
-        self._surveys = Surveys(context, replica, weights.files)
+        self._surveys = Surveys(context, replica, weights)
         self._rejoin = Rejoin(context, replica, self._surveys)
         self.recovery_planner = RecoveryPlanner(context, replica, self._surveys)
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
@@ -71,9 +70,8 @@ class Site:
         )
         self._ledger_sync = LedgerSync(context, replica, neighbors)
         self._proposer = proposer = Proposer(context, replica)
-        self._follower = Follower(context, replica, weights)
-        self._watchdog = watchdog = Watchdog(context, replica, weights.inbox)
-        self._acceptor = AcceptorRole(context, replica, weights.files, watchdog)
+        self._watchdog = watchdog = Watchdog(context, replica, weights)
+        self._acceptor = AcceptorRole(context, replica, weights, watchdog)
         self._regenerator = Regenerator(context, replica, weights, watchdog, proposer)
         self._receiver = receiver = ReceiverRole(context, replica, weights)
         self._holder = HolderRole(context, replica, weights, proposer, receiver, self.publisher)
@@ -82,7 +80,7 @@ class Site:
 
     @property
     def storage_error(self) -> str | None:
-        return self.replica.storage_error or self.weights.files.storage_error
+        return self.replica.storage_error or self.weights.storage_error
 
     @property
     def is_drained(self) -> bool:
@@ -142,7 +140,7 @@ class Site:
         self._advertise()
         # The order puts the handoff's critical path first.
         self._holder.poll()
-        self._follower.poll()
+        self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
         self._receiver.poll()
         self._acceptor.poll()
         self._regenerator.poll()
@@ -156,7 +154,7 @@ class Site:
         self._surveys.poll()
         self.recovery_planner.poll()
         self.replica.poll()
-        self.weights.files.collect_garbage(self._get_pinned_hashes)
+        self.weights.collect_garbage(self._get_pinned_hashes)
         interval_s = BUSY_TICK_S if self._is_busy() else IDLE_TICK_S
         if now + interval_s < self._tick_at:
             self._tick_at = tick_at = now + interval_s
@@ -205,7 +203,7 @@ class Site:
         if is_behind and (message.is_repeat or proposal is None):
             self.context.network.send(origin, Commit(replica.committed))
         if proposal is not None:
-            self._follower.note_proposal(origin, message)
+            self.weights.observe_proposal(origin, message, replica.latest.chain)
             self._acceptor.answer_proposal(origin, proposal, message.is_repeat)
 
     def _receive_manifest(self, origin: int, message: ManifestUpdate) -> None:

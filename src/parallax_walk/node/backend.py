@@ -63,13 +63,13 @@ class SiteBackend:
 
     async def load_weights(self, version: Version) -> Weights:
         weights = self._site.weights
-        if entry := weights.cache.get(version.weights_hash):
+        if entry := weights.get(version.weights_hash):
             return entry.weights
-        if version.weights_hash not in weights.files:
+        if not weights.has_file(version.weights_hash):
             raise ReadRefusedError(f"this site no longer stores the version at step {version.step}")
         try:
             loaded: CachedWeights = await wait_for_callback(
-                lambda callback: weights.files.load(version.weights_hash, callback)
+                lambda callback: weights.load(version.weights_hash, callback)
             )
         except ParallaxError as error:
             self._site.request_poll()

@@ -59,7 +59,9 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         for service in (host.trainer, host.links, api):
             stack.push_async_callback(service.close)
             await service.start()
-        release = asyncio.create_task(release_memory_when_idle(lambda: site.weights.cache.is_empty))
+        release = asyncio.create_task(
+            release_memory_when_idle(lambda: site.weights.is_memory_empty)
+        )
         stack.callback(release.cancel)
         await stop_requested.wait()
         await _drain_site(site)

@@ -14,7 +14,7 @@ from parallax_walk.engine.messages import (
     Reject,
     Votes,
 )
-from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.acceptor import accept_proposal, promise_ballot
 from parallax_walk.protocol.chain import Chain, Proposal, get_term_id
 from parallax_walk.protocol.records import Ballot, Record, encode_vote
@@ -22,11 +22,11 @@ from parallax_walk.protocol.records import Ballot, Record, encode_vote
 
 class AcceptorRole:
     def __init__(
-        self, context: Context, replica: Replica, files: WeightFiles, watchdog: Watchdog
+        self, context: Context, replica: Replica, weights: WeightStore, watchdog: Watchdog
     ) -> None:
         self._context = context
         self._replica = replica
-        self._files = files
+        self._weights = weights
         self._watchdog = watchdog
         context.network.subscribe(PreVoteRequest, self._receive_pre_vote_request)
         context.network.subscribe(Prepare, self._receive_prepare)
@@ -39,7 +39,7 @@ class AcceptorRole:
         if not proposal.chain.uncommitted_count or not replica.is_voting:
             return
         for index in range(proposal.chain.uncommitted_count, 0, -1):
-            if not self._files.is_verified(proposal.chain.entries[index].record.weights_hash):
+            if not self._weights.is_stored(proposal.chain.entries[index].record.weights_hash):
                 continue
             state = accept_proposal(old_state, proposal, index)
             if state is old_state:

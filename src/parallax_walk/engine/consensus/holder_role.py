@@ -136,7 +136,7 @@ class HolderRole:
         has_capacity = chain.uncommitted_count < (1 if is_paused else max_count)
         if has_capacity and has_quorum(replica.anchor, voters):
             return True
-        timeout_s = COMMIT_TIMEOUT_S + 4 * self._weights.fetcher.get_stall_timeout_s()
+        timeout_s = COMMIT_TIMEOUT_S + 4 * self._weights.get_stall_timeout_s()
         stalled_s = context.get_time() - max(token.received_at, replica.committed_at)
         if chain.uncommitted_count and stalled_s > timeout_s:
             self._resign(token, "commits are stalled")
@@ -145,13 +145,13 @@ class HolderRole:
     def _get_parent_weights(self, token: Token) -> CachedWeights | None:
         """Return the weights once the follower has obtained them. Resign if they stop coming."""
         context, parent = self._context, token.parent
-        entry = self._weights.cache.get(parent.weights_hash)
+        entry = self._weights.get(parent.weights_hash)
         if entry is None:
-            transfer_s = self._weights.fetcher.get_stall_timeout_s()
+            transfer_s = self._weights.get_stall_timeout_s()
             timeout_s = 3 * transfer_s
             if parent.author not in context.topology.get_view().reachable:
                 timeout_s = STOPPED_AUTHOR_TIMEOUT_S
-            progress_at = max(token.received_at, self._weights.inbox.get_progress_time())
+            progress_at = max(token.received_at, self._weights.get_progress_time())
             # Bytes that keep arriving and never amount to the weights must not hold the token.
             progress_at = min(progress_at, token.received_at + MAX_WAIT_TRANSFER_COUNT * transfer_s)
             if context.get_time() - progress_at > timeout_s:
@@ -248,7 +248,7 @@ class HolderRole:
         )
         self._token = None
         if outcome.update is not None:
-            self._weights.cache.add(outcome.update)
+            self._weights.add(outcome.update)
         child = Proposal(proposal.ballot, proposal.chain.append_entry(entry))
         self._proposer.send_proposal(child, walk.route, outcome.update)
 

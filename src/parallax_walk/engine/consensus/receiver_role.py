@@ -50,14 +50,13 @@ class ReceiverRole:
     def poll(self) -> None:
         if not self._pending:
             return
-        anchor, files = self._replica.anchor, self._weights.files
+        anchor = self._replica.anchor
         for record_hash, save in list(self._pending.items()):
             record = save.record
             if record.epoch < anchor.epoch or record.slot + MAX_PENDING_SLOT_COUNT < anchor.slot:
                 del self._pending[record_hash]
-            elif not files.is_verified(record.weights_hash):
-                if entry := self._weights.cache.get(record.weights_hash):
-                    files.save(entry)
+            elif not self._weights.is_stored(record.weights_hash):
+                self._weights.store(record.weights_hash)
             elif save.is_committed and self._context.get_time() >= self._quiet_until:
                 del self._pending[record_hash]
                 self._acknowledge_when_stored(save)

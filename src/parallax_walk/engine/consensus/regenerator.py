@@ -7,11 +7,8 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Prepare, PreVoteGrant, PreVoteRequest, Promise, Reject
-from parallax_walk.engine.weights.store import (
-    WeightStore,
-    get_acceptor_sites,
-    get_recent_holder_sites,
-)
+from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
+from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.candidate import create_ballot, has_quorum, select_chain
@@ -132,10 +129,10 @@ class Regenerator:
             self._end_attempt()
             self._propose(chain, ballot)
             return
-        progress_at = max(attempt.progress_at, self._weights.inbox.get_progress_time())
+        progress_at = max(attempt.progress_at, self._weights.get_progress_time())
         timeout_s = self._get_timeout_s()
         if chain is not None:
-            timeout_s += self._weights.fetcher.get_stall_timeout_s()
+            timeout_s += self._weights.get_stall_timeout_s()
         if context.get_time() - progress_at <= timeout_s:
             self._resend(attempt, Prepare(replica.committed, ballot))
             return
@@ -167,8 +164,9 @@ class Regenerator:
             ]
             return [promisers, get_acceptor_sites(chain) + get_recent_holder_sites(chain)]
 
-        fetcher = self._weights.fetcher
-        return bool(fetcher.require("regeneration", weights_hash, find_sources, TOKEN_PRIORITY))
+        return bool(
+            self._weights.require("regeneration", weights_hash, find_sources, TOKEN_PRIORITY)
+        )
 
     def _propose(self, chain: Chain, ballot: Ballot) -> None:
         context, parent = self._context, chain.tail

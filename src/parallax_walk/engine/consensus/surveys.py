@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import SurveyReply, SurveyRequest
-from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.storage.layout import MANIFEST_KEY
 
 RESEND_INTERVAL_S = 0.5
@@ -24,10 +24,10 @@ class Survey:
 
 
 class Surveys:
-    def __init__(self, context: Context, replica: Replica, files: WeightFiles) -> None:
+    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
         self._context = context
         self._replica = replica
-        self._files = files
+        self._weights = weights
         self._open_surveys: dict[int, Survey] = {}
         context.network.subscribe(SurveyRequest, self._receive_request)
         context.network.subscribe(SurveyReply, self._receive_reply)
@@ -57,7 +57,7 @@ class Surveys:
             context.voter.store_id,
             context.manifest.generation,
             replica.state,
-            self._files.list_hashes(),
+            self._weights.list_file_hashes(),
         )
         # A recovery relies on the reported generation to fence this site, also after a restart.
         is_fencing = context.manifest.generation > replica.anchor.generation

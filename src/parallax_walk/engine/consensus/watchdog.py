@@ -3,7 +3,7 @@
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Resign
-from parallax_walk.engine.weights.diff_inbox import DiffInbox
+from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.records import Ballot, Holder
 
@@ -15,10 +15,10 @@ STOPPED_GRACE_S = 0.25
 class Watchdog:
     """Watches the one process that owes the next step: the holder, or a candidate."""
 
-    def __init__(self, context: Context, replica: Replica, inbox: DiffInbox) -> None:
+    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
         self._context = context
         self._replica = replica
-        self._inbox = inbox
+        self._weights = weights
         self._watched_state: object = None
         self._progress_at = context.get_time()
         self._resigned_hashes: list[bytes] = []
@@ -68,11 +68,14 @@ class Watchdog:
         is_running = self._context.topology.is_running(watched)
         if not is_running and now - self._progress_at > STOPPED_GRACE_S:
             return True
-        if self._inbox.is_expecting(tail.weights_hash):
+        if self._weights.is_expecting(tail.weights_hash):
             return False
         if tail.hash in self._resigned_hashes and self.get_candidate_ballot() is None:
             return True
-        if now - max(self._progress_at, self._inbox.get_progress_time()) > self._silence_timeout_s:
+        if (
+            now - max(self._progress_at, self._weights.get_progress_time())
+            > self._silence_timeout_s
+        ):
             self._has_timed_out = True
             return True
         return False
@@ -83,7 +86,7 @@ class Watchdog:
         A candidate waits for them, so that its own promise preserves that record.
         """
         replica = self._replica
-        idle_s = self._context.get_time() - self._inbox.get_progress_time()
+        idle_s = self._context.get_time() - self._weights.get_progress_time()
         return idle_s <= STOPPED_GRACE_S and replica.state.chain.tail != replica.latest.chain.tail
 
     def _receive_resignation(self, origin: int, message: Resign) -> None:

@@ -5,6 +5,7 @@ sites already have it when readers may first ask for it.
 """
 
 import math
+from functools import partial
 
 import msgspec
 
@@ -12,7 +13,8 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.weights.cache import CachedWeights
-from parallax_walk.engine.weights.store import WeightStore, get_acceptor_sites
+from parallax_walk.engine.weights.sources import get_acceptor_sites
+from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.records import Kind, Record, Version
 from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
@@ -81,48 +83,39 @@ class Publisher:
             is_due = age_s >= interval_s + 8 * spread_s
         return (current if is_due and current.step > staged.step else staged), published
 
-    def require_weights(self, version: Version, is_for_disk: bool = False) -> CachedWeights | None:
-        """Return the weights of `version` if they are in memory, and otherwise obtain them.
-
-        With `is_for_disk`, a received snapshot goes to the disk instead of the memory cache.
-        """
-
-        def find_sources() -> list[list[int]]:
-            statuses = self._neighbors.list_statuses()
-            neighbors = [site for site, status in statuses if version.step in status.version_steps]
-            # The acceptors seed a version, and may need to get it from each other.
-            is_seed = self._context.voter in self._replica.anchor.child_acceptors
-            # A neighbor that cannot write does not pass versions on.
-            durable = self._context.topology.get_view().durable
-            if version == self._replica.anchor.published:
-                is_seed = is_seed or self._neighbors.has_any_outside(durable)
-            return [neighbors, get_acceptor_sites(self._replica.committed) if is_seed else []]
-
-        return self._weights.fetcher.require(
+    def require_weights(self, version: Version) -> CachedWeights | None:
+        """Return the weights of `version` if they are in memory, and otherwise obtain them."""
+        return self._weights.require(
             f"version {version.step}",
             version.weights_hash,
-            find_sources,
+            partial(self._find_sources, version),
             PUBLICATION_PRIORITY,
-            is_for_disk,
         )
 
     def poll(self) -> None:
-        files, anchor = self._weights.files, self._replica.anchor
-        if not all(files.has_snapshot(version.weights_hash) for version in self.versions):
-            self._set_versions([v for v in self.versions if files.has_snapshot(v.weights_hash)])
+        weights, anchor = self._weights, self._replica.anchor
+        if not all(weights.has_snapshot(version.weights_hash) for version in self.versions):
+            self._set_versions([v for v in self.versions if weights.has_snapshot(v.weights_hash)])
         if not self._replica.is_caught_up:
             return
         for version in dict.fromkeys((anchor.published, anchor.staged)):
-            if version in self.versions:
-                continue
-            if files.has_snapshot(version.weights_hash) and files.is_verified(version.weights_hash):
-                self._add_version(version)
-                self._weights.cache.discard_if_unused(version.weights_hash)
-            elif not files.is_queued(version.weights_hash) and (
-                # After a failed write the weights stay in memory, to be written again.
-                entry := self.require_weights(version, is_for_disk=files.storage_error is None)
+            if version not in self.versions and weights.store_snapshot(
+                f"version {version.step}",
+                version.weights_hash,
+                partial(self._find_sources, version),
             ):
-                files.save(entry, as_snapshot=True)
+                self._add_version(version)
+
+    def _find_sources(self, version: Version) -> list[list[int]]:
+        statuses = self._neighbors.list_statuses()
+        neighbors = [site for site, status in statuses if version.step in status.version_steps]
+        # The acceptors seed a version, and may need to get it from each other.
+        is_seed = self._context.voter in self._replica.anchor.child_acceptors
+        # A neighbor that cannot write does not pass versions on.
+        durable = self._context.topology.get_view().durable
+        if version == self._replica.anchor.published:
+            is_seed = is_seed or self._neighbors.has_any_outside(durable)
+        return [neighbors, get_acceptor_sites(self._replica.committed) if is_seed else []]
 
     def _add_version(self, version: Version) -> None:
         self.versions = sorted([*self.versions, version], key=lambda item: item.step)

@@ -1,13 +1,12 @@
 """Keeping up with the token's weights, as an acceptor or as an upcoming site."""
 
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
-from parallax_walk.engine.weights.store import (
-    WeightStore,
-    get_acceptor_sites,
-    get_recent_holder_sites,
-)
+from parallax_walk.engine.weights.cache import WeightCache
+from parallax_walk.engine.weights.diff_inbox import DiffInbox
+from parallax_walk.engine.weights.fetcher import Fetcher
+from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.walk.state import decode_walk_state, get_data_position
@@ -17,41 +16,48 @@ MAX_WRITE_BACKLOG = 4
 
 
 class Follower:
-    def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
+    def __init__(
+        self,
+        context: Context,
+        cache: WeightCache,
+        files: WeightFiles,
+        inbox: DiffInbox,
+        fetcher: Fetcher,
+    ) -> None:
         self._context = context
-        self._replica = replica
-        self._weights = weights
+        self._cache = cache
+        self._files = files
+        self._inbox = inbox
+        self._fetcher = fetcher
         # The newest record that was pushed to this site with this site on its route.
         self._upcoming_hash = b""
         self._distance = 0
 
-    def note_proposal(self, origin: int, message: Propose) -> None:
-        """Expect the diff of a first transmission, and get ready for a visit on its route."""
+    def observe_proposal(self, origin: int, message: Propose, latest: Chain) -> None:
         chain = message.proposal.chain
         if message.is_repeat or not chain.uncommitted_count:
             return
         context, record, parent = self._context, chain.tail, chain.entries[-2].record
         if record.weights_hash != parent.weights_hash and origin == record.author:
-            self._weights.inbox.expect_diff(
+            self._inbox.expect_diff(
                 record.weights_hash, parent.weights_hash, origin, record.diff_size
             )
-        if record.hash == self._replica.latest.chain.tail.hash:
+        if record.hash == latest.tail.hash:
             state = decode_walk_state(chain.entries[-1].walk_state)
             if context.site in state.route:
                 self._upcoming_hash, self._distance = record.hash, state.route.index(context.site)
                 context.host.prepare_visit(context.manifest, get_data_position(state, context.site))
 
-    def poll(self) -> None:
-        chain, voter = self._replica.latest.chain, self._context.voter
-        tail = chain.tail
+    def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
+        tail, voter = chain.tail, self._context.voter
         priorities = []
         if tail.next_holder == self._context.holder:
             priorities.append(TOKEN_PRIORITY)
         if tail.hash == self._upcoming_hash:
             priorities.append(TOKEN_PRIORITY + self._distance)
         is_acceptor = voter in tail.child_acceptors or voter in chain.anchor.child_acceptors
-        self._weights.cache.is_acceptor = is_acceptor
-        if is_acceptor and self._replica.is_caught_up:
+        self._cache.is_acceptor = is_acceptor
+        if is_acceptor and is_caught_up:
             priorities.append(ACCEPTOR_PRIORITY)
             self._store_weights(chain)
         if priorities:
@@ -60,7 +66,7 @@ class Follower:
     def _require_tail(self, purpose: str, chain: Chain, priority: int) -> None:
         def find_sources() -> list[list[int]]:
             acceptors, holders = get_acceptor_sites(chain), get_recent_holder_sites(chain)
-            tail, inbox, fetcher = chain.tail, self._weights.inbox, self._weights.fetcher
+            tail, inbox, fetcher = chain.tail, self._inbox, self._fetcher
             is_urgent = priority == TOKEN_PRIORITY and fetcher.has_failed_source(purpose)
             if is_urgent or inbox.has_stalled_diff(inbox.get_lineage(tail.weights_hash)[-1]):
                 # A push that broke off may have reached no acceptor either.
@@ -69,10 +75,10 @@ class Follower:
             # Sites that carry the token keep their uplinks free unless the token itself waits.
             return [acceptors + holders] if priority == TOKEN_PRIORITY else [acceptors, holders]
 
-        self._weights.fetcher.require(purpose, chain.tail.weights_hash, find_sources, priority)
+        self._fetcher.require(purpose, chain.tail.weights_hash, find_sources, priority)
 
     def _store_weights(self, chain: Chain) -> None:
-        cache, files = self._weights.cache, self._weights.files
+        cache, files = self._cache, self._files
         unstored = []
         is_superseded = False
         for index in range(len(chain.entries) - 1, -1, -1):

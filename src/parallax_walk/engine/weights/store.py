@@ -1,39 +1,121 @@
-"""The components that hold and move weights, assembled."""
+"""The one interface to a site's weights, whether in memory, on disk, in transit or elsewhere."""
+
+from collections.abc import Callable, Iterable
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.weights.cache import WeightCache
+from parallax_walk.engine.messages import Propose
+from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
-from parallax_walk.engine.weights.fetcher import Fetcher
+from parallax_walk.engine.weights.fetcher import Fetcher, SourceFinder
 from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.engine.weights.follower import Follower
 from parallax_walk.engine.weights.server import WeightServer
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.chain import Chain
 
 
 class WeightStore:
+    """Weights are named by their hash. Callers repeat `require` and `store` calls in every poll."""
+
     def __init__(self, context: Context) -> None:
-        self.cache = WeightCache(context)
-        self.files = WeightFiles(context)
-        self.inbox = DiffInbox(context, self.cache)
-        self.fetcher = Fetcher(context, self.cache, self.files, self.inbox)
-        self._server = WeightServer(context, self.cache, self.files, self.inbox, self.fetcher)
+        self._cache = cache = WeightCache(context)
+        self._files = files = WeightFiles(context)
+        self._inbox = inbox = DiffInbox(context, cache)
+        self._fetcher = fetcher = Fetcher(context, cache, files, inbox)
+        self._server = WeightServer(context, cache, files, inbox, fetcher)
+        self._follower = Follower(context, cache, files, inbox, fetcher)
 
     @property
     def is_busy(self) -> bool:
-        return self.fetcher.is_busy or self._server.is_busy
+        return self._fetcher.is_busy or self._server.is_busy
+
+    @property
+    def is_memory_empty(self) -> bool:
+        return self._cache.is_empty
+
+    @property
+    def storage_error(self) -> str | None:
+        return self._files.storage_error
+
+    def get(self, weights_hash: bytes) -> CachedWeights | None:
+        """Return the weights if they are in memory."""
+        return self._cache.get(weights_hash)
+
+    def add(self, entry: CachedWeights) -> None:
+        self._cache.add(entry)
+
+    def require(
+        self, purpose: str, weights_hash: bytes, find_sources: SourceFinder, priority: int
+    ) -> CachedWeights | None:
+        """Return the weights if they are in memory, and otherwise load or fetch them."""
+        return self._fetcher.require(purpose, weights_hash, find_sources, priority)
+
+    def load(
+        self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
+    ) -> None:
+        """Read weights for which `has_file` is true, without keeping them in memory."""
+        self._files.load(weights_hash, callback)
+
+    def store(self, weights_hash: bytes) -> None:
+        """Write the weights to the disk if they are in memory."""
+        if entry := self._cache.get(weights_hash):
+            self._files.save(entry)
+
+    def store_snapshot(self, purpose: str, weights_hash: bytes, find_sources: SourceFinder) -> bool:
+        """Return whether a verified snapshot is on disk, and otherwise fetch and write it."""
+        files = self._files
+        if files.has_snapshot(weights_hash) and files.is_verified(weights_hash):
+            self._cache.discard_if_unused(weights_hash)
+            return True
+        if not files.is_queued(weights_hash):
+            # After a failed write the weights stay in memory, to be written again.
+            is_for_disk = files.storage_error is None
+            if entry := self._fetcher.require(
+                purpose, weights_hash, find_sources, PUBLICATION_PRIORITY, is_for_disk
+            ):
+                files.save(entry, as_snapshot=True)
+        return False
+
+    def is_stored(self, weights_hash: bytes) -> bool:
+        """Return whether this process has written the weights durably, or read them back."""
+        return self._files.is_verified(weights_hash)
+
+    def has_file(self, weights_hash: bytes) -> bool:
+        return weights_hash in self._files
+
+    def has_snapshot(self, weights_hash: bytes) -> bool:
+        return self._files.has_snapshot(weights_hash)
+
+    def list_file_hashes(self) -> list[bytes]:
+        return self._files.list_hashes()
+
+    def is_expecting(self, weights_hash: bytes) -> bool:
+        """Return whether the pushed diff of these weights is on its way and has not stalled."""
+        return self._inbox.is_expecting(weights_hash)
+
+    def get_progress_time(self) -> float:
+        """Return when bytes of the token last arrived at this site."""
+        return self._inbox.get_progress_time()
+
+    def get_stall_timeout_s(self) -> float:
+        """Return how long a transfer of complete weights may wait for its first byte."""
+        return self._fetcher.get_stall_timeout_s()
+
+    def observe_proposal(self, origin: int, message: Propose, latest: Chain) -> None:
+        """Expect the diff of a first transmission, and get ready for a visit on its route."""
+        self._follower.observe_proposal(origin, message, latest)
+
+    def follow_chain(self, latest: Chain, is_caught_up: bool) -> None:
+        """Keep up with the weights of `latest`, as an acceptor or as an upcoming site."""
+        self._follower.follow_chain(latest, is_caught_up)
 
     def poll(self) -> None:
         self._server.poll()
-        self.inbox.poll()
-        self.fetcher.poll()
-        self.cache.poll()
+        self._inbox.poll()
+        self._fetcher.poll()
+        self._cache.poll()
 
-
-def get_acceptor_sites(chain: Chain) -> list[int]:
-    """Return the acceptors that hold, or are about to hold, weights of `chain`."""
-    return [voter.site for voter in (*chain.anchor.acceptors, *chain.get_voters())]
-
-
-def get_recent_holder_sites(chain: Chain) -> list[int]:
-    records = [entry.record for entry in chain.entries[-3:]]
-    receivers = [record.next_holder.site for record in records if record.next_holder]
-    return [*(record.author for record in records), *receivers]
+    def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
+        """Delete the files that no pinned weights depend on."""
+        self._files.collect_garbage(get_pinned_hashes)
