@@ -94,7 +94,7 @@ def measure_loss(arguments, seed):
     simulation, events = start_walk(arguments, seed)
     simulation.loop.run_for(simulation.random.uniform(5, 25))
     region = list_region_sites(simulation, get_holder(simulation))
-    saved_slot = max(simulation.checker.saved_slots)
+    saved_slot = max(record.slot for record in simulation.checker.saved.values())
     for site in sorted(region):
         simulation.stop_site(site, is_silent=True)
     copy_count = sum(

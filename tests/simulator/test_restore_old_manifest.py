@@ -31,7 +31,8 @@ def restore_beside_removed_sites(has_current_manifest):
     simulation.loop.run_for(10)
 
     if has_current_manifest:
-        simulation.first_signed_manifest = signed_manifest
+        for machine in simulation.machines:
+            machine.signed_manifest = signed_manifest
     island = removed
     for site in committee[2:5]:
         simulation.stop_site(site, is_silent=False)

@@ -1,12 +1,12 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
 from parallax_walk.protocol.records import (
@@ -19,10 +19,10 @@ from parallax_walk.protocol.records import (
     Voter,
 )
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
-from parallax_walk.testbed.checks.checker import check_chain
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.host import SimulatedHost, train_weights
+from parallax_walk.testbed.simulator.history import History
+from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.walk.bounds import get_max_gap_updates
 
 if TYPE_CHECKING:
@@ -56,23 +56,25 @@ def has_synced_weights(disk: SimulatedDisk, weights_hash: bytes) -> bool:
 class Checker:
     """A record is chosen once a quorum has signed it, even if no site collects the votes."""
 
-    def __init__(self, manifest: Manifest, initial_weights: "Weights") -> None:
-        # By slot.
-        self.chosen = [manifest.genesis]
-        self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
-        self.last_update_slots = [0] * len(manifest.sites)
-        self.saved_slots: set[int] = set()
+    def __init__(self, manifest: Manifest, initial_weights: "Weights", site_count: int) -> None:
+        self.history = History(manifest, initial_weights)
+        self.proposed = self.history.proposed
+        # By site, the position of its newest chosen update.
+        self.last_update_positions = [(0, 0)] * site_count
+        self.saved: dict[bytes, Record] = {}
         self.max_gap_updates = 0
         self._is_sweep = manifest.walk.policy == "sweep"
-        self._weights = initial_weights
-        self._versions = {(0, manifest.genesis.weights_hash)}
-        self._published = {manifest.genesis.published}
-        self._rows: dict[tuple[int, Certificate | None], LedgerRow] = {}
+        self._plans: list[RecoveryPlan] = []
+        self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
-        self._data_positions: Counter[int] = Counter()
         # The step at which each site's wait for the token began.
-        self._wait_start_steps = [0] * len(manifest.sites)
+        self._wait_start_steps = [0] * site_count
+
+    @property
+    def chosen(self) -> list[Record]:
+        """The newest generation's records, by slot."""
+        return self.history.newest.records
 
     def check_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
         if event == "proposed":
@@ -92,20 +94,25 @@ class Checker:
                 f"P1: site {host.site} voted in slot {record.slot}, which does not name its store"
             )
         voters = self._voters.setdefault((record_hash, ballot), set())
-        if host.site not in voters and record.slot >= len(self.chosen):
+        if host.site not in voters and not self.history.is_chosen(record):
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)
         if len(voters) >= get_required_vote_count(record.acceptors):
-            self._choose_record(record)
+            for child in self.history.choose_record(record):
+                if child.kind is Kind.UPDATE:
+                    self.last_update_positions[child.author] = child.position
+                if child in self.history.newest:
+                    self._check_waits(child)
 
     def check_commit(self, site: int, records: Sequence[Record]) -> None:
         for record in records:
-            if record.slot >= len(self.chosen):
+            if self.history.is_chosen(record):
+                continue
+            if record.slot >= len(self.history.lineages[record.generation].records):
                 raise ViolationError(
                     f"P1: site {site} committed slot {record.slot} without a quorum"
                 )
-            if self.chosen[record.slot].hash != record.hash:
-                raise ViolationError(f"P4: site {site} committed a fork in slot {record.slot}")
+            raise ViolationError(f"P4: site {site} committed a fork in slot {record.slot}")
 
     def check_batch(
         self, site: int, disk: SimulatedDisk, values: Mapping[str, bytes], rows: Sequence[LedgerRow]
@@ -113,12 +120,12 @@ class Checker:
         """Check a write, and return its rows as objects that all disks share, to save memory."""
         for row in rows:
             slot = row.record.slot
-            if slot >= len(self.chosen) or self.chosen[slot] != row.record:
+            if not self.history.is_chosen(row.record):
                 raise ViolationError(f"P4: site {site} stored an uncommitted row in slot {slot}")
         stored, written = disk.values.get(ACCEPTOR_KEY), values[ACCEPTOR_KEY]
         if stored is not None and stored != written:
             self._check_promise(site, _STATE_DECODER.decode(stored), _STATE_DECODER.decode(written))
-        return [self._rows.setdefault((row.record.slot, row.certificate), row) for row in rows]
+        return [self._rows.setdefault((row.record.hash, row.certificate), row) for row in rows]
 
     def _check_promise(self, site: int, old: AcceptorState, new: AcceptorState) -> None:
         if get_term_id(old.chain.anchor) != get_term_id(new.chain.anchor):
@@ -129,12 +136,45 @@ class Checker:
         ):
             raise ViolationError(f"P1: site {site} broke its promise to {old.promised_ballot}")
 
-    def check_read(self, site: int, version: Version, min_step: int) -> None:
-        """`min_step` is the newest step that the reader may have seen when its read began."""
-        if version not in self._published:
+    def check_read(self, site: int, version: Version, previous: Version | None) -> None:
+        """`previous` is the newest version that the reader may have seen when its read began."""
+        if all(version not in lineage.published for lineage in self.history.lineages.values()):
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
-        if version.step < min_step:
-            raise ViolationError(f"P3: site {site} served step {version.step} after {min_step}")
+        if previous is not None and version.step < previous.step:
+            raise ViolationError(
+                f"P3: site {site} served step {version.step} after {previous.step}",
+                next((r for r in self.chosen if r.published.step > version.step), None),
+            )
+
+    def is_abandoned(self, version: Version) -> bool:
+        """Return whether a recovery that announced a possible loss has dropped `version`."""
+        return version not in self.history.newest.published and any(
+            plan.may_have_lost_saved_updates for plan in self._plans
+        )
+
+    def check_recovery(self, plan: RecoveryPlan) -> bool:
+        """Start the generation of `plan`, and return whether it loses a saved update."""
+        previous = self.history.newest
+        lineage = self.history.start_generation(plan.entry.record)
+        self._plans.append(plan)
+        self._wait_start_steps = [plan.entry.record.step] * len(self._wait_start_steps)
+        lost = [
+            record
+            for record in self.saved.values()
+            if previous.has_retained(record) and not lineage.has_retained(record)
+        ]
+        if lost:
+            self._check_loss_was_announced(lost[0], [plan])
+        return bool(lost)
+
+    def _check_loss_was_announced(self, record: Record, plans: Sequence[RecoveryPlan]) -> None:
+        if not any(plan.may_have_lost_saved_updates for plan in plans):
+            raise ViolationError(
+                f"P2: recover reported no loss, and the saved slot {record.slot} is lost",
+                self.history.lineages[record.generation].records[
+                    min(record.slot, plans[0].entry.record.slot)
+                ],
+            )
 
     def _note_records(self, host: SimulatedHost) -> None:
         for record_hash, entry in host.engine.replica.uncommitted.items():
@@ -159,40 +199,17 @@ class Checker:
             )
 
     def _check_save(self, host: SimulatedHost, slot: int, weights_hash: str) -> None:
-        if slot >= len(self.chosen) or self.chosen[slot].weights_hash.hex() != weights_hash:
+        lines = [lineage.records for lineage in self.history.lineages.values()]
+        records = [line[slot] for line in lines if slot < len(line)]
+        record = next((item for item in records if item.weights_hash.hex() == weights_hash), None)
+        if record is None:
             raise ViolationError(f"P2: site {host.site} saved slot {slot}, which is not chosen")
-        if slot in self.saved_slots:
+        if record.hash in self.saved:
             raise ViolationError(f"P2: slot {slot} was saved twice")
-        self.saved_slots.add(slot)
-
-    def _choose_record(self, record: Record) -> None:
-        line = [record]
-        while line[-1].slot >= len(self.chosen):
-            line.append(self.proposed[line[-1].parent_hash])
-        ancestor = line.pop()
-        if self.chosen[ancestor.slot].hash != ancestor.hash:
-            raise ViolationError(f"P4: two records were chosen in slot {ancestor.slot}")
-        for child in reversed(line):
-            for violation in check_chain(self.chosen[-1], [child]):
-                raise ViolationError(violation)
-            self.chosen.append(child)
-            self._replay_record(child)
-            self._check_waits(child)
-
-    def _replay_record(self, record: Record) -> None:
-        if record.kind is Kind.UPDATE and record.visit is not None:
-            position = self._data_positions[record.author]
-            self._weights = train_weights(self._weights, record.author, position)
-            self._data_positions[record.author] += record.visit.step_count
-            self.last_update_slots[record.author] = record.slot
-        if record.weights_hash != self._weights.weights_hash:
-            raise ViolationError(
-                f"P2: replaying the ledger gives other weights in slot {record.slot}"
-            )
-        self._versions.add((record.step, record.weights_hash))
-        if record.published[:2] not in self._versions:
-            raise ViolationError(f"P3: slot {record.slot} publishes weights outside the ledger")
-        self._published.add(record.published)
+        self.saved[record.hash] = record
+        if not self.history.newest.has_retained(record):
+            later = [p for p in self._plans if p.entry.record.generation > record.generation]
+            self._check_loss_was_announced(record, later)
 
     def _check_waits(self, record: Record) -> None:
         """Check the bound for every site that each author in turn has seen as trainable."""

@@ -14,8 +14,9 @@ BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[Le
 class SimulatedDisk:
     """The host calls `sync` between running an I/O function and reporting its result."""
 
-    def __init__(self, store_id: int) -> None:
+    def __init__(self, store_id: int, ledger_retention_slots: int | None = None) -> None:
         self.store_id = store_id
+        self._retention_slots = ledger_retention_slots
         self.values: dict[str, bytes] = {}
         self.rows: dict[int, LedgerRow] = {}
         self.blobs: dict[str, bytes] = {}
@@ -75,7 +76,12 @@ class SimulatedDisk:
             if stored is None or row.record.generation > stored.record.generation:
                 self._replaced_rows.setdefault(row.record.slot, stored)
                 self.rows[row.record.slot] = row
-        return self.skip_ledger_gap(0)
+        if not rows or self._retention_slots is None:
+            return self.skip_ledger_gap(0)
+        horizon = max(row.record.slot for row in rows) - self._retention_slots
+        for slot in [slot for slot in self.rows if slot <= horizon]:
+            self._replaced_rows.setdefault(slot, self.rows.pop(slot))
+        return self.skip_ledger_gap(horizon)
 
     def get_ledger_end(self) -> int:
         return self.ledger_end

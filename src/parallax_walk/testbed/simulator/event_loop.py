@@ -1,15 +1,24 @@
 """The simulated clock, and the queue of everything that is due to happen."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from heapq import heappop, heappush
 from itertools import count
 from typing import Any
+
+from parallax_walk.protocol.records import Record
 
 MAX_SIMULTANEOUS_EVENT_COUNT = 200_000
 
 
 class ViolationError(Exception):
-    """A promise or an invariant does not hold. It ends the schedule."""
+    """A promise or an invariant does not hold. It ends the schedule.
+
+    `lost_record` is the oldest chosen record that the violating sites acted without, if any.
+    """
+
+    def __init__(self, message: str, lost_record: Record | None = None) -> None:
+        super().__init__(message)
+        self.lost_record = lost_record
 
 
 class ProcessCrash(BaseException):
@@ -23,6 +32,10 @@ class Process:
         self.is_alive = True
         self.backlog: list[tuple[Callable[..., None], tuple[Any, ...]]] | None = None
 
+    @property
+    def is_running(self) -> bool:
+        return self.is_alive and self.backlog is None
+
 
 class EventLoop:
     def __init__(self) -> None:
@@ -35,6 +48,11 @@ class EventLoop:
         self, delay_s: float, process: Process | None, callback: Callable[..., None], *args: Any
     ) -> None:
         heappush(self._queue, (self.now + delay_s, next(self._sequence), process, callback, args))
+
+    def run_script(self, script: Iterator[float]) -> None:
+        """Run a generator that yields the seconds to wait before each of its further steps."""
+        if (delay_s := next(script, None)) is not None:
+            self.call_later(delay_s, None, self.run_script, script)
 
     def run_for(self, duration_s: float) -> None:
         queue, end = self._queue, self.now + duration_s

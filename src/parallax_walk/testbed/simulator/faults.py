@@ -8,6 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from parallax_walk.protocol.records import Record, Voter
+from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.links import Endpoint, MessageFaults
 from parallax_walk.testbed.simulator.schedule import SimulatedFault, Target
@@ -17,6 +18,7 @@ from parallax_walk.walk.state import decode_walk_state
 MAX_DAMAGED_SITE_COUNT = 2
 DAMAGING_KINDS = ("wipe", "restore", "corrupt_database", "corrupt_blobs")
 CUT_KINDS = ("partition", "one_way_partition", "partial_partition", "flapping_partition")
+ORDER_KINDS = ("pause_walk", "add_site", "rollback", "recover")
 BACKUP_INTERVAL_S = 2.0
 DRAIN_TIMEOUT_S = 5.0
 
@@ -27,12 +29,13 @@ Undo = Callable[[], None]
 class FaultInjector:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
+        self.authority = SimulatedAuthority(simulation)
         self._random = simulation.random
         self._loop = simulation.loop
         self._armed: list[SimulatedFault] = []
         self._undos: list[Undo] = []
         self._is_ended = False
-        self._backups: list[list[SimulatedDisk]] = []
+        self._backups: dict[int, list[SimulatedDisk]] = {}
         # For each site that lost data: the newest slot proposed by then, and its former store.
         self._damage: dict[int, tuple[int, Voter]] = {}
         self._permanent_targets: set[int] = set()
@@ -75,8 +78,8 @@ class FaultInjector:
         self._simulation.record_event(sites[0], "fault", fields)
         if fault.kind in CUT_KINDS:
             undos = [self._cut_links(fault.kind, sites)]
-        elif fault.kind == "pause_walk":
-            undos = [self._pause_walk()]
+        elif fault.kind in ORDER_KINDS:
+            undos = [self._issue_order(fault.kind, sites[0])]
         else:
             undos = [
                 partial(self._undo_if_live, site, self._apply(fault.kind, site)) for site in sites
@@ -111,7 +114,7 @@ class FaultInjector:
 
     def _resolve_target(self, target: Target, holder: int | None) -> list[int]:
         random, record = self._random, self._get_newest_record()
-        regions = self._simulation.static_view.regions
+        regions = self._simulation.static_view.regions[: len(self._simulation.machines)]
         all_sites = range(len(regions))
         acceptors = [voter.site for voter in record.child_acceptors]
         if holder is None:
@@ -177,7 +180,8 @@ class FaultInjector:
 
     def _create_backups(self) -> None:
         if not self._is_ended:
-            self._backups.append([item.disk.create_backup() for item in self._simulation.machines])
+            for machine in self._simulation.machines:
+                self._backups.setdefault(machine.site, []).append(machine.disk.create_backup())
             self._loop.call_later(BACKUP_INTERVAL_S, None, self._create_backups)
 
     def _apply(self, kind: str, site: int) -> Undo:
@@ -213,13 +217,11 @@ class FaultInjector:
                 self._loop.call_later(0, host, self._restart_when_drained, site, self._loop.now)
                 return lambda: None
             case "remove_site":
-                sites = list(simulation.manifest.sites)
-                sites[site] = replace(sites[site], removed=True)
-                self._issue_manifest(sites=tuple(sites))
+                self.authority.remove_site(site)
                 return lambda: None
         undo = self._stop_site(site, is_silent=kind == "power_loss")
         if kind == "restore":
-            machine.disk = random.choice(self._backups)[site].create_backup()
+            machine.disk = random.choice(self._backups.get(site, [machine.disk])).create_backup()
         elif kind in ("wipe", "corrupt_database"):
             # A store that finds its database damaged starts empty, but keeps the weight files.
             blobs = machine.disk.blobs if kind == "corrupt_database" else {}
@@ -288,15 +290,16 @@ class FaultInjector:
         toggle_links()
         return end_flapping
 
-    def _pause_walk(self) -> Undo:
-        walk = self._simulation.schedule.walk
-        self._issue_manifest(walk=replace(walk, paused=True))
-        return partial(self._issue_manifest, walk=walk)
-
-    def _issue_manifest(self, **changes: Any) -> None:
-        manifest = self._simulation.manifest
-        self._simulation.sign_manifest(replace(manifest, serial=manifest.serial + 1, **changes))
-        self._simulation.install_newest_manifest()
+    def _issue_order(self, kind: str, site: int) -> Undo:
+        if kind == "pause_walk":
+            return self.authority.pause_walk()
+        if kind == "add_site":
+            self.authority.add_site()
+        elif kind == "rollback":
+            self.authority.order_rollback(site)
+        else:
+            self.authority.start_recovery()
+        return lambda: None
 
 
 def _set_attribute(owner: object, name: str, value: object, normal_value: object) -> Undo:

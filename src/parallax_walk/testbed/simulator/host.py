@@ -57,7 +57,10 @@ class SimulatedHost(Process):
         self._visit_id = 0
         self._trainer_ready_at = self._loop.now + self._random.uniform(0, TRAINER_RESTART_S / 2)
         self.engine = Site(
-            self, simulation.get_site_id(self.site), simulation.first_signed_manifest
+            self,
+            simulation.get_site_id(self.site),
+            machine.signed_manifest,
+            simulation.schedule.retained_version_count,
         )
         self._set_permitted_neighbors(self.engine.context.manifest)
 
@@ -155,7 +158,9 @@ class SimulatedHost(Process):
         self.permitted_neighbors = {
             neighbor
             for neighbor in self._simulation.links.endpoints[self.site]
-            if not manifest.sites[neighbor].removed and not manifest.sites[self.site].removed
+            if neighbor < len(manifest.sites)
+            and not manifest.sites[neighbor].removed
+            and not manifest.sites[self.site].removed
         }
 
     def _draw_disk_latency_s(self) -> float:

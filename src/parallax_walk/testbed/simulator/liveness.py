@@ -23,6 +23,7 @@ def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
     """Return False if the permanent faults require the walk to pause, and True if it recovers."""
     checker, loop = simulation.checker, simulation.loop
     start_slot, start_step = checker.chosen[-1].slot, checker.chosen[-1].step
+    start_position = checker.chosen[-1].position
     connected = _find_largest_component(simulation, failed_sites)
     healthy = sorted(connected - failed_sites)
     settled_at, settled_step = loop.now + SETTLING_S, start_step
@@ -30,7 +31,7 @@ def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
     def list_unvisited() -> list[int]:
         if simulation.manifest.walk.policy != "sweep":
             return healthy if checker.chosen[-1].step < start_step + BASELINE_UPDATE_COUNT else []
-        return [site for site in healthy if checker.last_update_slots[site] <= start_slot]
+        return [site for site in healthy if checker.last_update_positions[site] <= start_position]
 
     progress = (start_step, loop.now)
     while unvisited := list_unvisited():
@@ -91,7 +92,9 @@ def _find_largest_component(simulation: Simulation, failed_sites: set[int]) -> s
         (str(endpoint.site), str(neighbor))
         for endpoints in simulation.links.endpoints
         for neighbor, endpoint in endpoints.items()
-        if not endpoint.cut_count and not endpoint.peer.cut_count
+        if not endpoint.cut_count
+        and not endpoint.peer.cut_count
+        and max(endpoint.site, neighbor) < len(simulation.machines)
     ]
     return set(map(int, find_components(sites, pairs)[0]))
 

@@ -33,6 +33,9 @@ FaultKind = Literal[
     "crash_on_token",
     "pause_walk",
     "remove_site",
+    "add_site",
+    "rollback",
+    "recover",
 ]
 Target = Literal[
     "holder",
@@ -99,6 +102,14 @@ class Schedule(msgspec.Struct, frozen=True):
     faults: tuple[SimulatedFault, ...] = ()
     parameter_count: int = 16
     max_clock_drift: float = 0.0
+    ledger_retention_slots: int | None = None
+    retained_version_count: int = 4
+
+    @property
+    def spare_site_count(self) -> int:
+        """The number of the scenario's last sites that only "add_site" faults enrol."""
+        addition_count = sum(fault.kind == "add_site" for fault in self.faults)
+        return min(addition_count, len(self.scenario.sites) // 2)
 
 
 def draw_schedule(
@@ -134,15 +145,21 @@ def draw_schedule(
         visit_deadline_s=random.choice([2.0, 6.0]),
         max_slots_in_flight=random.choice([1, 4, 16, 16]),
     )
-    drawn_kinds = (
-        *random.sample(FAULT_KINDS, random.randint(2, 8)),
-        *random.sample(TOKEN_LOSS_KINDS, 2),
-    )
-    faults = _draw_faults(random, kinds or drawn_kinds, duration_s)
     # Large adapters make diffs of several chunks, which a fault can interrupt.
     is_large = site_count < LARGE_SITE_COUNT and random.random() < 0.04
     drift = random.choice([0.0, 0.0, 0.01, 0.3])
-    return Schedule(seed, scenario, walk, faults, 60_000 if is_large else 16, drift)
+    has_short_retention = Random(f"retention {seed}").random() < 0.3
+    return Schedule(
+        seed,
+        scenario,
+        walk,
+        # A generator of their own keeps the network of a seed stable when the faults change.
+        _draw_faults(Random(f"faults {seed}"), kinds, duration_s),
+        parameter_count=60_000 if is_large else 16,
+        max_clock_drift=drift,
+        ledger_retention_slots=random.choice([8, 40]) if has_short_retention else None,
+        retained_version_count=1 if has_short_retention else 4,
+    )
 
 
 def _draw_topology(
@@ -179,8 +196,12 @@ def _draw_topology(
 
 
 def _draw_faults(
-    random: Random, kinds: tuple[FaultKind, ...], duration_s: float
+    random: Random, kinds: tuple[FaultKind, ...] | None, duration_s: float
 ) -> tuple[SimulatedFault, ...]:
+    kinds = kinds or (
+        *random.sample(FAULT_KINDS, random.randint(2, 8)),
+        *random.sample(TOKEN_LOSS_KINDS, 2),
+    )
     faults: list[SimulatedFault] = []
     for _ in range(random.randint(3, 16)):
         kind = random.choice(kinds)
@@ -196,7 +217,8 @@ def _draw_faults(
         trigger = random.choice(TRIGGERS) if random.random() < 0.5 else None
         if trigger is not None:
             at_s *= 0.7
-        repeat_count = random.choice([0, 0, 2, 6]) if trigger and length_s < 6 else 0
+        is_repeatable = trigger is not None and length_s < 6 and kind != "recover"
+        repeat_count = random.choice([0, 0, 2, 6]) if is_repeatable else 0
         faults.append(
             SimulatedFault(
                 at_s, kind, target, None if is_permanent else length_s, trigger, repeat_count

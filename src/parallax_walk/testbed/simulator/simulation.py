@@ -15,6 +15,7 @@ from parallax_walk.config.manifest import Link, Manifest, Site
 from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.records import Version, Voter, create_genesis_record
+from parallax_walk.testbed.scenario import Scenario
 from parallax_walk.testbed.simulator.checker import Checker
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import EventLoop
@@ -45,6 +46,8 @@ class Machine:
     site: int
     disk: SimulatedDisk
     clock_rate: float
+    # The manifest file. It is no part of the state directory, so a restore leaves it alone.
+    signed_manifest: bytes = b""
     disk_slowdown: float = 1.0
     # The number of faults that keep the process from starting.
     stop_count: int = 0
@@ -60,24 +63,24 @@ class Simulation:
         self.loop = EventLoop()
         self.listeners: list[EventListener] = []
         self.event_counts: Counter[str] = Counter()
-        self.machines = [
-            Machine(site, self.create_disk(), 1 + schedule.max_clock_drift * random.uniform(-1, 1))
-            for site in range(len(schedule.scenario.sites))
-        ]
+        self.all_sites, self.all_links = _describe_network(schedule.scenario)
+        self.machines: list[Machine] = []
         self.initial_weights = Weights(np.zeros(schedule.parameter_count, np.int16))
         self.manifests: dict[bytes, Manifest] = {}
-        self.first_signed_manifest = self.sign_manifest(self._create_first_manifest())
-        self.static_view = create_static_view(self.manifest)
+        self._enrol_first_sites()
+        self.static_view = create_static_view(
+            replace(self.manifest, sites=self.all_sites, links=self.all_links)
+        )
         self.links = SimulatedLinks(self.loop, self.static_view, random)
         self.hosts = self.links.hosts
-        self.checker = Checker(self.manifest, self.initial_weights)
-        self._reader_steps = [0] * schedule.scenario.readers.count
-        self._newest_read_step = 0
+        self.checker = Checker(self.manifest, self.initial_weights, len(self.all_sites))
+        self._reader_versions = [self.manifest.genesis.published] * schedule.scenario.readers.count
+        self._newest_read_version = self.manifest.genesis.published
 
     def start(self) -> None:
         for machine in self.machines:
             self.start_site(machine.site)
-        if self._reader_steps and self.schedule.scenario.readers.requests_per_s:
+        if self._reader_versions and self.schedule.scenario.readers.requests_per_s:
             self._send_random_read()
 
     def get_site_id(self, site: int) -> str:
@@ -87,22 +90,28 @@ class Simulation:
         return self.schedule.scenario.get_visit_s(self.schedule.scenario.sites[site])
 
     def create_disk(self) -> SimulatedDisk:
-        return SimulatedDisk(self.random.getrandbits(53))
+        return SimulatedDisk(self.random.getrandbits(53), self.schedule.ledger_retention_slots)
+
+    def add_machine(self) -> None:
+        """Set up the next site of the scenario, with the newest manifest as its file."""
+        disk = self.create_disk()
+        clock_rate = 1 + self.schedule.max_clock_drift * self.random.uniform(-1, 1)
+        signed_manifest = next(reversed(self.manifests), b"")
+        self.machines.append(Machine(len(self.machines), disk, clock_rate, signed_manifest))
 
     def sign_manifest(self, manifest: Manifest) -> bytes:
         """Make `manifest` the newest one, and return the stand-in for its signed form."""
         signed_manifest = b"manifest %d" % manifest.serial
         self.manifest = self.manifests[signed_manifest] = manifest
+        if manifest.rollback is not None:
+            self.checker.history.rollbacks[manifest.rollback.serial] = manifest.rollback.version
         return signed_manifest
 
-    def install_newest_manifest(self) -> None:
-        """Give the newest manifest to a random site, as an operator would."""
-        host, signed_manifest = (
-            self.hosts[self.random.randrange(len(self.hosts))],
-            next(reversed(self.manifests)),
-        )
-        if host.is_alive and host.backlog is None:
-            self.loop.call_later(0, host, _install_if_newer, host, signed_manifest)
+    def install_newest_manifest(self, site: int | None = None) -> None:
+        """Push the newest manifest to `site`, by default a random one."""
+        host = self.hosts[self.random.randrange(len(self.hosts)) if site is None else site]
+        if host.is_running:
+            self.loop.call_later(0, host, _install_if_newer, host, next(reversed(self.manifests)))
 
     def record_event(self, site: int, event: str, fields: Mapping[str, Any]) -> None:
         self.event_counts[event] += 1
@@ -143,18 +152,22 @@ class Simulation:
         self, site: int, reader: int | None, on_success: Callable[[], None] | None = None
     ) -> None:
         """Read at `site`. A `reader` sends its `min_step`, and None stands for a stock client."""
-        min_step = None if reader is None else self._reader_steps[reader]
-        expected_step = self._newest_read_step if min_step is None else min_step
+        previous = self._newest_read_version if reader is None else self._reader_versions[reader]
+        min_step = None if reader is None else previous.step
 
         def finish_read(result: Version | ReadRefusedError) -> None:
             if isinstance(result, ReadRefusedError):
                 self.record_event(site, "read_refused", {"cause": str(result)})
                 return
             self.record_event(site, "read", {"step": result.step, "min_step": min_step})
-            self.checker.check_read(site, result, expected_step)
-            self._newest_read_step = max(self._newest_read_step, result.step)
-            if reader is not None:
-                self._reader_steps[reader] = max(self._reader_steps[reader], result.step)
+            is_abandoned = self.checker.is_abandoned
+            is_exempt = reader is None and (is_abandoned(previous) or is_abandoned(result))
+            self.checker.check_read(site, result, None if is_exempt else previous)
+            newest = self._newest_read_version
+            if not is_abandoned(result) and (result.step > newest.step or is_abandoned(newest)):
+                self._newest_read_version = result
+            if reader is not None and result.step > self._reader_versions[reader].step:
+                self._reader_versions[reader] = result
             if on_success is not None:
                 on_success()
 
@@ -169,21 +182,17 @@ class Simulation:
             random.expovariate(readers.requests_per_s), None, self._send_random_read
         )
 
-    def _create_first_manifest(self) -> Manifest:
-        scenario, weights_hash = self.schedule.scenario, self.initial_weights.weights_hash
-        indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+    def _enrol_first_sites(self) -> None:
+        site_count = len(self.all_sites) - self.schedule.spare_site_count
+        for _ in range(site_count):
+            self.add_machine()
+        weights_hash = self.initial_weights.weights_hash
         draft = Manifest(
             name="simulation",
             serial=1,
             genesis=create_genesis_record(b"", weights_hash, (Voter(0, 0),)),
-            sites=tuple(
-                Site(site.id, site.region, (index.to_bytes(4),), uplink_mbit_s=site.uplink_mbit_s)
-                for index, site in enumerate(scenario.sites)
-            ),
-            links=tuple(
-                Link(indexes[link.a], indexes[link.b], link.mbit_s, link.rtt_ms)
-                for link in scenario.links
-            ),
+            sites=self.all_sites[:site_count],
+            links=tuple(link for link in self.all_links if max(link.a, link.b) < site_count),
             model=ModelSpec("simulation", 1, (TensorSpec("w", (self.schedule.parameter_count,)),)),
             training=TrainingSettings(),
             walk=self.schedule.walk,
@@ -193,7 +202,21 @@ class Simulation:
             for site in choose_initial_acceptors(create_static_view(draft))
         )
         genesis = create_genesis_record(self.random.randbytes(32), weights_hash, acceptors)
-        return replace(draft, genesis=genesis)
+        signed_manifest = self.sign_manifest(replace(draft, genesis=genesis))
+        for machine in self.machines:
+            machine.signed_manifest = signed_manifest
+
+
+def _describe_network(scenario: Scenario) -> tuple[tuple[Site, ...], tuple[Link, ...]]:
+    indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+    sites = tuple(
+        Site(site.id, site.region, (index.to_bytes(4),), uplink_mbit_s=site.uplink_mbit_s)
+        for index, site in enumerate(scenario.sites)
+    )
+    links = tuple(
+        Link(indexes[link.a], indexes[link.b], link.mbit_s, link.rtt_ms) for link in scenario.links
+    )
+    return sites, links
 
 
 def _install_if_newer(host: SimulatedHost, signed_manifest: bytes) -> None:

@@ -1,0 +1,116 @@
+"""The consortium's authority: it signs manifests, pushes them and runs `parallax recover`."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import partial
+
+from msgspec.structs import replace
+
+from parallax_walk.admin import changes
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.consensus.recovery import RecoveryPlan
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+POLL_INTERVAL_S = 0.5
+PLAN_TIMEOUT_S = 10.0
+# `parallax recover` plans without the reachable sites that have not stored the fence by then.
+COVERAGE_TIMEOUT_S = 10.0
+
+
+class SimulatedAuthority:
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self.is_recovering = False
+        # Why the last attempt to plan a recovery failed.
+        self.recovery_error: str | None = None
+        # Recoveries by what `recover` stated and by what happened.
+        self.recovery_counts: Counter[str] = Counter()
+
+    def pause_walk(self) -> Callable[[], None]:
+        """Pause the walk, and return the function that resumes it."""
+        self._set_paused(True)
+        return partial(self._set_paused, False)
+
+    def remove_site(self, site: int) -> None:
+        simulation = self._simulation
+        self._push_manifest(changes.remove_site(simulation.manifest, simulation.get_site_id(site)))
+
+    def add_site(self) -> bool:
+        """Enrol and start the scenario's next site. Return False if there is none."""
+        simulation = self._simulation
+        manifest, site = simulation.manifest, len(simulation.manifest.sites)
+        if site == len(simulation.all_sites):
+            return False
+        sites = (*manifest.sites, simulation.all_sites[site])
+        links = [
+            link
+            for link in simulation.all_links
+            if max(link.a, link.b) == site and not sites[min(link.a, link.b)].removed
+        ]
+        self._push_manifest(replace(manifest, sites=sites, links=(*manifest.links, *links)))
+        simulation.add_machine()
+        simulation.start_site(site)
+        return True
+
+    def order_rollback(self, site: int) -> bool:
+        """Order a rollback to a version that `site` lists. Return False if it lists none."""
+        simulation = self._simulation
+        versions = simulation.hosts[site].engine.publisher.list_published()
+        if versions:
+            version = simulation.random.choice(versions)
+            self._push_manifest(changes.order_rollback(simulation.manifest, version))
+        return bool(versions)
+
+    def start_recovery(self) -> None:
+        """Run both phases of a recovery, through any site that reaches a majority."""
+        if not self.is_recovering:
+            self.is_recovering = True
+            self._simulation.loop.run_script(self._run_recovery())
+
+    def _run_recovery(self) -> Iterator[float]:
+        simulation = self._simulation
+        generation = simulation.manifest.generation + 1
+        self._push_manifest(replace(simulation.manifest, generation=generation))
+        serial, results = simulation.manifest.serial, list[RecoveryPlan | ConfigurationError]()
+        while not results or isinstance(plan := results[-1], ConfigurationError):
+            self.recovery_error = str(results[-1]) if results else None
+            host = simulation.hosts[simulation.random.randrange(len(simulation.hosts))]
+            simulation.install_newest_manifest(host.site)
+            yield POLL_INTERVAL_S
+            if not (host.is_running and host.engine.context.topology.get_view().has_majority):
+                continue
+            yield from self._wait_until(partial(_has_coverage, host, serial), COVERAGE_TIMEOUT_S)
+            results = []
+            planner = host.engine.recovery_planner
+            simulation.loop.call_later(0, host, planner.plan_recovery, results.append)
+            yield from self._wait_until(results.__len__, PLAN_TIMEOUT_S)
+        self.is_recovering, self.recovery_error = False, None
+        has_loss = simulation.checker.check_recovery(plan)
+        statement = "possible_loss" if plan.may_have_lost_saved_updates else "no_loss"
+        self.recovery_counts["loss" if has_loss else statement] += 1
+        fields = {"slot": plan.entry.record.slot, "explanation": plan.explanation}
+        simulation.record_event(host.site, "recovery_signed", fields)
+        self._push_manifest(replace(simulation.manifest, recovery=plan.entry))
+
+    def _wait_until(self, condition: Callable[[], object], timeout_s: float) -> Iterator[float]:
+        deadline = self._simulation.loop.now + timeout_s
+        while not condition() and self._simulation.loop.now < deadline:
+            yield POLL_INTERVAL_S
+
+    def _set_paused(self, is_paused: bool) -> None:
+        manifest = self._simulation.manifest
+        self._push_manifest(replace(manifest, walk=replace(manifest.walk, paused=is_paused)))
+
+    def _push_manifest(self, changed: Manifest) -> None:
+        self._simulation.sign_manifest(replace(changed, serial=changed.serial + 1))
+        self._simulation.install_newest_manifest()
+
+
+def _has_coverage(host: SimulatedHost, serial: int) -> bool:
+    topology = host.engine.context.topology
+    return all(
+        topology.advertisements[site].manifest_serial >= serial
+        for site in topology.get_view().reachable
+    )

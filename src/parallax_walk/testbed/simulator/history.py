@@ -1,0 +1,105 @@
+"""The true history of a simulation: the chosen records of each recovery generation, replayed."""
+
+from collections import Counter
+from typing import TYPE_CHECKING
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.protocol.records import Kind, Record, Version
+from parallax_walk.testbed.checks.checker import check_chain
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.host import train_weights
+
+if TYPE_CHECKING:
+    from parallax_walk.adapter.weights import Weights
+
+
+class Lineage:
+    """One chain from genesis. `records` is indexed by slot."""
+
+    def __init__(self, genesis: Record, initial_weights: "Weights") -> None:
+        self.records = [genesis]
+        self.published = {genesis.published}
+        # The slots whose weights a later recovery record could not resume from.
+        self.discarded_slots: set[int] = set()
+        self._weights = {genesis.weights_hash: initial_weights}
+        self._versions = {(0, genesis.weights_hash)}
+        self._data_positions: Counter[int] = Counter()
+
+    def __contains__(self, record: Record) -> bool:
+        return record.slot < len(self.records) and self.records[record.slot].hash == record.hash
+
+    def has_retained(self, record: Record) -> bool:
+        return record in self and record.slot not in self.discarded_slots
+
+    def append_record(self, record: Record, rollbacks: dict[int, Version]) -> None:
+        """Replay `record`. `rollbacks` has the ordered versions, by the serial of the order."""
+        parent = self.records[-1]
+        for violation in check_chain(parent, [record]):
+            raise ViolationError(violation)
+        weights_hash = parent.weights_hash
+        if record.kind is Kind.UPDATE and record.visit is not None:
+            position = self._data_positions[record.author]
+            weights = train_weights(self._weights[weights_hash], record.author, position)
+            weights_hash = weights.weights_hash
+            self._weights[weights_hash] = weights
+            self._data_positions[record.author] += record.visit.step_count
+        elif record.kind is Kind.ROLLBACK:
+            if record.rollback_serial <= parent.rollback_serial:
+                raise ViolationError(f"P2: slot {record.slot} repeats a rollback order")
+            weights_hash = rollbacks[record.rollback_serial].weights_hash
+        elif record.kind is Kind.RECOVER and record.weights_hash in self._weights:
+            weights_hash = record.weights_hash
+            source = next(r for r in reversed(self.records) if r.weights_hash == weights_hash)
+            self.discarded_slots.update(range(source.slot + 1, record.slot))
+        if record.weights_hash != weights_hash:
+            raise ViolationError(
+                f"P2: replaying the ledger gives other weights in slot {record.slot}"
+            )
+        self._versions.add((record.step, record.weights_hash))
+        if record.published[:2] not in self._versions:
+            raise ViolationError(f"P3: slot {record.slot} publishes weights outside the ledger")
+        self.published.add(record.published)
+        self.records.append(record)
+
+
+class History:
+    """A generation that a recovery has replaced can still choose records until it is fenced."""
+
+    def __init__(self, manifest: Manifest, initial_weights: "Weights") -> None:
+        self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
+        self.rollbacks: dict[int, Version] = {}
+        self.newest = Lineage(manifest.genesis, initial_weights)
+        self.lineages = {0: self.newest}
+        self._initial_weights = initial_weights
+
+    def is_chosen(self, record: Record) -> bool:
+        """A recovery record also commits the uncommitted records that it adopts."""
+        return any(record in lineage for lineage in self.lineages.values())
+
+    def choose_record(self, record: Record) -> list[Record]:
+        """Extend the lineage of the record's generation, and return the records that are new."""
+        lineage = self.lineages[record.generation]
+        return self._extend_lineage(lineage, record)
+
+    def start_generation(self, record: Record) -> Lineage:
+        self.proposed[record.hash] = record
+        self.newest = Lineage(self.newest.records[0], self._initial_weights)
+        self.lineages[record.generation] = self.newest
+        self._extend_lineage(self.newest, record)
+        return self.newest
+
+    def _extend_lineage(self, lineage: Lineage, record: Record) -> list[Record]:
+        line = [record]
+        while line[-1].slot >= len(lineage.records):
+            line.append(self.proposed[line[-1].parent_hash])
+        if (ancestor := line.pop()) not in lineage:
+            while self.proposed[ancestor.parent_hash] not in lineage:
+                ancestor = self.proposed[ancestor.parent_hash]
+            raise ViolationError(
+                f"P4: two records were chosen in slot {ancestor.slot}",
+                lineage.records[ancestor.slot],
+            )
+        line.reverse()
+        for child in line:
+            lineage.append_record(child, self.rollbacks)
+        return line
