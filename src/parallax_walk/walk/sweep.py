@@ -13,13 +13,13 @@ from parallax_walk.walk.view import NetworkView
 # Consecutive visits in one region. Longer runs make the adapter forget other regions' topics.
 MAX_REGION_RUN_LENGTH = 6
 # Sites expanded by the search after it has found its first candidate.
-SEARCH_EXPANSION_COUNT = 40
+SEARCH_EXPANSION_COUNT = 300
 # The share of a candidate's own minimum transfer time that its score omits: every route pays it.
-TRANSFER_DISCOUNT = 0.8
+TRANSFER_DISCOUNT = 0.5
 # Score terms, as multiples of the mean cost of a link.
-RELAY_PENALTY = 0.6
-PENDING_NEIGHBOR_PENALTY = 0.15
-SCORE_NOISE = 0.05
+RELAY_PENALTY = 0.1
+PENDING_NEIGHBOR_PENALTY = 0.02
+SCORE_NOISE = 0.02
 COST_SAMPLE_SIZE = 16
 MIN_LINK_COST_S = 1e-4
 
@@ -98,7 +98,7 @@ def _search_best_target(
 ) -> int | None:
     """Return the target with the lowest score that a best-first search from `source` finds.
 
-    The score is the handoff time, less most of the transfer time that the target's own links
+    The score is the handoff time, less half of the transfer time that the target's own links
     impose, so that a slow site prefers another slow site and both share one slow transfer.
     Targets with few pending neighbors are preferred, because later they would need relays.
     """
