@@ -5,9 +5,19 @@ import msgspec
 import numpy as np
 import pytest
 
-from parallax_walk.adapter.codec import decode_weights, encode_weights, verify_snapshot
+from parallax_walk.adapter.codec import (
+    create_snapshot,
+    decode_weights,
+    encode_update,
+    encode_weights,
+)
+from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import CorruptDataError
+
+
+def verify_snapshot(blob, weights_hash):
+    assert create_snapshot(blob, None, weights_hash) == blob
 
 
 def create_versions(size, deviation, seed=0):
@@ -137,3 +147,57 @@ def test_verify_snapshot_does_not_allocate_the_weights():
         assert tracemalloc.get_traced_memory()[1] < target.nbytes / 3
     finally:
         tracemalloc.stop()
+
+
+def create_update(size, share, deviation, dtype=np.int64, grid_step=0.01):
+    random = np.random.default_rng(size)
+    indices = None if share is None else np.flatnonzero(random.random(count_blocks(size)) < share)
+    count = size if indices is None else count_block_values(indices, size)
+    return Update(np.rint(random.normal(0, deviation, count)).astype(dtype), grid_step, indices)
+
+
+@pytest.mark.parametrize("size", [1, 300, 5003, 1_000_003])
+@pytest.mark.parametrize("share", [None, 0, 0.2, 1])
+def test_encoded_update_decodes_to_the_applied_update(size, share):
+    base, _, _ = create_versions(size, 0)
+    for deviation, dtype in ((0.4, np.int8), (3, np.int8), (25, np.int8), (3e4, np.int32)):
+        for grid_step in (0.01, 0.013):
+            update = create_update(size, share, deviation, dtype, grid_step)
+            target = apply_update(base, update)
+            decoded = decode_weights(encode_update(update, target), base)
+            assert decoded == target
+            assert (decoded.origin is None) == (share is None or grid_step != base.grid_step)
+
+
+def test_sparse_diff_size_is_proportional_to_its_blocks():
+    base, _, _ = create_versions(2_000_000, 0)
+    sizes = [
+        len(encode_update(update, apply_update(base, update)))
+        for update in (create_update(base.values.size, share, 1) for share in (None, 1 / 16))
+    ]
+    assert sizes[1] < sizes[0] / 14
+
+
+def test_damaged_sparse_diff_never_decodes_to_other_weights():
+    base, _, _ = create_versions(3000, 0)
+    update = create_update(3000, 0.3, 1)
+    target = apply_update(base, update)
+    blob = encode_update(update, target)
+    for index in range(8 * len(blob)):
+        damaged = bytearray(blob)
+        damaged[index // 8] ^= 1 << index % 8
+        with contextlib.suppress(CorruptDataError):
+            assert decode_weights(bytes(damaged), base) == target
+
+
+@pytest.mark.parametrize("deviation", [3, 1e6])
+@pytest.mark.parametrize("grid_step", [0.01, 0.007])
+def test_a_diff_and_the_snapshot_of_its_base_give_the_snapshot(deviation, grid_step):
+    base, target, _ = create_versions(1_000_003, deviation)
+    target = Weights(target.values, grid_step)
+    for old, new in ((base, target), (target, base)):
+        diff, snapshot = encode_weights(new, old), encode_weights(new, None)
+        assert create_snapshot(diff, encode_weights(old, None), new.weights_hash) == snapshot
+        for wrong_base in (None, snapshot, diff, encode_weights(Weights([1]), None)):
+            with pytest.raises(CorruptDataError):
+                create_snapshot(diff, wrong_base, new.weights_hash)

@@ -10,6 +10,7 @@ from parallax_walk.engine.weights.cache import WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.storage.layout import get_blob_name
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -155,3 +156,35 @@ def test_hub_of_a_star_uploads_to_all_sites_at_once(monkeypatch):
     upload_times = measure_version_uploads(monkeypatch, [(0, i) for i in range(1, SITE_COUNT)])
     assert len(upload_times) > 8
     assert upload_times[-1] - upload_times[0] < 0.5
+
+
+def record_replies(monkeypatch):
+    replies, send_blob = [], WeightServer._send_blob
+
+    def record_reply(server, origin, request, weights_hash, base_hash, blob):
+        replies.append((origin, request.priority, base_hash))
+        send_blob(server, origin, request, weights_hash, base_hash, blob)
+
+    monkeypatch.setattr(WeightServer, "_send_blob", record_reply)
+    return replies
+
+
+def test_versions_and_prefetches_travel_as_diffs_from_a_stored_version(monkeypatch):
+    simulation = start_simulation(0, publish_interval_s=5.0)
+    simulation.loop.run_for(2)
+    replies = record_replies(monkeypatch)
+    simulation.loop.run_for(12)
+    assert {priority < PUBLICATION_PRIORITY for _, priority, _ in replies} == {False, True}
+    assert all(base_hash is not None for _, _, base_hash in replies)
+
+
+def test_site_with_a_damaged_base_gets_the_next_version_in_full():
+    simulation = start_simulation(0, publish_interval_s=5.0)
+    simulation.loop.run_for(2)
+    for host in list(simulation.hosts.values())[::2]:
+        name = get_blob_name(host.engine.publisher.versions[-1].weights_hash, None)
+        host.disk.write_blob(name, host.disk.read_blob(name)[:-100])
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].published.step, 60)
+    version = simulation.checker.chosen[-1].published
+    simulation.loop.run_for(2)
+    assert all(version in host.engine.publisher.versions for host in simulation.hosts.values())

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from parallax_walk.adapter.weights import IntegerArray, Weights, change_grid
+from parallax_walk.adapter.weights import IntegerArray, SparseOrigin, Weights, change_grid
 from parallax_walk.errors import CorruptDataError
 
 BLOCK_LENGTH = 256
@@ -58,7 +58,16 @@ def scatter_blocks(values: NDArray[Any], block_indices: IntegerArray, source: ND
 
 def apply_update(parent: Weights, update: Update) -> Weights:
     values = change_grid(parent.values, parent.grid_step, update.grid_step)
-    return Weights(add_deltas(values, update), update.grid_step)
+    origin = get_origin(parent, update.grid_step, update.block_indices)
+    return Weights(add_deltas(values, update), update.grid_step, origin)
+
+
+def get_origin(
+    parent: Weights, grid_step: float, block_indices: IntegerArray | None
+) -> SparseOrigin | None:
+    if block_indices is None or grid_step != parent.grid_step:
+        return None
+    return SparseOrigin(parent.weights_hash, block_indices)
 
 
 def add_deltas(values: IntegerArray, update: Update) -> IntegerArray:

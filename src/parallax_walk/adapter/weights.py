@@ -4,7 +4,7 @@ import math
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from blake3 import blake3
@@ -19,25 +19,36 @@ _HASH_TRAILER = struct.Struct("<8sdQB")
 _INT16, _INT32 = np.dtype("<i2"), np.dtype("<i4")
 
 
+class SparseOrigin(NamedTuple):
+    """Outside `block_indices`, the values and the grid are those of the weights `parent_hash`."""
+
+    parent_hash: bytes
+    block_indices: IntegerArray
+
+
 @dataclass(frozen=True, eq=False, init=False)
 class Weights:
     """An immutable flat array. Weight i is `values[i] * grid_step`.
 
     `values` is int16 if every element fits, and int32 otherwise. The constructor takes any
     integer sequence. It takes ownership of a contiguous array of the right type without a copy,
-    and makes that array read-only.
+    and makes that array read-only. `origin` is set if a sparse update produced the weights.
     """
 
     values: IntegerArray
     grid_step: float
     weights_hash: bytes
+    origin: SparseOrigin | None
 
-    def __init__(self, values: ArrayLike, grid_step: float = 1.0) -> None:
+    def __init__(
+        self, values: ArrayLike, grid_step: float = 1.0, origin: SparseOrigin | None = None
+    ) -> None:
         if not 0 < grid_step < math.inf:
             raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
         array = _convert_to_canonical_type(np.asarray(values))
         array.flags.writeable = False
         object.__setattr__(self, "values", array)
+        object.__setattr__(self, "origin", origin)
         object.__setattr__(self, "grid_step", float(grid_step))
         object.__setattr__(self, "weights_hash", compute_weights_hash([array], grid_step))
 

@@ -45,11 +45,13 @@ class WeightCache:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._entries: dict[bytes, CachedWeights] = {}
+        # The diff that spreads a version, its base's hash and its last use, by the version's hash.
+        self._version_diffs: dict[bytes, tuple[bytes, bytes, float]] = {}
         self.is_acceptor = False
 
     @property
     def is_empty(self) -> bool:
-        return not self._entries
+        return not self._entries and not self._version_diffs
 
     def __contains__(self, weights_hash: bytes) -> bool:
         return weights_hash in self._entries
@@ -73,6 +75,16 @@ class WeightCache:
             del self._entries[next(iter(self._entries))]
         self._context.request_poll()
 
+    def add_version_diff(self, weights_hash: bytes, base_hash: bytes, diff: bytes) -> None:
+        self._version_diffs[weights_hash] = (diff, base_hash, self._context.get_time())
+
+    def get_version_diff(self, weights_hash: bytes, base_hash: bytes) -> bytes | None:
+        diff, known_base_hash, _ = self._version_diffs.get(weights_hash, (b"", None, 0))
+        if known_base_hash != base_hash:
+            return None
+        self.add_version_diff(weights_hash, base_hash, diff)
+        return diff
+
     def discard_if_unused(self, weights_hash: bytes) -> None:
         """Free the entry if it is the only one, as it is on a site that the token is far from."""
         if not self.is_acceptor and list(self._entries) == [weights_hash]:
@@ -80,6 +92,10 @@ class WeightCache:
 
     def poll(self) -> None:
         deadline = self._context.get_time() - IDLE_TIMEOUT_S
+        if self._version_diffs:
+            self._version_diffs = {
+                key: item for key, item in self._version_diffs.items() if item[2] > deadline
+            }
         while self._entries:
             weights_hash, oldest = next(iter(self._entries.items()))
             if oldest.used_at > deadline:

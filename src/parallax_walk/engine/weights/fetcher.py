@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from parallax_walk.adapter.codec import verify_snapshot
+from parallax_walk.adapter.codec import create_snapshot, decode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
@@ -16,7 +16,7 @@ from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 
 STALL_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.25
-MAX_BASE_COUNT = 2
+MAX_BASE_COUNT, MAX_VERSION_BASE_COUNT = 2, 3
 # A lower limit on the speed of encoding, used in timeouts.
 ENCODED_BYTES_PER_S = 20e6
 
@@ -29,7 +29,8 @@ class Request:
     request_id: int
     source: int
     weights_hashes: list[bytes]
-    bases: dict[bytes, Weights]
+    # None for a base that is on disk.
+    bases: dict[bytes, Weights | None]
     priority: int
     updated_at: float
     # The sites on the expected paths of the request and of its reply.
@@ -53,6 +54,8 @@ class Fetch:
     redirect_site: int | None = None
     # The weights whose snapshot goes to the disk instead of the memory cache.
     disk_hash: bytes | None = None
+    # Cleared by a reply that does not verify, because its base on this disk may be damaged.
+    uses_stored_base: bool = True
 
 
 class Fetcher:
@@ -65,6 +68,9 @@ class Fetcher:
         self._inbox = inbox
         self._fetches: dict[str, Fetch] = {}
         self._can_create_initial_weights = True
+        # The versions that nearly every site stores, newest first. A diff from one is smaller
+        # than a snapshot: see journal/weight-transfers.md.
+        self._version_hashes: list[bytes] = []
         context.network.subscribe(WeightsChunk, self._receive_chunk)
         context.network.subscribe(WeightsMissing, self._receive_missing)
 
@@ -111,6 +117,11 @@ class Fetcher:
         else:
             self._send_request(fetch, lineage, find_sources, priority)
         return None
+
+    def observe_versions(self, staged_hash: bytes, published_hash: bytes) -> None:
+        if self._version_hashes[:1] != [staged_hash]:
+            hashes = dict.fromkeys((staged_hash, published_hash, *self._version_hashes))
+            self._version_hashes = list(hashes)[:MAX_VERSION_BASE_COUNT]
 
     def is_receiving(self, weights_hashes: list[bytes]) -> bool:
         """Return whether a reply with one of `weights_hashes` is arriving or being decoded."""
@@ -173,9 +184,14 @@ class Fetcher:
             fetch.retry_at = context.get_time() + RETRY_INTERVAL_S
             return
         source = min(sources, key=lambda site: context.network.get_cost_s(site, size))
-        # A published version is stored as a snapshot, so the source sends its file as it is.
+        # All sites ask for a version with the same base, so that one encoding serves them all.
         base_count = MAX_BASE_COUNT if priority < PUBLICATION_PRIORITY else 0
-        bases = {base.weights_hash: base for base in self._cache.list_newest(base_count)}
+        bases: dict[bytes, Weights | None] = {
+            base.weights_hash: base for base in self._cache.list_newest(base_count)
+        }
+        for version_hash in self._version_hashes if fetch.uses_stored_base else ():
+            if self._files.has_snapshot(version_hash):
+                bases.setdefault(version_hash, None)
         request_id = context.create_id()
         paths = (context.network.get_path(source, length) for length in (CONTROL_SIZE, size))
         path_sites = {site for path in paths for site in path or ()}
@@ -213,34 +229,50 @@ class Fetcher:
             fetch.request = None
             # A source that sent damaged bytes is not asked again. Success ends the fetch.
             fetch.failed_sources.add(origin)
-            blob = request.assembly.join_chunks()
-            if chunk.weights_hash == fetch.disk_hash:
-                self._store_snapshot(fetch, chunk.weights_hash, blob)
-                return
-            base = request.bases.get(chunk.base_hash or b"")
-            self._context.host.run_compute(
-                lambda: decode_and_verify(blob, base, chunk.weights_hash),
-                self._start_job(fetch, request.priority),
-            )
+            blob, base_hash = request.assembly.join_chunks(), chunk.base_hash
+            base = request.bases.get(base_hash or b"")
+            fetch.is_busy = True
 
-    def _store_snapshot(self, fetch: Fetch, weights_hash: bytes, blob: bytes) -> None:
-        def finish_verification(result: ParallaxError | None) -> None:
+            def decode_reply(base_snapshot: bytes | ParallaxError | None) -> None:
+                if isinstance(base_snapshot, ParallaxError):
+                    self._finish_job(fetch, base_snapshot)
+                elif chunk.weights_hash == fetch.disk_hash and base is None:
+                    self._store_snapshot(fetch, chunk, blob, base_snapshot)
+                else:
+                    self._context.host.run_compute(
+                        lambda: _decode_reply(blob, base, base_snapshot, chunk.weights_hash),
+                        self._start_job(fetch, request.priority),
+                    )
+
+            if base is None and base_hash is not None and base_hash in request.bases:
+                self._files.read_snapshot(base_hash, decode_reply)
+            else:
+                decode_reply(None)
+
+    def _store_snapshot(
+        self, fetch: Fetch, chunk: WeightsChunk, blob: bytes, base_snapshot: bytes | None
+    ) -> None:
+        weights_hash, base_hash = chunk.weights_hash, chunk.base_hash
+
+        def finish_verification(result: bytes | ParallaxError) -> None:
             self._finish_job(fetch, result)
-            if result is None:
+            if not isinstance(result, ParallaxError):
                 self._fetches = {
                     key: item for key, item in self._fetches.items() if item is not fetch
                 }
-                self._files.save_snapshot(weights_hash, blob)
+                self._files.save_snapshot(weights_hash, result)
+                if base_hash is not None:
+                    self._cache.add_version_diff(weights_hash, base_hash, blob)
 
-        fetch.is_busy = True
         self._context.host.run_compute(
-            lambda: verify_snapshot(blob, weights_hash), finish_verification
+            lambda: create_snapshot(blob, base_snapshot, weights_hash), finish_verification
         )
 
     def _finish_job(self, fetch: Fetch, result: object) -> None:
         fetch.is_busy = False
         self._context.request_poll()
         if isinstance(result, ParallaxError):
+            fetch.uses_stored_base = False
             self._context.log_event("weights_rejected", cause=str(result))
         else:
             fetch.failed_sources.clear()
@@ -265,3 +297,11 @@ class Fetcher:
             self._can_create_initial_weights = False
             raise CorruptDataError("the current settings do not reproduce the genesis weights")
         return CachedWeights(weights)
+
+
+def _decode_reply(
+    blob: bytes, base: Weights | None, base_snapshot: bytes | None, weights_hash: bytes
+) -> CachedWeights:
+    if base_snapshot is not None:
+        base = decode_weights(base_snapshot, None)
+    return decode_and_verify(blob, base, weights_hash)

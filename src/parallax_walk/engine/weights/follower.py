@@ -50,6 +50,7 @@ class Follower:
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
         tail, voter = chain.tail, self._context.voter
+        self._fetcher.observe_versions(tail.staged.weights_hash, tail.published.weights_hash)
         priorities = []
         if tail.next_holder == self._context.holder:
             priorities.append(TOKEN_PRIORITY)

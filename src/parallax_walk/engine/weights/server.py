@@ -1,6 +1,7 @@
 """Answering other sites' requests for weights."""
 
 from dataclasses import dataclass
+from itertools import product
 
 from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.engine.context import Context
@@ -71,6 +72,10 @@ class WeightServer:
             self._context.request_poll()
 
     def _try_answer(self, origin: int, request: WeightsRequest, received_at: float) -> bool:
+        for weights_hash, base_hash in product(request.weights_hashes, request.base_hashes):
+            if diff := self._cache.get_version_diff(weights_hash, base_hash):
+                self._send_blob(origin, request, weights_hash, base_hash, diff)
+                return True
         for weights_hash in request.weights_hashes:
             if entry := self._cache.get(weights_hash):
                 self._answer_from_memory(origin, request, entry)
@@ -115,15 +120,34 @@ class WeightServer:
         self, origin: int, request: WeightsRequest, entry: CachedWeights
     ) -> None:
         weights_hash = entry.weights.weights_hash
-        if entry.diff is not None and entry.base_hash in request.base_hashes:
+        is_version = request.priority >= PUBLICATION_PRIORITY
+        # The recipient of a version converts it chunk by chunk, which a sparse diff rules out.
+        if entry.diff is not None and entry.base_hash in request.base_hashes and not is_version:
             self._send_blob(origin, request, weights_hash, entry.base_hash, entry.diff)
             return
+
+        def encode_reply(result: CachedWeights | ParallaxError | None) -> None:
+            base = result.weights if isinstance(result, CachedWeights) else None
+            base_hash = base.weights_hash if base else None
+
+            def send_reply(blob: bytes | ParallaxError) -> None:
+                if is_version and base_hash is not None and not isinstance(blob, ParallaxError):
+                    self._cache.add_version_diff(weights_hash, base_hash, blob)
+                self._send_blob(origin, request, weights_hash, base_hash, blob)
+
+            self._context.host.run_compute(
+                lambda: encode_weights(entry.weights, base) if base else entry.get_snapshot(),
+                send_reply,
+            )
+
         base = next(filter(None, map(self._cache.get, request.base_hashes)), None)
-        base_hash = base.weights.weights_hash if base else None
-        self._context.host.run_compute(
-            lambda: encode_weights(entry.weights, base.weights) if base else entry.get_snapshot(),
-            lambda blob: self._send_blob(origin, request, weights_hash, base_hash, blob),
-        )
+        if base is None and (stored_hash := self._find_stored_base(request)):
+            self._files.load(stored_hash, encode_reply)
+        else:
+            encode_reply(base)
+
+    def _find_stored_base(self, request: WeightsRequest) -> bytes | None:
+        return next(filter(self._files.has_snapshot, request.base_hashes), None)
 
     def _answer_from_disk(self, origin: int, request: WeightsRequest, weights_hash: bytes) -> None:
         def send_snapshot(blob: bytes | ParallaxError) -> None:
@@ -135,7 +159,7 @@ class WeightServer:
             else:
                 self._answer_from_memory(origin, request, result)
 
-        if self._files.has_snapshot(weights_hash):
+        if self._files.has_snapshot(weights_hash) and not self._find_stored_base(request):
             self._files.read_snapshot(weights_hash, send_snapshot)
         else:
             self._files.load(weights_hash, finish_load)
