@@ -183,7 +183,7 @@ def test_site_with_a_damaged_base_gets_the_next_version_in_full():
     simulation.loop.run_for(2)
     for host in list(simulation.hosts.values())[::2]:
         name = get_blob_name(host.engine.publisher.versions[-1].weights_hash, None)
-        host.disk.write_blob(name, host.disk.read_blob(name)[:-100])
+        host.store.write_blob(name, host.store.read_blob(name)[:-100])
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].published.step, 60)
     version = simulation.checker.chosen[-1].published
     simulation.loop.run_for(2)

@@ -41,8 +41,13 @@ async def train_and_replay(trainer, weights, settings=SETTINGS, step=0, deadline
 
 
 def test_clients_do_not_import_torch():
-    modules = ("trainer_client", "inference_client", "model_spec", "fork_server")
-    imports = "".join(f"import parallax_walk.training.{module}\n" for module in modules)
+    modules = (
+        "workers.trainer_client",
+        "workers.inference_client",
+        "model.spec",
+        "workers.fork_server",
+    )
+    imports = "".join(f"import parallax_walk.{module}\n" for module in modules)
     subprocess.run(
         [sys.executable, "-c", f"{imports}import sys; assert 'torch' not in sys.modules"],
         check=True,

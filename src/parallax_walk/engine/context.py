@@ -5,6 +5,7 @@ from collections.abc import Callable
 from random import Random
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.protocol.records import Holder, Voter
@@ -20,9 +21,9 @@ class Context:
         self.site = site
         self.manifest = manifest
         self.request_poll = request_poll
-        self.get_time = host.get_time
+        self.get_time = host.clock.get_time
         self.holder = Holder(site, host.boot_id)
-        self.voter = Voter(site, host.store.store_id)
+        self.voter = Voter(site, host.disk.store.store_id)
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
         self.random = Random(host.boot_id)
@@ -44,6 +45,6 @@ class Context:
     def get_site_id(self, site: int) -> str:
         return self.manifest.sites[site].site_id
 
-    def log_event(self, event: str, **fields: object) -> None:
-        self.event_counts[event] += 1
-        self.host.log_event(event, **fields)
+    def log_event(self, event: Event) -> None:
+        self.event_counts[event.name] += 1
+        self.host.log_event(event)

@@ -7,6 +7,7 @@ timeouts and retries.
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.signed_manifest import check_successor
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
 from parallax_walk.engine.consensus.holder_role import HolderRole
 from parallax_walk.engine.consensus.proposer import Proposer
@@ -94,7 +95,7 @@ class Site:
         )
 
     def start(self) -> None:
-        self.context.log_event("node_started", slot=self.replica.anchor.slot)
+        self.context.log_event(events.NodeStarted(slot=self.replica.anchor.slot))
         self._store_manifest()
         self.request_poll()
 
@@ -121,18 +122,18 @@ class Site:
     def install_manifest(self, signed_manifest: bytes) -> None:
         """Adopt and spread a newer manifest, or raise ConfigurationError."""
         if signed_manifest != self.signed_manifest:
-            manifest = self._host.verify_manifest(signed_manifest)
+            manifest = self._host.signer.verify_manifest(signed_manifest)
             check_successor(self.context.manifest, manifest)
             self._adopt_manifest(manifest, signed_manifest)
 
     def request_poll(self) -> None:
         if not self._is_poll_requested:
             self._is_poll_requested = True
-            self._host.call_later(0, self._poll)
+            self._host.clock.call_later(0, self._poll)
 
     def _poll(self) -> None:
         self._is_poll_requested = False
-        now = self._host.get_time()
+        now = self._host.clock.get_time()
         if now - self._tick_at > SUSPENSION_THRESHOLD_S:
             self._tick_at = float("inf")
             self._watchdog.restart_timeout()
@@ -158,11 +159,11 @@ class Site:
         interval_s = BUSY_TICK_S if self._is_busy() else IDLE_TICK_S
         if now + interval_s < self._tick_at:
             self._tick_at = tick_at = now + interval_s
-            self._host.call_later(interval_s, lambda: self._tick(tick_at))
+            self._host.clock.call_later(interval_s, lambda: self._tick(tick_at))
 
     def _tick(self, tick_at: float) -> None:
         if tick_at == self._tick_at:
-            if self._host.get_time() - tick_at <= SUSPENSION_THRESHOLD_S:
+            if self._host.clock.get_time() - tick_at <= SUSPENSION_THRESHOLD_S:
                 self._tick_at = float("inf")
             self._poll()
 
@@ -182,7 +183,7 @@ class Site:
         if self.replica.is_value_stored(MANIFEST_KEY):
             self._stored_manifest_serial = self.context.manifest.serial
         self._link_state.advertise(
-            is_trainable=is_durable and self._host.is_trainer_ready(),
+            is_trainable=is_durable and self._host.trainer.is_ready(),
             is_durable=is_durable,
             manifest_serial=self._stored_manifest_serial,
         )
@@ -210,7 +211,7 @@ class Site:
         if message.signed_manifest == self.signed_manifest:
             return
         try:
-            manifest = self._host.verify_manifest(message.signed_manifest)
+            manifest = self._host.signer.verify_manifest(message.signed_manifest)
             if manifest.serial > self.context.manifest.serial:
                 check_successor(self.context.manifest, manifest)
                 self._adopt_manifest(manifest, message.signed_manifest)
@@ -219,7 +220,7 @@ class Site:
 
     def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
         self.context.manifest, self.signed_manifest = manifest, signed_manifest
-        self.context.log_event("manifest_installed", serial=manifest.serial)
+        self.context.log_event(events.ManifestInstalled(serial=manifest.serial))
         # Neighbors that the manifest removes get it before their links close.
         self._gossip.offer_manifest_to_all()
         self.context.network.apply_manifest(manifest)
@@ -238,10 +239,13 @@ class Site:
 
 
 def _load_newest_manifest(host: Host, configured: bytes) -> tuple[Manifest, bytes]:
-    manifest, stored = host.verify_manifest(configured), host.store.read_value(MANIFEST_KEY)
+    manifest, stored = (
+        host.signer.verify_manifest(configured),
+        host.disk.store.read_value(MANIFEST_KEY),
+    )
     if stored is None or stored == configured:
         return manifest, configured
-    stored_manifest = host.verify_manifest(stored)
+    stored_manifest = host.signer.verify_manifest(stored)
     if stored_manifest.genesis.hash != manifest.genesis.hash:
         raise ConfigurationError(
             f"the state directory belongs to another consortium, {stored_manifest.name!r}"

@@ -79,7 +79,9 @@ class SiteBackend:
     async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
         host = self._host
         rows: list[LedgerRow] = await wait_for_callback(
-            lambda callback: host.run_io(lambda: host.store.read_rows(first_slot, limit), callback)
+            lambda callback: host.disk.run_io(
+                lambda: host.disk.store.read_rows(first_slot, limit), callback
+            )
         )
         return [row.record for row in rows]
 

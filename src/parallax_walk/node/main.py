@@ -7,16 +7,19 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import AsyncExitStack, closing
+from functools import partial
 from pathlib import Path
 
 import uvloop
 
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.engine import events
 from parallax_walk.engine.site import Site
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.memory import configure_allocator, release_memory_when_idle
+from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.state_directory import StateDirectory
@@ -50,9 +53,14 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         signed_manifest = Path(config.manifest_file).read_bytes()
         site = Site(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
-        host.trainer = TrainerClient(config, manifest.model, site.request_poll)
+        trainer_client = TrainerClient(config, manifest.model, site.request_poll)
+        host.trainer = WorkerTrainer(trainer_client, host.clock)
         host.links = LinkLayer(
-            config, manifest, site.context.site, site.receive_frame, site.set_link_state
+            config,
+            manifest,
+            site.context.site,
+            partial(host.clock.invoke_callback, site.receive_frame),
+            partial(host.clock.invoke_callback, site.set_link_state),
         )
         api = ApiServer(config, SiteBackend(site, host))
         site.start()
@@ -74,7 +82,7 @@ async def _drain_site(site: Site) -> None:
     is_stored = asyncio.Event()
     site.replica.call_when_stored(is_stored.set)
     await _wait_until(is_stored.is_set, FLUSH_TIMEOUT_S)
-    site.context.log_event("node_stopped", is_drained=site.is_drained)
+    site.context.log_event(events.NodeStopped(is_drained=site.is_drained))
 
 
 async def _wait_until(condition: Callable[[], bool], timeout_s: float) -> None:

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,7 +14,7 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
-from parallax_walk.protocol.records import Visit
+from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.workers.connection import (
     WorkerConnection,
     call_by_size,
@@ -46,12 +45,6 @@ PREPARED_TIMEOUT_VISIT_COUNT = 5
 # Up to these sizes a copy, or hashing and coding, blocks the event loop for under a millisecond.
 _MAX_INLINE_COPY_BYTES = 8 << 20
 _MAX_INLINE_ENCODE_BYTES = 1 << 20
-
-
-class VisitResult(NamedTuple):
-    weights: Weights
-    diff: bytes
-    visit: Visit
 
 
 class TrainerClient:
@@ -112,7 +105,7 @@ class TrainerClient:
         step: int,
         data_position: int,
         deadline_s: float,
-    ) -> VisitResult:
+    ) -> TrainedUpdate:
         """Run the visit that follows `step`, for at most `deadline_s` seconds.
 
         Raises WorkerError if no valid update results. The call may be cancelled.
@@ -157,7 +150,7 @@ class TrainerClient:
         deadline: float,
         reply: asyncio.Future[Trained],
         is_cancelled: asyncio.Event,
-    ) -> VisitResult:
+    ) -> TrainedUpdate:
         try:
             connection = self._start_worker()
             if connection is None:
@@ -194,7 +187,7 @@ class TrainerClient:
 
     async def _collect_result(
         self, connection: WorkerConnection, trained: Trained, parent: Weights
-    ) -> VisitResult:
+    ) -> TrainedUpdate:
         source = connection.buffer.get_values(trained.weights.item_size)
         allocation, self._output = self._output, None
         if allocation is not None and allocation.done() and source.dtype == np.int16:
@@ -208,10 +201,10 @@ class TrainerClient:
             visit = msgspec.structs.replace(visit, held_out_loss=self._held_out_loss)
         self._held_out_loss = None
 
-        def encode_result() -> VisitResult:
+        def encode_result() -> TrainedUpdate:
             np.copyto(output, source)
             weights = Weights(output, trained.weights.grid_step)
-            return VisitResult(weights, encode_weights(weights, parent), visit)
+            return TrainedUpdate(weights, encode_weights(weights, parent), visit)
 
         return await call_by_size(source.nbytes, _MAX_INLINE_ENCODE_BYTES, encode_result)
 

@@ -86,7 +86,7 @@ class AcceptorRole:
             self._replica.call_when_stored(send_votes)
 
     def _sign_votes(self, ballot: Ballot, records: list[Record]) -> Votes:
-        sign = self._context.host.sign
+        sign = self._context.host.signer.sign
         return Votes(
             ballot, [(item.hash, sign(encode_vote(item.hash, ballot))) for item in records]
         )

@@ -4,12 +4,12 @@ from dataclasses import dataclass
 
 from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.config.manifest import Rollback
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.proposer import REPEAT_INTERVAL_S, Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.record_builder import RecordBuilder
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.host import TrainedUpdate
 from parallax_walk.engine.messages import Reject, Resign
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.weights.cache import CachedWeights
@@ -18,6 +18,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain, Proposal, get_term_id
 from parallax_walk.protocol.records import Kind, Record, Version, Visit
+from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.policies import advance_walk
 from parallax_walk.walk.state import WalkState, add_steps, decode_walk_state, get_data_position
 from parallax_walk.walk.view import NetworkView
@@ -111,7 +112,7 @@ class HolderRole:
         if not self._can_extend(token, chain):
             return
         rollback = context.manifest.rollback
-        if context.is_draining or not context.host.is_trainer_ready():
+        if context.is_draining or not context.host.trainer.is_ready():
             token.outcome = Outcome(Kind.SKIP)
         elif context.manifest.serial > parent.manifest_serial:
             token.outcome = Outcome(Kind.MEMBERSHIP)
@@ -165,7 +166,7 @@ class HolderRole:
             if self._token is not token or token.outcome is not None:
                 return
             if isinstance(result, ParallaxError):
-                context.log_event("visit_failed", slot=parent.slot + 1, cause=str(result))
+                context.log_event(events.VisitFailed(slot=parent.slot + 1, cause=str(result)))
                 token.outcome = Outcome(Kind.SKIP)
             else:
                 update = CachedWeights(result.weights, parent.weights_hash, result.diff)
@@ -178,18 +179,19 @@ class HolderRole:
 
         token.is_working = True
         position = get_data_position(token.walk, context.site)
-        context.host.start_visit(
+        context.host.trainer.start_visit(
             context.manifest, base.weights, parent.step, position, finish_visit
         )
-        context.host.call_later(PLANNING_DELAY_S, plan_handoff)
+        context.host.clock.call_later(PLANNING_DELAY_S, plan_handoff)
         trainable = context.topology.get_view().trainable
         receiver = next((site for site in token.walk.route[1:] if site in trainable), context.site)
         context.log_event(
-            "visit_started",
-            slot=parent.slot + 1,
-            epoch=parent.epoch,
-            receiver=context.get_site_id(receiver),
-            wait_s=round(context.get_time() - token.received_at, 4),
+            events.VisitStarted(
+                slot=parent.slot + 1,
+                epoch=parent.epoch,
+                receiver=context.get_site_id(receiver),
+                wait_s=round(context.get_time() - token.received_at, 4),
+            )
         )
 
     def _start_rollback(self, token: Token, version: Version, serial: int) -> None:
@@ -254,7 +256,7 @@ class HolderRole:
 
     def _drop_token(self, token: Token, cause: str) -> None:
         self._token = None
-        self._context.log_event("token_dropped", slot=token.parent.slot + 1, cause=cause)
+        self._context.log_event(events.TokenDropped(slot=token.parent.slot + 1, cause=cause))
 
     def _resign(self, token: Token, cause: str) -> None:
         self._drop_token(token, cause)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
@@ -58,15 +59,18 @@ class Proposer:
         self._replica.observe(proposal)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         context.log_event(
-            "proposed",
-            slot=record.slot,
-            kind=record.kind.value,
-            epoch=record.epoch,
-            step=record.step,
-            receiver=context.get_site_id(record.next_holder.site) if record.next_holder else None,
-            hops=record.hop_count,
-            loss=record.visit.loss if record.visit else None,
-            diff_size=record.diff_size,
+            events.Proposed(
+                slot=record.slot,
+                kind=record.kind.value,
+                epoch=record.epoch,
+                step=record.step,
+                receiver=context.get_site_id(record.next_holder.site)
+                if record.next_holder
+                else None,
+                hops=record.hop_count,
+                loss=record.visit.loss if record.visit else None,
+                diff_size=record.diff_size,
+            )
         )
 
     def repeat_proposal(self, proposal: Proposal) -> None:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Commit, Votes
@@ -66,18 +67,19 @@ class ReceiverRole:
         assert visit is not None
         self._replica.call_when_stored(
             lambda: self._context.log_event(
-                "saved",
-                slot=record.slot,
-                author=self._context.get_site_id(record.author),
-                epoch=record.epoch,
-                step=record.step,
-                weights_hash=record.weights_hash.hex(),
-                hops=record.hop_count,
-                train_s=visit.train_s,
-                step_count=visit.step_count,
-                planned_step_count=visit.planned_step_count,
-                loss=visit.loss,
-                round=save.round,
+                events.Saved(
+                    slot=record.slot,
+                    author=self._context.get_site_id(record.author),
+                    epoch=record.epoch,
+                    step=record.step,
+                    weights_hash=record.weights_hash.hex(),
+                    hops=record.hop_count,
+                    train_s=visit.train_s,
+                    step_count=visit.step_count,
+                    planned_step_count=visit.planned_step_count,
+                    loss=visit.loss,
+                    round=save.round,
+                )
             )
         )
 
@@ -86,9 +88,9 @@ class ReceiverRole:
             if save := self._pending.get(record.hash):
                 save.is_committed = True
             if record.author == self._context.site and record.kind is Kind.REGENERATE:
-                self._context.log_event("regenerated", epoch=record.epoch, slot=record.slot)
+                self._context.log_event(events.Regenerated(epoch=record.epoch, slot=record.slot))
             elif record.slot == 1 and record.next_holder == self._context.holder:
-                self._context.log_event("walk_started")
+                self._context.log_event(events.WalkStarted())
         uncommitted = self._replica.uncommitted
         self._tallies = {key: tally for key, tally in self._tallies.items() if key in uncommitted}
 
@@ -103,7 +105,9 @@ class ReceiverRole:
             keys = context.manifest.sites[origin].public_keys
             if (
                 not tally.has_vote(votes.ballot, origin)
-                and is_valid_vote(entry.record, vote, data, keys, context.host.verify_signature)
+                and is_valid_vote(
+                    entry.record, vote, data, keys, context.host.signer.verify_signature
+                )
                 and (certificate := tally.add_vote(votes.ballot, vote))
             ):
                 self._announce_commit(entry, certificate)

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.watchdog import Watchdog
@@ -111,8 +112,8 @@ class Regenerator:
             attempt.progress_at, attempt.sent_at = context.get_time(), float("-inf")
             self._attempt_count += 1
             is_first_election = replica.latest.chain.tail.next_holder is None
-            event = "election_started" if is_first_election else "regeneration_started"
-            context.log_event(event, slot=replica.anchor.slot, ballot=attempt.ballot.number)
+            event = events.ElectionStarted if is_first_election else events.RegenerationStarted
+            context.log_event(event(slot=replica.anchor.slot, ballot=attempt.ballot.number))
             self._continue_prepare(attempt, attempt.ballot)
         elif context.get_time() - attempt.progress_at > self._get_timeout_s():
             self._attempt = None

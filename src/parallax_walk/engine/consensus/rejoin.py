@@ -4,6 +4,7 @@ A process cannot tell whether its disk was restored from a backup, and its neigh
 stale as the backup. Only replies to requests of this process count: see journal/rejoin.md.
 """
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
@@ -71,7 +72,7 @@ class Rejoin:
             self._surveys.close_survey(self._survey)
         self._survey, self._replies = None, {}
         self._replica.has_rejoined = True
-        self._context.log_event("rejoined", slot=self._replica.anchor.slot, source=source)
+        self._context.log_event(events.Rejoined(slot=self._replica.anchor.slot, source=source))
         self._context.request_poll()
 
     def _receive_reply(self, origin: int, reply: ReadIndexReply) -> None:

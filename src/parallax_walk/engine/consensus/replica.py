@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
+from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Commit
 from parallax_walk.errors import ParallaxError
@@ -29,7 +30,7 @@ class Replica:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        store = context.host.store
+        store = context.host.disk.store
         stored = store.read_value(ACCEPTOR_KEY)
         if stored is None:
             self.state = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
@@ -88,7 +89,7 @@ class Replica:
             if chain.anchor.kind is Kind.RECOVER:
                 return False
             keys = [site.public_keys for site in manifest.sites]
-            verify = self._context.host.verify_signature
+            verify = self._context.host.signer.verify_signature
             verify_certificate(chain.anchor, chain.certificate, keys, verify)
             self.commit(chain.get_prefix(1))
         return True
@@ -197,7 +198,7 @@ class Replica:
 
     def _set_storage_error(self, cause: str) -> None:
         if self.storage_error is None:
-            self._context.log_event("storage_failed", cause=cause)
+            self._context.log_event(events.StorageFailed(cause=cause))
         self.storage_error = cause
 
     def _start_write(self) -> None:
@@ -227,5 +228,5 @@ class Replica:
                     self.call_when_stored(callback)
             self._context.request_poll()
 
-        store = self._context.host.store
-        self._context.host.run_io(lambda: store.write_batch(batch, rows), finish_write)
+        store = self._context.host.disk.store
+        self._context.host.disk.run_io(lambda: store.write_batch(batch, rows), finish_write)

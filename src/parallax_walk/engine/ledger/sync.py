@@ -4,6 +4,7 @@ Neighbors pass on only the gapless prefix. Where the committee has moved on fast
 rows are scattered, and a former acceptor collects them from one committee after the other.
 """
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
@@ -39,8 +40,9 @@ class LedgerSync:
         host = self._context.host
         # Rows that are still in memory are written first, so that none outlives the truncation.
         self._replica.call_when_stored(
-            lambda: host.run_io(
-                lambda: host.store.truncate_ledger(record.slot, record.generation), self._set_end
+            lambda: host.disk.run_io(
+                lambda: host.disk.store.truncate_ledger(record.slot, record.generation),
+                self._set_end,
             )
         )
 
@@ -101,7 +103,9 @@ class LedgerSync:
                 self._ask_next_source()
 
         if end < self._collection_end:
-            context.host.run_io(lambda: context.host.store.read_rows(end, 1), find_sources)
+            context.host.disk.run_io(
+                lambda: context.host.disk.store.read_rows(end, 1), find_sources
+            )
 
     def _ask_next_source(self) -> None:
         if self._collection_sources:
@@ -119,7 +123,7 @@ class LedgerSync:
 
     def _skip_gap(self, slot: int) -> None:
         host = self._context.host
-        host.run_io(lambda: host.store.skip_ledger_gap(slot), self._set_end)
+        host.disk.run_io(lambda: host.disk.store.skip_ledger_gap(slot), self._set_end)
 
     def _set_end(self, result: int | ParallaxError) -> None:
         if not isinstance(result, ParallaxError):
@@ -130,7 +134,7 @@ class LedgerSync:
 
         def send_rows(result: list[LedgerRow] | ParallaxError) -> None:
             if isinstance(result, ParallaxError):
-                self._context.log_event("ledger_unreadable", cause=str(result))
+                self._context.log_event(events.LedgerUnreadable(cause=str(result)))
                 return
             # Within the prefix, rows that start late tell the requester to skip a gap.
             if request.first_slot <= end:
@@ -144,7 +148,9 @@ class LedgerSync:
             self._send_message(origin, LedgerRows(request.first_slot, rows), LEDGER_PRIORITY)
 
         if 0 < request.first_slot <= self._replica.anchor.slot + MAX_ROW_COUNT:
-            host.run_io(lambda: host.store.read_rows(request.first_slot, MAX_ROW_COUNT), send_rows)
+            host.disk.run_io(
+                lambda: host.disk.store.read_rows(request.first_slot, MAX_ROW_COUNT), send_rows
+            )
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
         replica, recovery = self._replica, self._context.manifest.recovery

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
@@ -58,7 +59,7 @@ class Gossip:
         anchor = replica.anchor
         if not replica.is_caught_up and self._has_caught_up():
             replica.is_caught_up = True
-            context.log_event("caught_up", slot=anchor.slot)
+            context.log_event(events.CaughtUp(slot=anchor.slot))
             context.request_poll()
         urgent_state = (
             _get_milestones(anchor),
@@ -84,7 +85,9 @@ class Gossip:
                     self._replica.learn(status.committed)
                 except InvalidMessageError as error:
                     self._neighbors.statuses[neighbor] = None
-                    self._context.log_event("message_rejected", neighbor=neighbor, cause=str(error))
+                    self._context.log_event(
+                        events.MessageRejected(neighbor=neighbor, cause=str(error))
+                    )
 
     def _has_caught_up(self) -> bool:
         """Return whether this site knows as much as a caught-up neighbor, or as a majority."""

@@ -84,7 +84,7 @@ class LinkState:
         self._changed_at = self._context.get_time()
         if not self._is_batch_open:
             self._is_batch_open = True
-            self._context.host.call_later(0, self._send_batch)
+            self._context.host.clock.call_later(0, self._send_batch)
 
     def _send_batch(self) -> None:
         if not self._unsent:
@@ -97,5 +97,5 @@ class LinkState:
             if items:
                 self._context.network.send_to_neighbors([neighbor], Advertisements(items))
         interval_s = MIN_BATCH_INTERVAL_S + BATCH_INTERVAL_PER_ITEM_S * len(unsent)
-        self._context.host.call_later(min(interval_s, MAX_BATCH_INTERVAL_S), self._send_batch)
+        self._context.host.clock.call_later(min(interval_s, MAX_BATCH_INTERVAL_S), self._send_batch)
         self._context.request_poll()

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypeVar
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine import events
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import Message, WeightsChunk, decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError
@@ -50,7 +51,7 @@ class Network:
                 if 0 <= origin < len(self.topology.static_view.edges):
                     self._dispatch(origin, decode_message(payload))
         except (InvalidMessageError, CorruptDataError) as error:
-            self._host.log_event("message_rejected", neighbor=neighbor, cause=str(error))
+            self._host.log_event(events.MessageRejected(neighbor=neighbor, cause=str(error)))
 
     def send_to_neighbors(
         self, neighbors: Iterable[int], message: Message, priority: int = CONTROL_PRIORITY
@@ -72,7 +73,7 @@ class Network:
         """Send a control message on the fastest paths. Unreachable sites are left out."""
         priorities = dict.fromkeys(sorted(destinations), CONTROL_PRIORITY)
         if self.site in priorities:
-            self._host.call_later(0, lambda: self._dispatch(self.site, message))
+            self._host.clock.call_later(0, lambda: self._dispatch(self.site, message))
         payload = encode_message(message)
         for branch in self.plan_multicast(priorities, CONTROL_SIZE):
             self._router.send(branch, payload, is_control=True)

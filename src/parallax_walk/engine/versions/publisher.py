@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 
+from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.routing.neighbors import Neighbors
@@ -39,7 +40,7 @@ class Publisher:
         self._neighbors = neighbors
         self._retained_count = retained_count
         # Stored as snapshots, oldest first. The last one may be staged and not yet published.
-        self.versions = decode_versions(context.host.store.read_value(VERSIONS_KEY))
+        self.versions = decode_versions(context.host.disk.store.read_value(VERSIONS_KEY))
         self._generation = replica.anchor.generation
         self._announced_steps = (replica.anchor.staged.step, replica.anchor.published.step)
         replica.commit_listeners.append(self._note_commits)
@@ -127,7 +128,7 @@ class Publisher:
             [v for v in self.versions if v not in expired and (v in published or v == staged)]
         )
         self._replica.call_when_stored(
-            lambda: self._context.log_event("version_stored", step=version.step)
+            lambda: self._context.log_event(events.VersionStored(step=version.step))
         )
 
     def _set_versions(self, versions: list[Version]) -> None:
@@ -152,6 +153,6 @@ class Publisher:
             staged_step, published_step = self._announced_steps
             self._announced_steps = (record.staged.step, record.published.step)
             if record.author == context.site and record.staged.step > staged_step:
-                context.log_event("version_staged", step=record.staged.step)
+                context.log_event(events.VersionStaged(step=record.staged.step))
             if record.author == context.site and record.published.step > published_step:
-                context.log_event("version_published", step=record.published.step)
+                context.log_event(events.VersionPublished(step=record.published.step))

@@ -99,7 +99,7 @@ class Reads:
             context.network.multicast(sites, ReadIndexRequest(self._round_id))
         elif is_new and not self._is_round_scheduled:
             self._is_round_scheduled = True
-            context.host.call_later(interval_s, self._finish_round_delay)
+            context.host.clock.call_later(interval_s, self._finish_round_delay)
 
     def _finish_round_delay(self) -> None:
         self._is_round_scheduled = False

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import WeightsChunk
 from parallax_walk.engine.weights.cache import CachedWeights, WeightCache, decode_and_verify
@@ -145,7 +146,7 @@ class DiffInbox:
             self._progress_at = self._context.get_time()
             self._diffs.pop(weights_hash, None)
             if isinstance(result, ParallaxError):
-                self._context.log_event("diff_rejected", cause=str(result))
+                self._context.log_event(events.DiffRejected(cause=str(result)))
             else:
                 self._cache.add(result)
             self._context.request_poll()

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from parallax_walk.adapter.codec import create_snapshot, decode_weights
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
 from parallax_walk.engine.routing.network import CONTROL_SIZE
@@ -161,7 +162,7 @@ class Fetcher:
                 return True
             fetch.timeout_count += 1
             self._context.log_event(
-                "fetch_timed_out", source=self._context.get_site_id(request.source)
+                events.FetchTimedOut(source=self._context.get_site_id(request.source))
             )
         fetch.failed_sources.add(request.source)
         fetch.request = None
@@ -273,7 +274,7 @@ class Fetcher:
         self._context.request_poll()
         if isinstance(result, ParallaxError):
             fetch.uses_stored_base = False
-            self._context.log_event("weights_rejected", cause=str(result))
+            self._context.log_event(events.WeightsRejected(cause=str(result)))
         else:
             fetch.failed_sources.clear()
 
@@ -292,7 +293,7 @@ class Fetcher:
 
     def _create_initial_weights(self) -> CachedWeights:
         manifest = self._context.manifest
-        weights = self._context.host.create_initial_weights(manifest)
+        weights = self._context.host.trainer.create_initial_weights(manifest)
         if weights.weights_hash != manifest.genesis.weights_hash:
             self._can_create_initial_weights = False
             raise CorruptDataError("the current settings do not reproduce the genesis weights")

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
+from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.cache import CachedWeights, decode_and_verify
 from parallax_walk.errors import CorruptDataError, ParallaxError
@@ -26,7 +27,7 @@ class WeightFiles:
         self._collected_at = context.get_time()
         self._failed_at = -WRITE_RETRY_INTERVAL_S + context.get_time()
         self.storage_error: str | None = None
-        for name in self._host.store.list_blobs():
+        for name in self._host.disk.store.list_blobs():
             if parsed := parse_blob_name(name):
                 self._add_to_index(*parsed)
         self._drop_orphans()
@@ -92,20 +93,22 @@ class WeightFiles:
             if not isinstance(result, ParallaxError):
                 self._verified.update(item for item in lineage if item in self._bases)
             elif weights_hash in self._bases:
-                self._context.log_event("weights_unreadable", cause=str(result))
+                self._context.log_event(events.WeightsUnreadable(cause=str(result)))
                 self._remove_from_index(weights_hash)
                 self._drop_orphans()
                 self._verified.difference_update(lineage)
             callback(result)
 
-        self._host.run_io(lambda: [self._host.store.read_blob(name) for name in names], finish_read)
+        self._host.disk.run_io(
+            lambda: [self._host.disk.store.read_blob(name) for name in names], finish_read
+        )
 
     def read_snapshot(
         self, weights_hash: bytes, callback: Callable[[bytes | ParallaxError], None]
     ) -> None:
         """Read a stored snapshot without decoding it. Its recipient verifies it."""
         name = get_blob_name(weights_hash, None)
-        self._host.run_io(lambda: self._host.store.read_blob(name), callback)
+        self._host.disk.run_io(lambda: self._host.disk.store.read_blob(name), callback)
 
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
         """Delete the files that no pinned version depends on."""
@@ -127,7 +130,9 @@ class WeightFiles:
         """Queue the deletions now, so that they precede any later write of the same name."""
         if self._garbage:
             names, self._garbage = self._garbage, []
-            self._host.run_io(lambda: self._host.store.delete_blobs(names), lambda result: None)
+            self._host.disk.run_io(
+                lambda: self._host.disk.store.delete_blobs(names), lambda result: None
+            )
 
     def _write_next(self) -> None:
         if self._pins_of_write or not self._queue:
@@ -153,7 +158,9 @@ class WeightFiles:
                 finish_write(blob)
                 return
             self._delete_garbage()
-            self._host.run_io(lambda: self._host.store.write_blob(name, blob), finish_write)
+            self._host.disk.run_io(
+                lambda: self._host.disk.store.write_blob(name, blob), finish_write
+            )
 
         def finish_write(result: ParallaxError | None) -> None:
             self._pins_of_write = ()
@@ -166,7 +173,7 @@ class WeightFiles:
                 self._add_to_index(weights_hash, base_hash)
                 self._verified.add(weights_hash)
             else:
-                self._context.log_event("storage_failed", cause=str(result))
+                self._context.log_event(events.StorageFailed(cause=str(result)))
                 self.storage_error, self._failed_at = str(result), self._context.get_time()
                 self._queue.clear()
             self._write_next()

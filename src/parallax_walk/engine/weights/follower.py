@@ -46,7 +46,9 @@ class Follower:
             state = decode_walk_state(chain.entries[-1].walk_state)
             if context.site in state.route:
                 self._upcoming_hash, self._distance = record.hash, state.route.index(context.site)
-                context.host.prepare_visit(context.manifest, get_data_position(state, context.site))
+                context.host.trainer.prepare_visit(
+                    context.manifest, get_data_position(state, context.site)
+                )
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
         tail, voter = chain.tail, self._context.voter

@@ -89,7 +89,7 @@ class Checker:
         if record_hash not in self.proposed:
             self._note_records(host)
         record = self.proposed[record_hash]
-        if Voter(host.site, host.disk.store_id) not in record.acceptors:
+        if Voter(host.site, host.store.store_id) not in record.acceptors:
             raise ViolationError(
                 f"P1: site {host.site} voted in slot {record.slot}, which does not name its store"
             )
@@ -185,14 +185,14 @@ class Checker:
                     self._trainable_by_record[record_hash] = view.trainable
 
     def _check_vote_is_durable(self, host: SimulatedHost, record: Record, ballot: Ballot) -> None:
-        stored = host.disk.synced_values.get(ACCEPTOR_KEY)
+        stored = host.store.synced_values.get(ACCEPTOR_KEY)
         state = _STATE_DECODER.decode(stored) if stored else None
         if state is None or (state.accepted_ballot, state.chain.tail.slot) < (ballot, record.slot):
             raise ViolationError(f"P2: site {host.site} voted for the unsynced slot {record.slot}")
         # A load that finds damage removes the files, which the vote cannot have waited for.
         has_found_damage = host.engine.context.event_counts["weights_unreadable"] > 0
         if not has_found_damage and not has_synced_weights(
-            host.disk, state.chain.tail.weights_hash
+            host.store, state.chain.tail.weights_hash
         ):
             raise ViolationError(
                 f"P2: site {host.site} voted in slot {record.slot} without synced weights"

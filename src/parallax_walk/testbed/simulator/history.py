@@ -7,7 +7,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Kind, Record, Version
 from parallax_walk.testbed.checks.checker import check_chain
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.host import train_weights
+from parallax_walk.testbed.simulator.trainer import train_weights
 
 if TYPE_CHECKING:
     from parallax_walk.adapter.weights import Weights

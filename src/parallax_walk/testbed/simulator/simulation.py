@@ -135,7 +135,7 @@ class Simulation:
         if host.is_alive:
             host.is_alive = False
             self.record_event(site, "node_stopped", {"is_silent": is_silent})
-            host.disk.lose_unsynced_writes(self.random)
+            host.store.lose_unsynced_writes(self.random)
             self.links.update_site(site, is_silent)
 
     def set_paused(self, site: int, is_paused: bool) -> None:

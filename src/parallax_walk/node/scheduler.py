@@ -1,0 +1,70 @@
+"""Runs the engine's callbacks on the event loop, and its blocking jobs on threads."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from parallax_walk.errors import ParallaxError
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class Scheduler:
+    """Implements `Clock`."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.is_closed = False
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        if delay_s > 0:
+            self._loop.call_later(delay_s, self.invoke_callback, callback)
+        else:
+            self._loop.call_soon(self.invoke_callback, callback)
+
+    def submit_job(
+        self,
+        executor: ThreadPoolExecutor,
+        function: Callable[[], T],
+        callback: Callable[[T | ParallaxError], None],
+    ) -> None:
+        def run_job() -> None:
+            result: T | ParallaxError
+            try:
+                result = function()
+            except Exception as error:
+                result = convert_error(error)
+            self._loop.call_soon_threadsafe(self.invoke_callback, callback, result)
+
+        if not self.is_closed:
+            executor.submit(run_job)
+
+    def invoke_callback(self, callback: Callable[..., None], *arguments: Any) -> None:
+        """Call into the engine. If that raises, exit at once, as in a crash.
+
+        The engine's state is then undefined, so nothing more may be stored or sent.
+        """
+        if self.is_closed:
+            return
+        try:
+            callback(*arguments)
+        except Exception:
+            logger.critical("node_crashed", exc_info=True)
+            os._exit(1)
+
+
+def convert_error(error: Exception) -> ParallaxError:
+    """Return `error` as an operating error, so that the job's callback always runs."""
+    if isinstance(error, ParallaxError):
+        return error
+    logger.error("job_failed", exc_info=error)
+    return ParallaxError(f"unexpected {type(error).__name__}")

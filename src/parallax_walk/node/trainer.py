@@ -1,0 +1,66 @@
+"""The engine's Trainer on a real training worker."""
+
+import asyncio
+from collections.abc import Callable
+
+from parallax_walk.adapter.weights import Weights, create_initial_weights
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.errors import ParallaxError
+from parallax_walk.node.scheduler import Scheduler, convert_error
+from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.workers.trainer_client import TrainerClient
+
+
+class WorkerTrainer:
+    def __init__(self, client: TrainerClient, scheduler: Scheduler) -> None:
+        self._client = client
+        self._scheduler = scheduler
+        self._visit_task: asyncio.Task[None] | None = None
+
+    async def start(self) -> None:
+        await self._client.start()
+
+    async def close(self) -> None:
+        self._cancel_visit()
+        await self._client.close()
+
+    def apply_manifest(self, manifest: Manifest) -> None:
+        self._client.update_settings(manifest.training)
+
+    def is_ready(self) -> bool:
+        return self._client.is_ready
+
+    def get_error(self) -> str | None:
+        return self._client.error
+
+    def create_initial_weights(self, manifest: Manifest) -> Weights:
+        return create_initial_weights(manifest.model, manifest.training)
+
+    def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
+        self._client.prepare(manifest.training, data_position)
+
+    def start_visit(
+        self,
+        manifest: Manifest,
+        weights: Weights,
+        step: int,
+        data_position: int,
+        callback: Callable[[TrainedUpdate | ParallaxError], None],
+    ) -> None:
+        async def run_visit() -> None:
+            settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
+            result: TrainedUpdate | ParallaxError
+            try:
+                result = await self._client.train(
+                    weights, settings, step, data_position, deadline_s
+                )
+            except Exception as error:
+                result = convert_error(error)
+            self._scheduler.invoke_callback(callback, result)
+
+        self._cancel_visit()
+        self._visit_task = asyncio.create_task(run_visit())
+
+    def _cancel_visit(self) -> None:
+        if self._visit_task is not None:
+            self._visit_task.cancel()
