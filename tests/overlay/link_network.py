@@ -18,12 +18,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.records import Voter, create_genesis_record
-
-
-async def wait_until(predicate, timeout_s=60):
-    async with asyncio.timeout(timeout_s):
-        while not predicate():
-            await asyncio.sleep(0.005)
+from parallax_walk.waiting import wait_until
 
 
 class Endpoint:

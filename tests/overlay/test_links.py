@@ -20,7 +20,8 @@ from parallax_walk.overlay.framing import (
 from parallax_walk.overlay.liveness import BASE_TIMEOUT_S
 from parallax_walk.overlay.probe import probe_neighbor
 from parallax_walk.overlay.tls import Credentials
-from tests.overlay.link_network import Network, wait_until
+from parallax_walk.waiting import wait_until
+from tests.overlay.link_network import Network
 
 
 @pytest.fixture

@@ -16,6 +16,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.privacy.gradients import PrivateGradients
 from parallax_walk.training.replay import replay_visit
+from parallax_walk.waiting import wait_until
 from parallax_walk.workers.inference_client import InferenceClient
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
@@ -24,7 +25,6 @@ from tests.workers.worker_setup import (
     SETTINGS,
     TIMEOUT_S,
     start_trainer,
-    wait_until,
 )
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")

@@ -4,13 +4,13 @@ from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.waiting import wait_until
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
     NOTES,
     SETTINGS,
     TIMEOUT_S,
     start_trainer,
-    wait_until,
 )
 
 PRIVATE_SETTINGS = replace(SETTINGS, privacy=PrivacySettings(enabled=True, epsilon=100))

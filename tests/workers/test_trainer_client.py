@@ -12,6 +12,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.training.replay import evaluate_loss, replay_visit
+from parallax_walk.waiting import wait_until
 from parallax_walk.workers import trainer_client
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
@@ -21,7 +22,6 @@ from tests.workers.worker_setup import (
     TIMEOUT_S,
     ForkServer,
     start_trainer,
-    wait_until,
 )
 
 

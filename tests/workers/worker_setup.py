@@ -14,6 +14,7 @@ from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.model.spec import create_tiny_model_spec
+from parallax_walk.waiting import wait_until
 from parallax_walk.workers.fork_server import run_fork_server
 from parallax_walk.workers.trainer_client import TrainerClient
 
@@ -54,12 +55,6 @@ class ForkServer:
     def stop(self):
         self.process.terminate()
         self.process.join()
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 @contextlib.asynccontextmanager

@@ -1,8 +1,5 @@
 """Hands a signed manifest to one node, and follows its spread through that node's API."""
 
-import time
-from collections.abc import Callable
-
 import msgspec
 
 from parallax_walk.config.manifest import Manifest
@@ -11,8 +8,9 @@ from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import get_quorum_size
 from parallax_walk.serving.client import Client
+from parallax_walk.waiting import poll_condition
 
-_POLL_INTERVAL_S = 0.25
+POLL_INTERVAL_S = 0.25
 
 
 class Coverage(msgspec.Struct, frozen=True):
@@ -23,16 +21,6 @@ class Coverage(msgspec.Struct, frozen=True):
     updated_count: int
     pending_sites: list[str]
     unreachable_sites: list[str]
-
-
-def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:
-    """Poll `condition`, and return False if it does not hold within `timeout_s`."""
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        if time.monotonic() >= deadline:
-            return False
-        time.sleep(_POLL_INTERVAL_S)
-    return True
 
 
 def fetch_manifest(client: Client) -> Manifest:
@@ -105,7 +93,9 @@ def check_push_safety(
 
 def wait_for_coverage(client: Client, manifest: Manifest, timeout_s: float) -> Coverage:
     """Return the coverage once every reachable member has `manifest`, or at the timeout."""
-    wait_until(lambda: not _fetch_coverage(client, manifest).pending_sites, timeout_s)
+    poll_condition(
+        lambda: not _fetch_coverage(client, manifest).pending_sites, timeout_s, POLL_INTERVAL_S
+    )
     return _fetch_coverage(client, manifest)
 
 

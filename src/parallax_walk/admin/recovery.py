@@ -11,16 +11,17 @@ from msgspec.structs import replace
 
 from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.distribution import (
+    POLL_INTERVAL_S,
     fetch_manifest,
     is_recovery_pending,
     wait_for_coverage,
-    wait_until,
 )
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.records import Kind
 from parallax_walk.serving.client import Client
+from parallax_walk.waiting import poll_condition
 
 
 class RecoveryError(ParallaxError):
@@ -47,7 +48,7 @@ def check_walk_stopped(client: Client, observation_s: float) -> None:
         status = client.get_status()
         return status.pause_reason is None or status.slot != first.slot
 
-    if wait_until(is_progressing, observation_s):
+    if poll_condition(is_progressing, observation_s, POLL_INTERVAL_S):
         raise RecoveryError(
             f"the walk can make progress (slot {client.get_status().slot}), so it needs no "
             "recovery; --force overrides this check"
@@ -118,7 +119,7 @@ def wait_for_resumption(client: Client, manifest: Manifest, timeout_s: float) ->
         status = client.get_status()
         return (status.generation, status.slot) > position
 
-    if not wait_until(has_resumed, timeout_s):
+    if not poll_condition(has_resumed, timeout_s, POLL_INTERVAL_S):
         raise RecoveryError(
             f"generation {manifest.generation} is signed and pushed, but committed nothing in "
             f"{timeout_s:g} s; `parallax status` shows why"

@@ -10,6 +10,7 @@ import typer
 
 from parallax_walk.cli.api_options import JsonOption, print_json
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.waiting import POLL_INTERVAL_S
 
 if TYPE_CHECKING:
     from parallax_walk.testbed.cluster.service import ClusterInfo
@@ -86,12 +87,12 @@ def select_scenario(directory: Path, node_count: int | None) -> tuple["Scenario"
 
 
 def start_detached(directory: Path, node_count: int, api_port: int) -> "ClusterInfo":
-    from parallax_walk.testbed.cluster.processes import POLL_INTERVAL_S, ClusterError
+    from parallax_walk.testbed.cluster.processes import ClusterError
     from parallax_walk.testbed.cluster.service import find_running_cluster
 
     directory.mkdir(parents=True, exist_ok=True)
     log_path = directory / "cluster.log"
-    command = [sys.executable, "-c", "from parallax_walk.cli.app import main; main()", "cluster"]
+    command = [sys.executable, "-m", "parallax_walk", "cluster"]
     command += ["up", f"--nodes={node_count}", f"--directory={directory}", f"--api-port={api_port}"]
     with log_path.open("wb") as log_file:
         process = subprocess.Popen(

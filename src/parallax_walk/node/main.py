@@ -4,9 +4,7 @@ import asyncio
 import os
 import signal
 import sys
-import time
-from collections.abc import Callable
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -18,17 +16,19 @@ from parallax_walk.engine.site import Site
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.logs import configure_logging
-from parallax_walk.node.memory import configure_allocator, release_memory_when_idle
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.waiting import wait_until
+from parallax_walk.workers.allocator import configure_allocator, release_memory_when_idle
 from parallax_walk.workers.trainer_client import TrainerClient
 
 # Time for the announcement of a stop to reach a holder that is about to choose this site.
 ANNOUNCEMENT_DELAY_S = 1.0
 DRAIN_TIMEOUT_S = 6.0
 FLUSH_TIMEOUT_S = 2.0
+MAX_FREE_BYTES = 256 << 20
 # Worker threads release the interpreter lock to the event loop within this time.
 THREAD_SWITCH_INTERVAL_S = 0.0005
 
@@ -37,7 +37,7 @@ def run_node(config: NodeConfig) -> None:
     """Run one site until SIGTERM or SIGINT, then hand on its duties and return."""
     configure_logging(config.site_id)
     os.umask(0o077)
-    configure_allocator()
+    configure_allocator(MAX_FREE_BYTES, max_arena_count=1)
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     uvloop.run(_serve_until_stopped(config))
 
@@ -78,14 +78,10 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
 async def _drain_site(site: Site) -> None:
     site.drain()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
-    await _wait_until(lambda: site.is_drained, DRAIN_TIMEOUT_S)
+    with suppress(TimeoutError):
+        await wait_until(lambda: site.is_drained, DRAIN_TIMEOUT_S)
     is_stored = asyncio.Event()
     site.replica.call_when_stored(is_stored.set)
-    await _wait_until(is_stored.is_set, FLUSH_TIMEOUT_S)
+    with suppress(TimeoutError):
+        await wait_until(is_stored.is_set, FLUSH_TIMEOUT_S)
     site.context.log_event(events.NodeStopped(is_drained=site.is_drained))
-
-
-async def _wait_until(condition: Callable[[], bool], timeout_s: float) -> None:
-    deadline = time.monotonic() + timeout_s
-    while not condition() and time.monotonic() < deadline:
-        await asyncio.sleep(0.05)

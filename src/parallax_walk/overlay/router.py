@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from parallax_walk.errors import InvalidMessageError
+from parallax_walk.overlay.framing import CONTROL_PRIORITY, PRIORITY_COUNT
 from parallax_walk.overlay.paths import Path
 
-CONTROL_PRIORITY = 0
 TOKEN_PRIORITY = 1
 ACCEPTOR_PRIORITY = 3
 LEDGER_PRIORITY = 20
 PUBLICATION_PRIORITY = 24
-LOWEST_PRIORITY = 31
+LOWEST_PRIORITY = PRIORITY_COUNT - 1
 
 
 class Branch(msgspec.Struct, array_like=True, gc=False):

@@ -1,6 +1,5 @@
 """Forks workers from one preloaded model, so that many nodes on a machine share its memory."""
 
-import ctypes
 import gc
 import os
 import select
@@ -12,6 +11,7 @@ from pathlib import Path
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.workers.allocator import release_free_memory
 
 
 def run_fork_server(
@@ -40,7 +40,7 @@ def run_fork_server(
     warm_up_generation(preloaded)
     gc.collect()
     gc.freeze()
-    ctypes.CDLL(None).malloc_trim(0)
+    release_free_memory()
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 

@@ -7,6 +7,7 @@ import socket
 
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.workers.allocator import configure_allocator
 from parallax_walk.workers.channel import WorkerChannel, describe_exception
 from parallax_walk.workers.inference_worker import InferenceWorker
 from parallax_walk.workers.messages import (
@@ -20,7 +21,7 @@ from parallax_walk.workers.trainer_worker import TrainerWorker
 
 _INFERENCE_NICENESS = 10
 _PR_SET_PDEATHSIG = 1
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_MAX_FREE_BYTES = 1 << 30
 
 
 def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) -> None:
@@ -67,11 +68,8 @@ def _get_model(hello: Hello, preloaded: AdapterModel | None) -> AdapterModel:
 def _configure_process() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    libc = ctypes.CDLL(None)
-    libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    # By default glibc unmaps large freed blocks, and every step would fault its activations in.
-    libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-    libc.mallopt(_M_TRIM_THRESHOLD, 1 << 30)
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    configure_allocator(_MAX_FREE_BYTES)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError, ParallaxError
-from parallax_walk.overlay.router import CONTROL_PRIORITY, LEDGER_PRIORITY
+from parallax_walk.overlay.framing import CONTROL_PRIORITY
+from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
 

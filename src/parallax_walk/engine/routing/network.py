@@ -8,8 +8,9 @@ from parallax_walk.engine import events
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import Message, WeightsChunk, decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError
+from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, choose_distributor
-from parallax_walk.overlay.router import CONTROL_PRIORITY, Branch, Router, create_tree
+from parallax_walk.overlay.router import Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
 from parallax_walk.walk.static_view import create_static_view
 

@@ -37,12 +37,12 @@ from parallax_walk.testbed.cluster.consortium import (
 from parallax_walk.testbed.cluster.events import Event, EventLog
 from parallax_walk.testbed.cluster.network import DirectedLink, HostGroup, Network, format_address
 from parallax_walk.testbed.cluster.processes import (
-    POLL_INTERVAL_S,
     ClusterError,
     NodeProcess,
     ProcessGroup,
 )
 from parallax_walk.testbed.scenario import REGION_PREFIX, Scenario, validate_scenario
+from parallax_walk.waiting import wait_until
 
 SITES_PER_FORK_SERVER = 100
 START_TIMEOUT_S = 300.0
@@ -172,12 +172,19 @@ class LocalCluster:
     async def wait_until(
         self, condition: Callable[[], bool], description: str, timeout_s: float = 120.0
     ) -> None:
-        deadline = time.monotonic() + timeout_s
-        while not condition():
+        """Raise ClusterError, with the latest output, on a timeout or if a service exits."""
+
+        def check_condition() -> bool:
+            if condition():
+                return True
             self.check_services()
-            if time.monotonic() > deadline:
-                raise self._create_error(f"timed out after {timeout_s} s waiting for {description}")
-            await asyncio.sleep(POLL_INTERVAL_S)
+            return False
+
+        try:
+            await wait_until(check_condition, timeout_s)
+        except TimeoutError:
+            message = f"timed out after {timeout_s} s waiting for {description}"
+            raise self._create_error(message) from None
 
     async def wait_for_event(
         self,
@@ -311,16 +318,14 @@ class LocalCluster:
         return ClusterError("\n".join([f"{message}; latest output:", *lines]))
 
     def _start_fork_servers(self) -> list[Path]:
-        settings_path = self._runtime_directory / "training.json"
-        settings = self.manifest.model, self.manifest.training
-        settings_path.write_bytes(msgspec.json.encode(settings))
         server_count = math.ceil(len(self.network.local_site_ids) / SITES_PER_FORK_SERVER)
         sockets = [self._runtime_directory / f"fork-{index}.sock" for index in range(server_count)]
+        manifest_path = Authority(self.directory / "authority").manifest_file
         for path in sockets:
             self.process_group.start_service(
                 path.stem,
-                f"{__package__}.fork_server",
-                [str(path), str(settings_path)],
+                "parallax_walk",
+                ["worker", f"--socket={path}", f"--manifest={manifest_path}"],
                 partial(self.log.append_line, path.stem),
             )
         return sockets

@@ -1,6 +1,6 @@
 """Assigns addresses to a scenario's sites and puts proxies on the links that need them."""
 
-import asyncio
+import math
 import os
 import random
 import socket
@@ -10,10 +10,11 @@ from pathlib import Path
 
 import msgspec
 
-from parallax_walk.testbed.cluster.processes import POLL_INTERVAL_S, ClusterError, ProcessGroup
+from parallax_walk.testbed.cluster.processes import ClusterError, ProcessGroup
 from parallax_walk.testbed.scenario import NETWORK_FAULT_KINDS, Scenario, ScenarioLink
 from parallax_walk.testbed.shaping import proxy
 from parallax_walk.testbed.shaping.plan import Address, ChannelTable, Direction, Plan, Route
+from parallax_walk.waiting import wait_until
 
 # Every site has its own loopback address, and all ports lie below the ephemeral range.
 SUBNET_LOCK_PORT = 17399
@@ -123,9 +124,12 @@ class Network:
             [str(plan_path), str(directory / "channels.bin")],
             lambda line: ready_lines.append(line) if line == b"ready" else handle_line(line),
         )
-        while len(ready_lines) < worker_count:
+
+        def is_listening() -> bool:
             group.check_services()
-            await asyncio.sleep(POLL_INTERVAL_S)
+            return len(ready_lines) >= worker_count
+
+        await wait_until(is_listening, math.inf)
 
     def change_cut_counts(self, links: Iterable[DirectedLink], increment: int) -> None:
         for link in links:

@@ -18,6 +18,7 @@ import psutil
 
 from parallax_walk.errors import ParallaxError
 from parallax_walk.testbed.cluster import launcher
+from parallax_walk.waiting import wait_until
 
 # Hundreds of processes share the cores, and a thread pool does not survive a fork.
 SINGLE_THREAD_ENVIRONMENT = {
@@ -26,7 +27,6 @@ SINGLE_THREAD_ENVIRONMENT = {
     "MKL_NUM_THREADS": "1",
     "TOKENIZERS_PARALLELISM": "false",
 }
-POLL_INTERVAL_S = 0.02
 PIPE_READ_SIZE = 1 << 16
 
 
@@ -123,12 +123,10 @@ class ProcessGroup:
         for node in self._nodes.values():
             node.exit_code.set_result(-signal.SIGKILL)
         self._nodes.clear()
-        while self.list_members():
-            await asyncio.sleep(POLL_INTERVAL_S)
+        await wait_until(lambda: not self.list_members())
         for process in self._services.values():
             process.wait()
-        while self._open_pipes:
-            await asyncio.sleep(POLL_INTERVAL_S)
+        await wait_until(lambda: not self._open_pipes)
 
     def _receive_notification(self) -> None:
         message = b""

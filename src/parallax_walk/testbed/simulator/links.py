@@ -9,8 +9,8 @@ from itertools import count
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
+from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.liveness import BASE_TIMEOUT_S, HEARTBEAT_TICK_COUNT, TICK_INTERVAL_S
-from parallax_walk.overlay.router import CONTROL_PRIORITY
 from parallax_walk.testbed.simulator.event_loop import EventLoop
 from parallax_walk.walk.view import Edge, NetworkView
 

@@ -1,0 +1,33 @@
+"""Allocator policy of nodes and workers: reuse large buffers, and release them when idle.
+
+By default glibc maps and unmaps large buffers one by one, so each handoff and each training step
+pays page faults, and yet it keeps freed memory in per-thread arenas. See journal/node-footprint.md.
+"""
+
+import asyncio
+import ctypes
+from collections.abc import Callable
+
+RELEASE_INTERVAL_S = 1.0
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_LIBC = ctypes.CDLL(None)
+
+
+def configure_allocator(max_free_bytes: int, max_arena_count: int | None = None) -> None:
+    """Keep up to `max_free_bytes` of freed memory for reuse."""
+    if max_arena_count is not None:
+        _LIBC.mallopt(_M_ARENA_MAX, max_arena_count)
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, max_free_bytes)
+
+
+def release_free_memory() -> None:
+    _LIBC.malloc_trim(0)
+
+
+async def release_memory_when_idle(is_idle: Callable[[], bool]) -> None:
+    while True:
+        await asyncio.sleep(RELEASE_INTERVAL_S)
+        if is_idle():
+            release_free_memory()
