@@ -9,6 +9,10 @@ class ConfigurationError(ParallaxError):
     """A manifest, configuration file or command argument is invalid."""
 
 
+class ContextLengthError(ConfigurationError):
+    """A prompt does not fit into the model's context."""
+
+
 class InvalidMessageError(ParallaxError):
     """A peer sent bytes that are malformed or fail verification."""
 

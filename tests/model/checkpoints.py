@@ -28,6 +28,7 @@ LINEAR_ATTENTION = {
     "linear_num_key_heads": 2,
     "linear_num_value_heads": 4,
 }
+LONG_ROPE_THRESHOLD = 12
 # The options of each architecture's language model.
 ARCHITECTURES = {
     "gpt2": {"num_attention_heads": 4},
@@ -35,6 +36,18 @@ ARCHITECTURES = {
     "mistral": GROUPED | {"sliding_window": 6},
     "gpt_neox": HEADS,
     "bloom": {"num_attention_heads": 4},
+    "phi3": HEADS
+    | {
+        "max_position_embeddings": 128,
+        "original_max_position_embeddings": LONG_ROPE_THRESHOLD,
+        "rope_parameters": {
+            "rope_type": "longrope",
+            "rope_theta": 10000.0,
+            "short_factor": [1.0] * 4,
+            "long_factor": [8.0] * 4,
+        },
+    },
+    "mamba": {"state_size": 4},
     "qwen2_moe": GROUPED | QWEN_EXPERTS,
     "qwen3_next": GROUPED | QWEN_EXPERTS | LINEAR_ATTENTION,
     "deepseek_v3": HEADS

@@ -13,14 +13,13 @@ from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.admin.model_check import load_checked_model
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.inference.completion import Completion
-from parallax_walk.inference.generation import GenerationBatch
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.spec import create_model_spec
 from parallax_walk.training.replay import evaluate_loss, load_model, replay_visit
 from parallax_walk.training.tiny_model import create_tiny_model
+from tests.inference.generation_helpers import generate_chunks, join_text
 from tests.model.checkpoints import ARCHITECTURES, END_TOKEN, get_auto_class, save_model
 from tests.workers.worker_setup import INITIAL_WEIGHTS, MODEL, NOTES, SETTINGS
 
@@ -56,24 +55,16 @@ def test_architecture_trains_exports_and_generates(tmp_path, model_type):
     exported = assert_export_has_same_logits(tmp_path / "adapter", weights, spec, base_model)
 
     model = load_model(spec)
-    requests = [
-        GenerationRequest(prompt=prompt, max_tokens=max_tokens, temperature=0)
-        for prompt, max_tokens in (("Dx", 9), ("the patient has no pain at rest", 3), ("fever", 7))
-    ]
-    completions = [
-        Completion(index, b"", request, model.tokenizer, model.context_length)
-        for index, request in enumerate(requests)
-    ]
-    batch, texts = GenerationBatch(model, completions), [""] * len(requests)
-    while not batch.is_finished:
-        for index, chunk in batch.decode_step():
-            texts[index] += chunk.text
-    for completion, text in zip(completions, texts, strict=True):
-        prompt = torch.tensor([completion.prompt_tokens])
+    # The lengths are below, across and above the threshold of LongRoPE.
+    cases = [("Dx", 9), ("the patient has no pain at rest", 3), ("fever", 6), ("no fever", 12)]
+    requests = [GenerationRequest(text, max_tokens=count, temperature=0) for text, count in cases]
+    for request, chunks in zip(requests, generate_chunks(model, requests), strict=True):
+        prompt = torch.tensor([model.tokenizer.encode_text(request.prompt)])
         output = exported.generate(
-            input_ids=prompt, max_new_tokens=completion.max_tokens, do_sample=False
+            input_ids=prompt, max_new_tokens=request.max_tokens, do_sample=False, use_cache=False
         )
-        assert text == model.tokenizer.decode_tokens(output[0, prompt.shape[1] :].tolist())
+        expected = model.tokenizer.decode_tokens(output[0, prompt.shape[1] :].tolist())
+        assert join_text(chunks) == expected
 
 
 def test_bfloat16_base_trains_a_float32_adapter(tmp_path):

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.model.chat import ChatMessage
@@ -29,7 +30,7 @@ def test_completion_names_its_version(start_server):
     assert answer.weights_hash == create_weights(10).weights_hash.hex()
     assert (answer.usage.prompt_tokens, answer.usage.total_tokens) == (5, 7)
     expected = GenerationRequest("fièvre 発熱", None, 7, 0.5, 1.0, ("\n",), 3)
-    assert server.inference.requests == [expected]
+    assert [replace(item, client_id=0) for item in server.inference.requests] == [expected]
 
 
 def test_chat_converts_roles_and_content_parts(start_server):
@@ -132,16 +133,16 @@ def test_node_without_a_version_refuses(start_server):
 @pytest.mark.parametrize(
     ("fields", "expected_text"),
     [
-        ({"logprobs": 0}, "logprobs"),
-        ({"echo": True}, "echo"),
+        ({"logprobs": 21}, "logprobs"),
+        ({"echo": "yes"}, "echo"),
         ({"frequency_penalty": 0.5}, "frequency_penalty"),
         ({"logit_bias": {"5": 1}}, "logit_bias"),
         ({"minstep": 3}, "minstep"),
-        ({"prompt": [1, 2]}, "prompt"),
+        ({"prompt": [1, "a"]}, "prompt"),
         ({"prompt": None}, "prompt"),
         ({"prompt": "too long"}, "context length"),
         ({"prompt": "too long", "stream": True}, "context length"),
-        ({"max_tokens": 0}, "max_tokens"),
+        ({"max_tokens": -1}, "max_tokens"),
         ({"max_tokens": 10**6}, "max_completion_tokens"),
         ({"temperature": -1}, "temperature"),
         ({"min_step": -1}, "min_step"),

@@ -1,8 +1,11 @@
 """The server with its real inference worker, checked against stock PEFT."""
 
+import functools
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import torch
+from openai import OpenAI
 from peft import PeftModel
 
 from parallax_walk.model.tokenizer import ByteTokenizer
@@ -35,4 +38,66 @@ def test_answers_equal_those_of_the_exported_adapter(start_server, tmp_path):
     with ThreadPoolExecutor(12) as executor:
         answers = executor.map(lambda s: client.complete(PROMPT, step=s, temperature=0), STEPS * 12)
         assert [(a.step, a.text) for a in answers] == list(expected_texts.items()) * 12
-    assert server.post_completion(prompt="a" * 10_000).status == 400
+    for prompt in ("a" * 2047, "a" * 200_000, [1] * 2048):
+        response = server.post_completion(prompt=prompt)
+        assert (response.status, response.json()["error"]["code"]) == (
+            400,
+            "context_length_exceeded",
+        )
+
+
+def test_logprobs_have_the_openai_format_and_the_values_of_stock_peft(start_server, tmp_path):
+    server = start_server(FakeBackend(STEPS), uses_worker=True)
+    directory = Client(server.url).export_version(tmp_path)
+    stock_model = PeftModel.from_pretrained(create_tiny_model(MODEL), directory).eval()
+    client = OpenAI(base_url=f"{server.url}/v1", api_key="unused", max_retries=0)
+    complete = functools.partial(client.completions.create, model="parallax", temperature=0)
+
+    def compute_logprobs(tokens):
+        return stock_model(torch.tensor([tokens])).logits[0].log_softmax(1).detach()
+
+    # The request of lm-evaluation-harness: token arrays, of which one fills several steps.
+    prompts = [list(b"Dx: angina"), list(b"No pain at rest. " * 80), [65]]
+    answer = complete(prompt=prompts, max_tokens=1, logprobs=2, echo=True)
+    for tokens, choice in zip(prompts, answer.choices, strict=True):
+        expected, actual = compute_logprobs(tokens), choice.logprobs
+        selected = expected[range(len(tokens)), [*tokens[1:], expected[-1].argmax()]].tolist()
+        assert actual.token_logprobs[0] is None and actual.top_logprobs[0] is None
+        assert actual.token_logprobs[1:] == pytest.approx(selected, abs=1e-4)
+        top_logprobs = [sorted(top.values(), reverse=True)[:2] for top in actual.top_logprobs[1:]]
+        torch.testing.assert_close(
+            torch.tensor(top_logprobs), expected.topk(2).values, atol=1e-4, rtol=0
+        )
+        assert choice.text.startswith(bytes(tokens).decode())
+
+    answer = complete(prompt="é b", max_tokens=0, logprobs=0, echo=True)
+    choice, tokens = answer.choices[0], [256, *"é b".encode()]
+    assert (choice.text, choice.finish_reason, answer.usage.completion_tokens) == (
+        "é b",
+        "length",
+        0,
+    )
+    assert choice.logprobs.tokens == [r"bytes:\xc3", r"bytes:\xa9", " ", "b"]
+    assert choice.logprobs.text_offset == [0, 0, 1, 2]
+    expected = compute_logprobs(tokens)[range(1, 4), tokens[2:]].tolist()
+    assert choice.logprobs.token_logprobs[1:] == pytest.approx(expected, abs=1e-4)
+    assert choice.logprobs.top_logprobs[-1] == {"b": choice.logprobs.token_logprobs[-1]}
+
+    events = [event.choices[0].logprobs for event in complete(prompt="Dx", logprobs=1, stream=True)]
+    assert events[0].text_offset == [2]
+    chat = client.chat.completions.create(
+        model="parallax",
+        messages=[{"role": "user", "content": "Dx"}],
+        max_tokens=3,
+        temperature=0,
+        logprobs=True,
+        top_logprobs=3,
+    ).choices[0]
+    content = chat.logprobs.content
+    assert [item.logprob for item in content] == [event.token_logprobs[0] for event in events[:3]]
+    assert (
+        b"".join(bytes(item.bytes) for item in content).decode(errors="replace")
+        == chat.message.content
+    )
+    expected = compute_logprobs([256, *b"Dx"])[-1].topk(3).values.tolist()
+    assert [top.logprob for top in content[0].top_logprobs] == pytest.approx(expected, abs=1e-4)

@@ -93,8 +93,9 @@ def test_invalid_requests_fail_alone(fork_server):
             ({"prompt": "x" * 10**6}, "1000000 characters"),
             ({"prompt": "x", "seed": 2**64}, "64 bits"),
             ({"prompt": "\ud800"}, "Unicode"),
+            ({"prompt": [1, 258]}, "between 0 and 257"),
             ({}, "either a prompt or messages"),
-            ({"prompt": "x", "max_tokens": 0}, "max_tokens"),
+            ({"prompt": "x", "max_tokens": -1}, "max_tokens"),
             ({"prompt": "x", "temperature": float("nan")}, "temperature"),
         ]:
             with pytest.raises(ConfigurationError, match=message):
@@ -146,7 +147,7 @@ def test_stream_holds_back_partial_characters_and_stop_strings(generated, stop, 
     tokenizer = ByteTokenizer()
     tokens = tokenizer.encode_text(generated)
     request = GenerationRequest(prompt="発熱", max_tokens=len(tokens), stop=stop)
-    completion = Completion(1, b"", request, tokenizer, 100)
+    completion = Completion(1, b"", request, load_model(MODEL))
     chunks = [completion.append_token(token) for token in tokens if not completion.is_finished]
     assert "".join(chunk.text for chunk in chunks) == expected
     assert chunks[-1].finish_reason == reason

@@ -1,33 +1,28 @@
-"""Decodes a batch of completions token by token, each with its own sampling parameters."""
-
-import inspect
-from typing import Any
+"""Decodes a batch of completions step by step, each with its own sampling parameters."""
 
 import torch
 
 from parallax_walk.inference.completion import Completion
+from parallax_walk.inference.sampling import sample_tokens
+from parallax_walk.inference.sequences import SequenceBatch, probe_batching_limits
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
 
-_MIN_TEMPERATURE = 1e-6
-
 
 class GenerationBatch:
-    """Completions of one version, padded on the left. The caller loads that version's weights."""
+    """Completions of one version that satisfy the model's `BatchingLimits`.
+
+    The caller loads that version's weights before each step.
+    """
 
     def __init__(self, model: AdapterModel, completions: list[Completion]) -> None:
         self.completions = completions
         self.weights_hash = completions[0].weights_hash
-        self._model = model
-        self._argument_names = inspect.signature(model.module.forward).parameters.keys()
-        self._cache: Any = None
-        # Releases of transformers differ in the name of the key-value cache.
-        self._cache_name = "cache" if "cache" in self._argument_names else "past_key_values"
-        prompts = [completion.prompt_tokens for completion in completions]
-        width = max(map(len, prompts))
-        tokens = torch.tensor([[-1] * (width - len(row)) + row for row in prompts])
-        self._mask = (tokens >= 0).long().to(model.device)
-        self._tokens = tokens.clamp(min=0).to(model.device)
+        self._limits = probe_batching_limits(model)
+        self._sequences = SequenceBatch(model, [item.prompt_tokens for item in completions])
+        self._prompt_width = self._sequences.width
+        # The tokens that each row's cache can reach.
+        self.max_width = self._prompt_width + max(item.max_tokens for item in completions)
 
     @property
     def is_finished(self) -> bool:
@@ -35,62 +30,65 @@ class GenerationBatch:
 
     @torch.inference_mode()
     def decode_step(self) -> list[tuple[int, GenerationChunk]]:
-        """Generate one token for each unfinished completion, and return its chunk by request id."""
+        """Read a part of the prompts, or generate one token each. Return chunks by request id."""
         self._remove_finished_rows()
-        start = 0 if self._cache is None else -1
-        optional = {
-            "position_ids": (self._mask.cumsum(1) - 1).clamp(min=0)[:, start:],
-            self._cache_name: self._cache,
-            "logits_to_keep": 1,
-        }
-        output = self._model.module(
-            input_ids=self._tokens[:, start:],
-            attention_mask=self._mask,
-            use_cache=True,
-            **{name: value for name, value in optional.items() if name in self._argument_names},
+        sequences, limits = self._sequences, self._limits
+        start, end = sequences.read_count, sequences.width
+        if limits.allows_chunks and end <= limits.max_shared_length:
+            end = min(end, start + max(1, limits.step_token_count // len(self.completions)))
+        elif start <= limits.max_shared_length < end:
+            # The cached keys have the position encoding of a shorter sequence.
+            sequences.discard_cache()
+        scores_prompts = start < self._prompt_width and any(
+            item.logprobs and item.logprobs.scored_prompt_token_count for item in self.completions
         )
-        # A model without a key-value cache reads the whole sequence at each step.
-        self._cache = output.get(self._cache_name)
-        tokens = _sample_tokens(output.logits[:, -1].float(), self.completions)
-        self._tokens = torch.cat([self._tokens, tokens[:, None]], 1)
-        self._mask = torch.nn.functional.pad(self._mask, (0, 1), value=1)
-        return [
-            (completion.request_id, completion.append_token(token))
-            for completion, token in zip(self.completions, tokens.tolist(), strict=True)
+        logits = sequences.read_columns(end, keeps_all_logits=scores_prompts)
+        if scores_prompts:
+            self._record_prompt_logprobs(logits, start)
+        return self._generate_tokens(logits[:, -1].float()) if end == sequences.width else []
+
+    def _record_prompt_logprobs(self, logits: torch.Tensor, start: int) -> None:
+        """Column i of `logits` predicts the token in column `start` + i + 1."""
+        end = min(start + logits.shape[1], self._prompt_width - 1)
+        for row, completion in enumerate(self.completions):
+            if (recorder := completion.logprobs) is not None:
+                first = max(start, self._prompt_width - 1 - recorder.scored_prompt_token_count)
+                if first < end:
+                    tokens = self._sequences.tokens[row, first + 1 : end + 1]
+                    recorder.record_tokens(logits[row, first - start : end - start], tokens, True)
+
+    def _generate_tokens(self, logits: torch.Tensor) -> list[tuple[int, GenerationChunk]]:
+        sequences, scores = self._sequences, logits.clone()
+        for row, completion in enumerate(self.completions):
+            for processor in completion.logits_processors:
+                history = sequences.tokens[row, sequences.mask[row].bool()]
+                scores[row] = processor(history[None], scores[row, None])[0]
+        parameters = [
+            (item.request.temperature, item.request.top_p, 1 - item.random.random())
+            for item in self.completions
         ]
+        tokens = sample_tokens(scores, parameters)
+        sequences.append_column(tokens)
+        chunks = []
+        for row, (item, token) in enumerate(zip(self.completions, tokens.tolist(), strict=True)):
+            if item.max_tokens == 0:
+                chunks.append((item.request_id, item.create_chunk("", "length")))
+                continue
+            if item.logprobs is not None:
+                item.logprobs.record_tokens(logits[row, None], tokens[row, None], False)
+            chunks.append((item.request_id, item.append_token(token)))
+        return chunks
 
     def _remove_finished_rows(self) -> None:
         rows = [row for row, item in enumerate(self.completions) if not item.is_finished]
         if len(rows) < len(self.completions):
             self.completions = [self.completions[row] for row in rows]
-            indices = torch.tensor(rows, device=self._model.device)
-            self._tokens, self._mask = self._tokens[indices], self._mask[indices]
-            if self._cache is not None:
-                self._cache.reorder_cache(indices)
-
-
-def _sample_tokens(logits: torch.Tensor, completions: list[Completion]) -> torch.Tensor:
-    parameters = [
-        (item.request.temperature, item.request.top_p, 1 - item.random.random())
-        for item in completions
-    ]
-    temperatures, top_p, draws = torch.tensor(parameters, device=logits.device).split(1, dim=1)
-    shifted = logits - logits.amax(1, keepdim=True)
-    probabilities = (shifted / temperatures.clamp(_MIN_TEMPERATURE, 1e6)).softmax(1)
-    if (rows := (top_p[:, 0] < 1).nonzero()[:, 0]).numel():
-        ranked, order = probabilities[rows].sort(1, descending=True)
-        ranked[ranked.cumsum(1) - ranked > top_p[rows]] = 0
-        probabilities[rows] = torch.empty_like(ranked).scatter_(1, order, ranked)
-    cumulative = probabilities.cumsum(1)
-    sampled = torch.searchsorted(cumulative, draws * cumulative[:, -1:])
-    return torch.where(temperatures > 0, sampled, logits.argmax(1, keepdim=True))[:, 0]
+            self._sequences.select_rows(rows)
 
 
 def warm_up_generation(model: AdapterModel) -> None:
     """Initialize the kernels and lazy imports of generation, so that forked workers share them."""
-    request = GenerationRequest(prompt="warm up", max_tokens=2)
-    batch = GenerationBatch(
-        model, [Completion(0, b"", request, model.tokenizer, model.context_length)]
-    )
+    requests = [GenerationRequest(prompt="warm up", max_tokens=count) for count in (1, 3)]
+    batch = GenerationBatch(model, [Completion(0, b"", request, model) for request in requests])
     while not batch.is_finished:
         batch.decode_step()

@@ -10,15 +10,35 @@ FinishReason = Literal["stop", "length"]
 
 
 class GenerationRequest(msgspec.Struct, frozen=True):
-    """Either `prompt` or `messages`. A `temperature` of 0 selects greedy decoding."""
+    """Either `prompt` or `messages`. A `temperature` of 0 selects greedy decoding.
 
-    prompt: str | None = None
+    A `prompt` of token ids is read as it is, without a start token.
+    """
+
+    prompt: str | list[int] | None = None
     messages: list[ChatMessage] | None = None
     max_tokens: int = 16
     temperature: float = 1.0
     top_p: float = 1.0
     stop: tuple[str, ...] = ()
     seed: int | None = None
+    # The number of most likely tokens to list at each position. None reports no logprobs.
+    top_logprob_count: int | None = None
+    echoes_prompt: bool = False
+    # The worker divides its time equally between clients.
+    client_id: int = 0
+
+
+class TokenLogprob(msgspec.Struct, frozen=True, array_like=True):
+    """A token's log-probability under the model, before any temperature or penalty."""
+
+    token_bytes: bytes
+    # None for the first token of a prompt.
+    logprob: float | None
+    top_logprobs: list[tuple[bytes, float]]
+    # The token's character offset in the prompt followed by the completion.
+    text_offset: int
+    is_stop_token: bool = False
 
 
 class GenerationChunk(msgspec.Struct, frozen=True):
@@ -28,3 +48,4 @@ class GenerationChunk(msgspec.Struct, frozen=True):
     finish_reason: FinishReason | None
     prompt_token_count: int
     completion_token_count: int
+    logprobs: list[TokenLogprob] | None = None

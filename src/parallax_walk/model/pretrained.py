@@ -1,6 +1,7 @@
 """Loads any Hugging Face causal language model. Code in a model's repository is never run."""
 
 import importlib.util
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -16,12 +17,17 @@ from transformers import (
     AutoTokenizer,
     BitsAndBytesConfig,
 )
+from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.files import find_model_directory, verify_file_hashes
-from parallax_walk.model.tokenizer import join_messages
+from parallax_walk.model.tokenizer import decode_continuation, join_messages
+
+_BYTE_FALLBACK_PATTERN = re.compile("<0x([0-9A-F]{2})>")
+# The alphabet in which byte-level BPE writes its tokens.
+_BYTES_BY_CHARACTER = {character: byte for byte, character in bytes_to_unicode().items()}
 
 
 class PretrainedTokenizer:
@@ -40,6 +46,7 @@ class PretrainedTokenizer:
             for token in self._tokenizer.added_tokens_decoder.values()
             if token.special
         }
+        self._token_bytes: dict[int, bytes] = {}
 
     def find_max_text_token(self) -> int:
         """Return the highest id that a note can contain, including its start and end tokens."""
@@ -71,6 +78,29 @@ class PretrainedTokenizer:
         return self._tokenizer.decode(
             list(tokens), skip_special_tokens=True, clean_up_tokenization_spaces=False
         )
+
+    def get_token_bytes(self, token: int) -> bytes:
+        if token not in self._token_bytes:
+            self._token_bytes[token] = self._compute_token_bytes(token)
+        return self._token_bytes[token]
+
+    def is_byte_fallback(self, token: int) -> bool:
+        return _BYTE_FALLBACK_PATTERN.fullmatch(self._get_piece(token)) is not None
+
+    def _get_piece(self, token: int) -> str:
+        # An embedding matrix may have more rows than the vocabulary has entries.
+        return self._tokenizer.convert_ids_to_tokens(token) or ""
+
+    def _compute_token_bytes(self, token: int) -> bytes:
+        piece = self._get_piece(token)
+        if piece in self._special_texts:
+            return piece.encode()
+        if match := _BYTE_FALLBACK_PATTERN.fullmatch(piece):
+            return bytes.fromhex(match[1])
+        text = decode_continuation(self, [token])
+        if "\N{REPLACEMENT CHARACTER}" in text and set(piece) <= _BYTES_BY_CHARACTER.keys():
+            return bytes(_BYTES_BY_CHARACTER[character] for character in piece)
+        return text.encode()
 
 
 def load_pretrained_model(

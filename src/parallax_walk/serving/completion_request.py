@@ -14,6 +14,7 @@ from parallax_walk.serving.wire import MODEL_NAME
 MAX_CHOICE_COUNT = 32
 DEFAULT_COMPLETION_TOKENS = 16
 DEFAULT_CHAT_TOKENS = 256
+MAX_TOP_LOGPROB_COUNT = 20
 SEED_MODULUS = 2**63
 
 # Unimplemented parameters, each with the values besides null that leave the answer unchanged.
@@ -46,6 +47,8 @@ IGNORED_PARAMETERS = frozenset(
 
 StopText = Annotated[str, Meta(min_length=1, max_length=256)]
 TokenCount = Annotated[int, Meta(ge=1)]
+TopLogprobCount = Annotated[int, Meta(ge=0, le=MAX_TOP_LOGPROB_COUNT)]
+TokenArray = Annotated[list[Annotated[int, Meta(ge=0, lt=2**31)]], Meta(min_length=1)]
 
 
 class StreamOptions(msgspec.Struct):
@@ -55,7 +58,6 @@ class StreamOptions(msgspec.Struct):
 class CommonBody(msgspec.Struct, kw_only=True):
     model: str = MODEL_NAME
     min_step: Annotated[int, Meta(ge=0, lt=10**18)] | None = None
-    max_tokens: TokenCount | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] = 1.0
     top_p: Annotated[float, Meta(ge=0, le=1)] = 1.0
     stop: StopText | Annotated[list[StopText], Meta(max_length=16)] = []
@@ -66,7 +68,12 @@ class CommonBody(msgspec.Struct, kw_only=True):
 
 
 class CompletionBody(CommonBody):
-    prompt: str | Annotated[list[str], Meta(min_length=1, max_length=MAX_CHOICE_COUNT)]
+    # A list is one array of token ids, or several prompts: see `_list_prompts`.
+    prompt: str | Annotated[list[str | int | TokenArray], Meta(min_length=1)]
+    max_tokens: Annotated[int, Meta(ge=0)] | None = None
+    # Some clients send false for no logprobs.
+    logprobs: TopLogprobCount | bool | None = None
+    echo: bool = False
 
 
 class TextPart(msgspec.Struct):
@@ -82,7 +89,10 @@ class MessageBody(msgspec.Struct):
 
 class ChatBody(CommonBody):
     messages: Annotated[list[MessageBody], Meta(min_length=1, max_length=1024)]
+    max_tokens: TokenCount | None = None
     max_completion_tokens: TokenCount | None = None
+    logprobs: bool = False
+    top_logprobs: TopLogprobCount = 0
 
 
 @dataclass(frozen=True)
@@ -110,7 +120,7 @@ def parse_model_name(model: str) -> int | None:
 
 
 def parse_completion_request(
-    body: bytes, is_chat: bool, header_min_step: int | None, token_limit: int
+    body: bytes, is_chat: bool, header_min_step: int | None, token_limit: int, client_id: int
 ) -> CompletionRequest:
     parsed = _decode_body(body, ChatBody if is_chat else CompletionBody)
     min_step = max((s for s in (parsed.min_step, header_min_step) if s is not None), default=None)
@@ -119,7 +129,7 @@ def parse_completion_request(
         message = f"model pins step {pinned_step}, which is below min_step {min_step}"
         raise ApiError(400, "invalid_request", message, "min_step")
     return CompletionRequest(
-        generations=_build_generations(parsed, token_limit),
+        generations=_build_generations(parsed, token_limit, client_id),
         choices_per_prompt=parsed.n,
         min_step=min_step,
         pinned_step=pinned_step,
@@ -139,8 +149,7 @@ def _decode_body(
         raise ApiError(400, "invalid_json", "the body is nested too deeply") from None
     fields = {name: value for name, value in fields.items() if value is not None}
     for name, value in fields.items():
-        # `logprobs: 0` equals False in Python, but requests the sampled tokens' probabilities.
-        is_neutral = value is False if name == "logprobs" else value in NEUTRAL_VALUES.get(name, ())
+        is_neutral = value in NEUTRAL_VALUES.get(name, ())
         if not (is_neutral or name in body_type.__struct_fields__ or name in IGNORED_PARAMETERS):
             message = f"parameter {name[:80]!r} is not supported; remove it"
             raise ApiError(400, "unsupported_parameter", message, name[:80])
@@ -156,8 +165,27 @@ def _convert_message(message: MessageBody) -> ChatMessage:
     return ChatMessage("system" if message.role == "developer" else message.role, text)
 
 
+def _list_prompts(prompt: str | list[Any]) -> list[str | list[int]]:
+    token_id_count = (
+        sum(isinstance(item, int) for item in prompt) if isinstance(prompt, list) else 0
+    )
+    if isinstance(prompt, str) or token_id_count == len(prompt):
+        return [prompt]
+    if token_id_count:
+        raise ApiError(400, "invalid_request", "prompt mixes token ids and prompts", "prompt")
+    return prompt
+
+
+def _get_top_logprob_count(body: CompletionBody | ChatBody) -> int | None:
+    if isinstance(body, CompletionBody):
+        return None if body.logprobs is None or body.logprobs is False else int(body.logprobs)
+    if body.top_logprobs and not body.logprobs:
+        raise ApiError(400, "invalid_request", "top_logprobs needs logprobs: true", "top_logprobs")
+    return body.top_logprobs if body.logprobs else None
+
+
 def _build_generations(
-    body: CompletionBody | ChatBody, token_limit: int
+    body: CompletionBody | ChatBody, token_limit: int, client_id: int
 ) -> list[GenerationRequest]:
     inputs: list[dict[str, Any]]
     if isinstance(body, ChatBody):
@@ -165,9 +193,11 @@ def _build_generations(
         max_tokens = body.max_completion_tokens or body.max_tokens
         max_tokens = max_tokens or min(DEFAULT_CHAT_TOKENS, token_limit)
     else:
-        prompts = [body.prompt] if isinstance(body.prompt, str) else body.prompt
-        inputs = [{"prompt": prompt} for prompt in prompts]
-        max_tokens = body.max_tokens or min(DEFAULT_COMPLETION_TOKENS, token_limit)
+        prompts = _list_prompts(body.prompt)
+        inputs = [{"prompt": prompt, "echoes_prompt": body.echo} for prompt in prompts]
+        max_tokens = body.max_tokens
+        if max_tokens is None:
+            max_tokens = min(DEFAULT_COMPLETION_TOKENS, token_limit)
     if max_tokens > token_limit:
         message = f"max_tokens is {max_tokens}, above api.max_completion_tokens = {token_limit}"
         raise ApiError(400, "invalid_request", message, "max_tokens")
@@ -182,6 +212,8 @@ def _build_generations(
             top_p=body.top_p,
             stop=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
             seed=None if body.seed is None else (body.seed + index) % SEED_MODULUS,
+            top_logprob_count=_get_top_logprob_count(body),
+            client_id=client_id,
         )
         for model_input in inputs
         for index in range(body.n)

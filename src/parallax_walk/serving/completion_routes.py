@@ -12,6 +12,7 @@ from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.protocol.records import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.completion_logprobs import format_chat_logprobs, format_text_logprobs
 from parallax_walk.serving.completion_request import (
     CompletionRequest,
     parse_completion_request,
@@ -46,8 +47,17 @@ class AnswerFormatter:
             "weights_hash": version.weights_hash.hex(),
         }
 
-    def format_choice(self, index: int, text: str, last_chunk: GenerationChunk) -> JsonObject:
-        choice = {"index": index, "logprobs": None, "finish_reason": last_chunk.finish_reason}
+    def format_choice(self, index: int, chunks: list[GenerationChunk]) -> JsonObject:
+        text, last_chunk = "".join(chunk.text for chunk in chunks), chunks[-1]
+        choice: JsonObject = {
+            "index": index,
+            "logprobs": None,
+            "finish_reason": last_chunk.finish_reason,
+        }
+        if last_chunk.logprobs is not None:
+            entries = [entry for chunk in chunks for entry in chunk.logprobs or ()]
+            format_logprobs = format_chat_logprobs if self._is_chat else format_text_logprobs
+            choice["logprobs"] = format_logprobs(entries)
         # Clients concatenate the string fields of deltas, so only the first has a role.
         role = {} if index in self._last_chunks else {"role": "assistant"}
         self._last_chunks[index] = last_chunk
@@ -116,10 +126,11 @@ class CompletionRoutes:
 
     async def _answer_request(self, request: web.Request, is_chat: bool) -> web.StreamResponse:
         body = await read_body(request, self._config.max_request_bytes)
+        principal, token_limit = request[PRINCIPAL_KEY], self._config.max_completion_tokens
         parsed = parse_completion_request(
-            body, is_chat, read_min_step_header(request), self._config.max_completion_tokens
+            body, is_chat, read_min_step_header(request), token_limit, client_id=id(principal)
         )
-        with request[PRINCIPAL_KEY].reserve_completions(len(parsed.generations)):
+        with principal.reserve_completions(len(parsed.generations)):
             async with self._reader.start_answer(parsed) as answer:
                 formatter = AnswerFormatter(parsed, answer.version, is_chat)
                 if parsed.is_stream:
@@ -132,8 +143,7 @@ async def collect_answer(answer: RunningAnswer, formatter: AnswerFormatter) -> w
     async for index, chunk in answer.iterate_chunks():
         chunks_by_choice.setdefault(index, []).append(chunk)
     choices = [
-        formatter.format_choice(index, "".join(chunk.text for chunk in chunks), chunks[-1])
-        for index, chunks in sorted(chunks_by_choice.items())
+        formatter.format_choice(index, chunks) for index, chunks in sorted(chunks_by_choice.items())
     ]
     response = build_json_response(formatter.format_body(choices, includes_usage=True))
     response.headers[STEP_HEADER] = str(answer.version.step)
@@ -154,7 +164,7 @@ async def stream_answer(
 
     try:
         async for index, chunk in answer.iterate_chunks():
-            choice = formatter.format_choice(index, chunk.text, chunk)
+            choice = formatter.format_choice(index, [chunk])
             await send_event(formatter.format_body([choice], includes_usage=False))
         if includes_usage:
             await send_event(formatter.format_body([], includes_usage=True))

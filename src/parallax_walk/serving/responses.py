@@ -8,7 +8,12 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError
+from parallax_walk.errors import (
+    ConfigurationError,
+    ContextLengthError,
+    ParallaxError,
+    ReadRefusedError,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +56,8 @@ def convert_exception(error: Exception) -> ApiError:
     match error:
         case ApiError():
             return error
+        case ContextLengthError():
+            return ApiError(400, "context_length_exceeded", str(error))
         case ConfigurationError():
             return ApiError(400, "invalid_request", str(error))
         case ReadRefusedError():

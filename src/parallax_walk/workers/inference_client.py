@@ -9,7 +9,7 @@ from typing import NamedTuple
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
+from parallax_walk.errors import ConfigurationError, ContextLengthError, ParallaxError, WorkerError
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.workers.connection import WorkerConnection, ignore_exception
 from parallax_walk.workers.messages import (
@@ -84,6 +84,8 @@ class _Session:
                     self.streams[request_id].queue.put_nowait(chunk)
         elif isinstance(message, Failed) and message.request_id in self.streams:
             error_type = ConfigurationError if message.is_invalid_request else WorkerError
+            if message.is_context_overflow:
+                error_type = ContextLengthError
             self.streams[message.request_id].queue.put_nowait(error_type(message.error))
 
     def _check_progress(self) -> None:

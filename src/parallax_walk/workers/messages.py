@@ -113,6 +113,7 @@ class Failed(Message, frozen=True):
     error: str
     request_id: int = 0
     is_invalid_request: bool = False
+    is_context_overflow: bool = False
     is_budget_spent: bool = False
 
 

@@ -1,0 +1,53 @@
+"""Selects each row's next token from its logits."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+import transformers
+
+from parallax_walk.model.adapter_model import AdapterModel
+
+_MIN_TEMPERATURE = 1e-6
+
+
+def create_logits_processors(model: AdapterModel, prompt_length: int) -> list[Any]:
+    """Return the penalties and bans of the model's generation_config, in the order of `generate`.
+
+    Temperature and top_p come from the request alone.
+    """
+    config, device = model.module.generation_config, model.device
+    stop_tokens = torch.tensor(sorted(model.tokenizer.stop_tokens), dtype=torch.long, device=device)
+    minimum = config.min_new_tokens + prompt_length if config.min_new_tokens else config.min_length
+    penalty = None if config.repetition_penalty in (None, 1) else float(config.repetition_penalty)
+    options: list[tuple[Any, ...]] = [
+        (transformers.SequenceBiasLogitsProcessor, config.sequence_bias),
+        (transformers.RepetitionPenaltyLogitsProcessor, penalty),
+        (transformers.NoRepeatNGramLogitsProcessor, config.no_repeat_ngram_size),
+        (transformers.NoBadWordsLogitsProcessor, config.bad_words_ids, stop_tokens),
+        (transformers.MinLengthLogitsProcessor, minimum, stop_tokens),
+        (transformers.SuppressTokensLogitsProcessor, config.suppress_tokens, device),
+        (
+            transformers.SuppressTokensAtBeginLogitsProcessor,
+            config.begin_suppress_tokens,
+            prompt_length,
+            device,
+        ),
+    ]
+    return [processor(value, *arguments) for processor, value, *arguments in options if value]
+
+
+def sample_tokens(
+    logits: torch.Tensor, parameters: Sequence[tuple[float, float, float]]
+) -> torch.Tensor:
+    """`parameters` has each row's temperature, top_p and a uniform draw from (0, 1]."""
+    temperatures, top_p, draws = torch.tensor(parameters, device=logits.device).split(1, dim=1)
+    shifted = logits - logits.amax(1, keepdim=True)
+    probabilities = (shifted / temperatures.clamp(_MIN_TEMPERATURE, 1e6)).softmax(1)
+    if (rows := (top_p[:, 0] < 1).nonzero()[:, 0]).numel():
+        ranked, order = probabilities[rows].sort(1, descending=True)
+        ranked[ranked.cumsum(1) - ranked > top_p[rows]] = 0
+        probabilities[rows] = torch.empty_like(ranked).scatter_(1, order, ranked)
+    cumulative = probabilities.cumsum(1)
+    sampled = torch.searchsorted(cumulative, draws * cumulative[:, -1:])
+    return torch.where(temperatures > 0, sampled, logits.argmax(1, keepdim=True))[:, 0]

@@ -1,0 +1,68 @@
+"""The scheduler's order of steps, with a step's duration proportional to its rows."""
+
+import pytest
+
+from parallax_walk.inference import scheduler as scheduler_module
+from parallax_walk.inference.completion import Completion
+from parallax_walk.inference.scheduler import MAX_CACHE_TOKENS, Scheduler
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.training.replay import load_model
+from tests.workers.worker_setup import MODEL
+
+
+@pytest.fixture
+def scheduler(monkeypatch):
+    monkeypatch.setattr(scheduler_module, "_MAX_BATCHING_DELAY_S", 0)
+    return Scheduler(load_model(MODEL), 64)
+
+
+def add_completions(scheduler, client_id, count, prompt_length, max_tokens):
+    request = GenerationRequest([65] * prompt_length, None, max_tokens, 0, client_id=client_id)
+    completions = [Completion(client_id, b"", request, load_model(MODEL)) for _ in range(count)]
+    for completion in completions:
+        scheduler.add_completion(completion)
+    return completions
+
+
+def run_step(scheduler):
+    batch = scheduler.select_batch()
+    batch.decode_step()
+    scheduler.charge_step(batch, 0.01 * len(batch.completions))
+    return batch
+
+
+@pytest.mark.parametrize(("prompt_length", "max_tokens"), [(4, 2000), (1500, 16), (30, 256)])
+def test_short_query_does_not_wait_for_large_requests(scheduler, prompt_length, max_tokens):
+    for client_id in (1, 2):
+        add_completions(scheduler, client_id, 256, prompt_length, max_tokens)
+    batches = {run_step(scheduler) for _ in range(20)}
+    assert sum(len(item.completions) * item.max_width for item in batches) < MAX_CACHE_TOKENS
+    (query,) = add_completions(scheduler, 3, 1, 8, 4)
+    assert [run_step(scheduler).completions for _ in range(4)] == [[query]] * 4
+    assert query.is_finished
+
+
+def test_clients_get_equal_time_whatever_their_requests(scheduler):
+    add_completions(scheduler, 1, 64, 4, 200)
+    add_completions(scheduler, 2, 8, 4, 200)
+    row_counts = {1: 0, 2: 0}
+    for _ in range(45):
+        completions = run_step(scheduler).completions
+        row_counts[completions[0].request.client_id] += len(completions)
+    assert abs(row_counts[1] - row_counts[2]) <= 64
+
+
+def test_short_queries_of_many_clients_share_a_batch(scheduler):
+    add_completions(scheduler, 0, 1, 8, 16)
+    add_completions(scheduler, 99, 32, 8, 16)
+    for client_id in range(1, 50):
+        add_completions(scheduler, client_id, 1, 8, 16)
+    assert [item.request_id for item in run_step(scheduler).completions] == list(range(50))
+
+
+def test_cancelled_completions_are_dropped(scheduler):
+    add_completions(scheduler, 1, 100, 8, 100)
+    run_step(scheduler)
+    scheduler.cancel_completion(1)
+    assert scheduler.select_batch() is None
+    assert not scheduler.has_completions
