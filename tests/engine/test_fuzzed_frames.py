@@ -146,7 +146,7 @@ def test_forged_ledger_rows_do_not_stop_the_walk_or_skip_the_ledger(monkeypatch)
         sender, receiver, frame = network.choose_frame(messages.LedgerRows)
         network.deliver_frame(sender, receiver, mutate_message(frame, network.random))
     row = LedgerRow(simulation.checker.chosen[1].replace_fields(slot=2**31), None)
-    network.deliver_message(1, 0, messages.LedgerRows(1, [row]))
+    network.deliver_message(1, 0, messages.LedgerRows([row]))
     saved_count = simulation.event_counts["saved"]
     simulation.loop.run_for(5)
     assert simulation.event_counts["saved"] > saved_count

@@ -1,5 +1,6 @@
 """A restarted site rejoins through seven replies if it can, and otherwise through a majority."""
 
+from parallax_walk.testbed.simulator import links
 from tests.simulator.test_restore_limit import create_meshed_simulation
 
 
@@ -27,7 +28,9 @@ def restart_acceptors(restart_count):
     return list(sources.values())
 
 
-def test_two_restarted_acceptors_ask_only_the_other_five():
+def test_two_restarted_acceptors_ask_only_the_other_five(monkeypatch):
+    # An acceptor whose first links take over 0.25 s to connect rightly asks a majority.
+    monkeypatch.setattr(links, "MAX_REDIAL_DELAY_S", 0.0)
     assert restart_acceptors(2) == ["quorum", "quorum"]
 
 

@@ -117,11 +117,11 @@ class ReadIndexReply(Message, frozen=True, tag=17):
 
 
 class LedgerRequest(Message, frozen=True, tag=18):
-    first_slot: int
+    # Ascending ranges of slots, each as start and exclusive stop.
+    gaps: list[tuple[int, int]]
 
 
 class LedgerRows(Message, frozen=True, tag=19):
-    first_slot: int
     rows: list[LedgerRow]
 
 

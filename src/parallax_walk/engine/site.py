@@ -234,7 +234,6 @@ class Site:
         self.replica.set_value(get_manifest_key(manifest.serial), self.signed_manifest)
         if manifest.recovery is not None:
             self.replica.commit(create_root_chain(manifest.recovery))
-            self._ledger_sync.apply_recovery(manifest.recovery.record)
         self.replica.call_when_stored(self.request_poll)
 
 

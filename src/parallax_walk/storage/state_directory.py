@@ -15,6 +15,7 @@ import msgspec
 from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
 from parallax_walk.protocol.records import LedgerRow, compute_hash
 from parallax_walk.storage.layout import decode_stored
+from parallax_walk.storage.ledger_gaps import find_gaps
 
 logger = logging.getLogger(__name__)
 
@@ -157,6 +158,23 @@ class StateDirectory:
                 (first_slot, limit),
             ).fetchall()
         return [decode_row(*stored_row) for stored_row in stored_rows]
+
+    def find_ledger_gaps(self, slots: range) -> list[range]:
+        execute = self._database.execute
+        with self._translate_errors():
+            (last_slot,) = execute("SELECT max(slot) FROM ledger").fetchone()
+            if last_slot is not None and self._retention_slots is not None:
+                slots = range(max(slots.start, last_slot - self._retention_slots + 1), slots.stop)
+            query = "SELECT slot FROM ledger WHERE slot >= ? AND slot < ? ORDER BY slot"
+            stored_slots = (slot for (slot,) in execute(query, (slots.start, slots.stop)))
+            return list(find_gaps(slots, stored_slots))
+
+    def delete_row(self, slot: int) -> None:
+        with self._update_ledger_end():
+            self._database.execute("DELETE FROM ledger WHERE slot = ?", (slot,))
+            self._database.execute(
+                "UPDATE identity SET ledger_end = min(ledger_end, ?)", (slot - 1,)
+            )
 
     def skip_ledger_gap(self, slot: int) -> int:
         with self._update_ledger_end():

@@ -1,12 +1,21 @@
-"""Copying the ledger from neighbors. The protocol never waits for it.
+"""Copying the ledger between sites. The protocol never waits for it.
 
-Neighbors pass on only the gapless prefix. Where the committee has moved on faster than that, the
-rows are scattered, and a former acceptor collects them from one committee after the other.
+A site stores the rows that it sees committed, and asks its neighbors for the slots in between.
+A slot that no reachable site holds delays no other, and is asked for until retention passes it.
 """
+
+from collections.abc import Callable
+from typing import TypeVar
 
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.ledger.stored_rows import (
+    MAX_ROW_COUNT,
+    LedgerScanner,
+    find_unlinked_rows,
+    read_requested_rows,
+)
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError, ParallaxError
@@ -14,12 +23,16 @@ from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
+from parallax_walk.storage.layout import MANIFEST_KEY
+
+T = TypeVar("T")
 
 REQUEST_INTERVAL_S = 3.0
-MAX_ROW_COUNT = 256
-NEIGHBOR_TIMEOUT_S = 10.0
-# After this long without progress, rows before a recovery record count as lost.
-RECOVERY_GAP_TIMEOUT_S = 30.0
+MAX_GAP_COUNT = 64
+# A slot that is missing for this long is also requested from a site that is not a neighbor.
+NEIGHBOR_TIMEOUT_S = 8.0
+# After this long without progress, `ledger_end` passes the slots that are still missing.
+GAP_TIMEOUT_S = 30.0
 
 
 class LedgerSync:
@@ -27,94 +40,87 @@ class LedgerSync:
         self._context = context
         self._replica = replica
         self._neighbors = neighbors
-        self._requested_at = float("-inf")
-        self._progress = (replica.ledger_end, context.get_time())
-        # The slot at which a collection ends, its last record, and the sites still to be asked.
-        self._collection_end = 0
-        self._collected: Record | None = None
-        self._collection_sources: list[int] = []
+        self._store = context.host.disk.store
+        self._scanner = LedgerScanner(self._store)
+        self._scanned_at = float("-inf")
+        self._is_scanning = False
+        # The slots of the open request, and the sites to ask for them, last first.
+        self._gaps: list[range] = []
+        self._sources: list[int] = []
+        # The oldest missing slot, and since when it has been that.
+        self._oldest_gap = (0, context.get_time())
+        self._record_progress()
         context.network.subscribe(LedgerRequest, self._receive_request)
         context.network.subscribe(LedgerRows, self._receive_rows)
 
-    def apply_recovery(self, record: Record) -> None:
-        """Remove the rows of older generations that `record` replaces."""
-        host = self._context.host
-        # Rows that are still in memory are written first, so that none outlives the truncation.
-        self._replica.call_when_stored(
-            lambda: host.disk.run_io(
-                lambda: host.disk.store.truncate_ledger(record.slot, record.generation),
-                self._set_end,
-            )
-        )
-
     def poll(self) -> None:
-        context, replica, now = self._context, self._replica, self._context.get_time()
-        if now - self._requested_at < REQUEST_INTERVAL_S:
-            return
-        self._requested_at = now
-        if replica.ledger_end != self._progress[0]:
-            self._progress = (replica.ledger_end, now)
-        sources = [
-            site
-            for site, status in self._neighbors.list_statuses()
-            if status.ledger_end > replica.ledger_end
-            and status.committed.anchor.generation == replica.anchor.generation
-        ]
-        recovery = context.manifest.recovery
-        if sources:
-            self._request_rows(context.random.choice(sources))
-        elif (
-            recovery
-            and replica.ledger_end < recovery.record.slot - 1
-            and now - self._progress[1] > RECOVERY_GAP_TIMEOUT_S
-        ):
-            self._skip_gap(recovery.record.slot - 1)
-        elif not replica.storage_error and (
-            context.voter not in replica.anchor.child_acceptors or self._is_blocked()
-        ):
-            self._collection_end = replica.anchor.slot
-            self._collect_rows(is_continuation=False)
+        if self._context.get_time() - self._scanned_at >= REQUEST_INTERVAL_S:
+            self._skip_stalled_gaps()
+            self._scan_ledger(None)
 
-    def _is_blocked(self) -> bool:
-        """Return whether the ledger has stalled beside a neighbor that cannot write rows."""
-        stalled_s = self._context.get_time() - self._progress[1]
-        return stalled_s > NEIGHBOR_TIMEOUT_S and self._neighbors.has_any_outside(
-            self._context.topology.get_view().durable
+    def _record_progress(self) -> None:
+        self._progress_at = self._context.get_time()
+        self._progress_slots = (self._replica.ledger_end, self._replica.anchor.slot)
+
+    def _skip_stalled_gaps(self) -> None:
+        context, replica = self._context, self._replica
+        ledger_end, anchor_slot = self._progress_slots
+        is_stalled = replica.ledger_end == ledger_end < anchor_slot <= replica.anchor.slot
+        if not is_stalled or replica.storage_error or not context.topology.get_view().has_majority:
+            self._record_progress()
+        elif context.get_time() - self._progress_at > GAP_TIMEOUT_S:
+            self._run_io(lambda: self._store.skip_ledger_gap(anchor_slot), self._set_ledger_end)
+
+    def _set_ledger_end(self, ledger_end: int) -> None:
+        self._replica.ledger_end = ledger_end
+
+    def _get_recovery(self) -> Record | None:
+        entry = self._context.manifest.recovery
+        return entry.record if entry else None
+
+    def _scan_ledger(self, preferred_source: int | None) -> None:
+        recovery, last_slot = self._get_recovery(), self._replica.anchor.slot
+        # Rows that were in memory when a recovery arrived must not be written after the pruning.
+        if self._is_scanning or (recovery and not self._replica.is_value_stored(MANIFEST_KEY)):
+            return
+
+        def finish_scan(result: tuple[list[range], int] | ParallaxError) -> None:
+            self._is_scanning = False
+            if not isinstance(result, ParallaxError):
+                self._set_ledger_end(result[1])
+                if result[0] and not self._replica.storage_error:
+                    self._request_gaps(result[0], preferred_source)
+
+        self._is_scanning, self._scanned_at = True, self._context.get_time()
+        self._context.host.disk.run_io(
+            lambda: (self._scanner.find_gaps(last_slot, recovery), self._store.get_ledger_end()),
+            finish_scan,
         )
 
-    def _collect_rows(self, is_continuation: bool) -> None:
-        """Ask the acceptors of the first missing slot for their rows."""
-        context, end = self._context, self._replica.ledger_end
-
-        def find_sources(result: list[LedgerRow] | ParallaxError) -> None:
-            if isinstance(result, ParallaxError) or (end and not result):
-                return
-            last = result[0].record if end else context.manifest.genesis
-            durable = context.topology.get_view().durable
-            is_blocked = self._is_blocked()
-            if is_continuation or is_blocked or context.voter in last.acceptors:
-                voters = (
-                    {*last.child_acceptors, *self._replica.anchor.child_acceptors}
-                    if is_blocked
-                    else set(last.child_acceptors)
-                )
-                sites = {voter.site for voter in voters} & durable - {context.site}
-                self._collected = last
-                self._collection_sources = context.random.sample(sorted(sites), len(sites))
-                self._ask_next_source()
-
-        if end < self._collection_end:
-            context.host.disk.run_io(
-                lambda: context.host.disk.store.read_rows(end, 1), find_sources
-            )
+    def _request_gaps(self, gaps: list[range], preferred_source: int | None) -> None:
+        context, replica, now = self._context, self._replica, self._context.get_time()
+        if gaps[0].start != self._oldest_gap[0]:
+            self._oldest_gap = (gaps[0].start, now)
+        sampled = context.random.sample(gaps[1:], min(len(gaps), MAX_GAP_COUNT) - 1)
+        self._gaps = [gaps[0], *sorted(sampled, key=lambda gap: gap.start)]
+        ranks = {
+            site: (site == preferred_source, status.ledger_end > replica.ledger_end)
+            for site, status in self._neighbors.list_statuses()
+            if status.committed.anchor.generation == replica.anchor.generation
+        }
+        self._sources = sorted(ranks, key=lambda site: (ranks[site], context.random.random()))
+        distant_sites = sorted(context.topology.get_view().durable - {context.site, *ranks})
+        if preferred_source in distant_sites:
+            self._sources.append(preferred_source)
+        elif distant_sites and now - self._oldest_gap[1] > NEIGHBOR_TIMEOUT_S:
+            # Neighbors with full disks pass no rows on.
+            self._sources.insert(0, context.random.choice(distant_sites))
+        self._ask_next_source()
 
     def _ask_next_source(self) -> None:
-        if self._collection_sources:
-            self._request_rows(self._collection_sources.pop())
-
-    def _request_rows(self, source: int) -> None:
-        self._requested_at = self._context.get_time()
-        self._send_message(source, LedgerRequest(self._replica.ledger_end + 1), CONTROL_PRIORITY)
+        if self._gaps and self._sources:
+            request = LedgerRequest([(gap.start, gap.stop) for gap in self._gaps])
+            self._send_message(self._sources.pop(), request, CONTROL_PRIORITY)
 
     def _send_message(self, site: int, message: Message, priority: int) -> None:
         if site in self._neighbors.statuses:
@@ -122,77 +128,85 @@ class LedgerSync:
         else:
             self._context.network.send_bulk(site, message, priority)
 
-    def _skip_gap(self, slot: int) -> None:
-        host = self._context.host
-        host.disk.run_io(lambda: host.disk.store.skip_ledger_gap(slot), self._set_end)
+    def _run_io(self, function: Callable[[], T], callback: Callable[[T], None]) -> None:
+        def finish_io(result: T | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                self._context.log_event(events.LedgerUnreadable(str(result)))
+            else:
+                callback(result)
 
-    def _set_end(self, result: int | ParallaxError) -> None:
-        if not isinstance(result, ParallaxError):
-            self._replica.ledger_end = result
+        self._context.host.disk.run_io(function, finish_io)
 
     def _receive_request(self, origin: int, request: LedgerRequest) -> None:
-        host, end = self._context.host, self._replica.ledger_end
-
-        def send_rows(result: list[LedgerRow] | ParallaxError) -> None:
-            if isinstance(result, ParallaxError):
-                self._context.log_event(events.LedgerUnreadable(cause=str(result)))
-                return
-            # Within the prefix, rows that start late tell the requester to skip a gap.
-            if request.first_slot <= end:
-                rows = [row for row in result if row.record.slot <= end]
-            else:
-                rows = [
-                    row
-                    for slot, row in enumerate(result, request.first_slot)
-                    if row.record.slot == slot
-                ]
-            self._send_message(origin, LedgerRows(request.first_slot, rows), LEDGER_PRIORITY)
-
-        if 0 < request.first_slot <= self._replica.anchor.slot + MAX_ROW_COUNT:
-            host.disk.run_io(
-                lambda: host.disk.store.read_rows(request.first_slot, MAX_ROW_COUNT), send_rows
-            )
+        stop_slot = self._replica.anchor.slot + 1
+        gaps = [
+            range(start, min(stop, stop_slot))
+            for start, stop in request.gaps[:MAX_GAP_COUNT]
+            if 0 < start < stop_slot
+        ]
+        self._run_io(
+            lambda: read_requested_rows(self._store, gaps),
+            lambda rows: self._send_message(origin, LedgerRows(rows), LEDGER_PRIORITY),
+        )
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
-        replica, recovery = self._replica, self._context.manifest.recovery
-        parent = self._collected
-        if parent is not None and parent.slot + 1 != message.first_slot:
-            parent = None
-        if message.first_slot > replica.ledger_end + 1:
-            return
-        first = message.rows[0].record if message.rows else None
-        if first is None or (
-            parent and first.slot == parent.slot + 1 and first.parent_hash != parent.hash
-        ):
+        runs = _split_into_runs([row for row in message.rows if self._is_expected(row.record)])
+
+        def store_runs(conflicts: list[tuple[LedgerRow, LedgerRow] | None]) -> None:
+            rows = [
+                row
+                for run, conflict in zip(runs, conflicts, strict=True)
+                if conflict is None or self._resolve_conflict(*conflict)
+                for row in run
+                if self._is_expected(row.record)
+            ]
+            self._store_rows(origin, rows)
+
+        if runs:
+            self._run_io(lambda: [find_unlinked_rows(self._store, run) for run in runs], store_runs)
+        else:
             self._ask_next_source()
-            return
-        # Skipping a gap beyond the newest certificate would make retention delete the ledger.
-        if first.slot > max(message.first_slot, replica.anchor.slot):
-            return
-        rows: list[LedgerRow] = []
-        for row in message.rows:
-            record = row.record
-            if (
-                recovery
-                and record.generation < recovery.record.generation
-                and record.slot >= recovery.record.slot
-            ):
-                break
-            if rows and record.slot != rows[-1].record.slot + 1:
-                break
-            if rows:
-                check_child(rows[-1].record, record)
-            elif record.slot < message.first_slot:
-                raise InvalidMessageError(f"ledger rows start before slot {message.first_slot}")
-            rows.append(row)
-        if rows and rows[0].record.slot > message.first_slot:
-            # The neighbor's retention rule has removed the rows in between.
-            self._skip_gap(rows[0].record.slot - 1)
+
+    def _is_expected(self, record: Record) -> bool:
+        anchor, recovery = self._replica.anchor, self._get_recovery()
+        if recovery and record.generation < recovery.generation and record.slot >= recovery.slot:
+            return False
+        return 0 < record.slot <= anchor.slot and record.generation <= anchor.generation
+
+    def _resolve_conflict(self, stored: LedgerRow, received: LedgerRow) -> bool:
+        """Return whether to store the run of `received`, which does not link to `stored`.
+
+        Below a recovery record the later row is the one to believe, and the scanner removes the
+        other. Within a generation the two rows belong to different histories.
+        """
+        return stored.record.slot < received.record.slot and (
+            stored.record.generation < self._replica.anchor.generation
+        )
+
+    def _store_rows(self, origin: int, rows: list[LedgerRow]) -> None:
+        replica = self._replica
         replica.add_rows(rows)
         if len(rows) == MAX_ROW_COUNT:
-            replica.call_when_stored(lambda: self._request_rows(origin))
-        elif parent and rows:
-            self._collected, self._collection_sources = None, []
-            replica.call_when_stored(lambda: self._collect_rows(is_continuation=True))
-        else:
+            self._record_progress()
+            replica.call_when_stored(lambda: self._scan_ledger(origin))
+            return
+        if rows:
             replica.call_when_stored(self._context.request_poll)
+            # The next source is asked only for what this one lacks of the older slots.
+            stop = rows[0].record.slot
+            self._gaps = [range(g.start, min(g.stop, stop)) for g in self._gaps if g.start < stop]
+        self._ask_next_source()
+
+
+def _split_into_runs(rows: list[LedgerRow]) -> list[list[LedgerRow]]:
+    """Group `rows` by consecutive slots, or raise InvalidMessageError if a run is no chain."""
+    if len(rows) > MAX_ROW_COUNT:
+        raise InvalidMessageError(f"a reply has {len(rows)} rows; the limit is {MAX_ROW_COUNT}")
+    runs: list[list[LedgerRow]] = []
+    for row in rows:
+        if runs and row.record.slot == runs[-1][-1].record.slot + 1:
+            check_child(runs[-1][-1].record, row.record)
+            runs[-1].append(row)
+        else:
+            runs.append([row])
+    return runs

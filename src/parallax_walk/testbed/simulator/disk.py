@@ -6,6 +6,7 @@ from random import Random
 
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.ledger_gaps import find_gaps
 
 # Sees each batch before it is written, and returns the rows to store in place of equal ones.
 BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[LedgerRow]]
@@ -89,6 +90,16 @@ class SimulatedDisk:
     def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
         slots = sorted([slot for slot in self.rows if slot >= first_slot])
         return [self.rows[slot] for slot in slots[:limit]]
+
+    def find_ledger_gaps(self, slots: range) -> list[range]:
+        if self.rows and self._retention_slots is not None:
+            slots = range(max(slots.start, max(self.rows) - self._retention_slots + 1), slots.stop)
+        return list(find_gaps(slots, sorted(slot for slot in self.rows if slot in slots)))
+
+    def delete_row(self, slot: int) -> None:
+        self._check_space()
+        self._replaced_rows.setdefault(slot, self.rows.pop(slot, None))
+        self.ledger_end = min(self.ledger_end, slot - 1)
 
     def skip_ledger_gap(self, slot: int) -> int:
         self.ledger_end = max(self.ledger_end, slot)

@@ -66,17 +66,31 @@ def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int
     unread = set(simulation.random.sample(healthy, min(READ_SITE_COUNT, len(healthy))))
     deadline = simulation.loop.now + RECOVERY_TIMEOUT_S
     while True:
-        lagging = [site for site in healthy if simulation.machines[site].disk.ledger_end < slot]
-        if not lagging and not unread:
+        problem = _find_ledger_problem(simulation, healthy, slot)
+        if not problem and not unread:
             return None
         if simulation.loop.now > deadline:
-            if unread:
-                return f"site {min(unread)} answers no read"
-            end = simulation.machines[lagging[0]].disk.ledger_end
-            return f"the ledger of site {lagging[0]} ends at slot {end}, before slot {slot}"
+            return f"site {min(unread)} answers no read" if unread else problem
         for site in sorted(unread):
             simulation.send_read(site, None, partial(unread.discard, site))
         simulation.loop.run_for(0.5)
+
+
+def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
+    """Every site must hold only chosen rows, and each row up to `slot` that any of them holds."""
+    lineage, disks = simulation.checker.history.newest, simulation.machines
+    held_slots: set[int] = set()
+    for site in healthy:
+        for row in disks[site].disk.rows.values():
+            if row.record in lineage:
+                held_slots.add(row.record.slot)
+            elif row.record.slot + 1 in disks[site].disk.rows:
+                return f"site {site} keeps an abandoned row in slot {row.record.slot}"
+    for site in healthy:
+        for gap in disks[site].disk.find_ledger_gaps(range(1, slot + 1)):
+            if missing_slots := held_slots.intersection(gap):
+                return f"the ledger of site {site} lacks slot {min(missing_slots)}"
+    return None
 
 
 def _find_largest_component(simulation: Simulation, failed_sites: set[int]) -> set[int]:

@@ -1,0 +1,93 @@
+"""The ledger sync's work on the disk. Everything here runs inside an I/O function."""
+
+from collections.abc import Sequence
+
+from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.storage.store import Store
+
+MAX_ROW_COUNT = 256
+# The rows whose ancestry is checked in one scan, which delays other I/O by about 10 ms.
+PRUNING_ROW_COUNT = 1024
+
+
+class LedgerScanner:
+    """Finds the missing slots, after removing the rows that a recovery has abandoned.
+
+    It keeps no durable state: a scan that fails is repeated, and so is the first of every process.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        # Every missing slot is in one of `_gaps`, or at least `_next_slot`.
+        self._gaps: list[range] = []
+        self._next_slot = 1
+        self._recovery: Record | None = None
+        # The oldest record that is known to lead to `_recovery`.
+        self._ancestor: Record | None = None
+
+    def find_gaps(self, last_slot: int, recovery: Record | None) -> list[range]:
+        if recovery is not None and recovery != self._recovery:
+            self._store.truncate_ledger(recovery.slot, recovery.generation)
+            self._recovery = self._ancestor = recovery
+            self._forget_slots_from(recovery.slot)
+        if self._ancestor is not None:
+            self._ancestor = self._prune_rows_before(self._ancestor)
+        candidates = [*self._gaps, range(self._next_slot, last_slot + 1)]
+        self._gaps = [gap for slots in candidates for gap in self._store.find_ledger_gaps(slots)]
+        self._next_slot = max(self._next_slot, last_slot + 1)
+        return self._gaps
+
+    def _prune_rows_before(self, ancestor: Record) -> Record | None:
+        """Follow parent hashes until a row is missing, or is removed because it does not match.
+
+        A site that took no part in a recovery can hold another branch below the recovery record.
+        """
+        if ancestor.slot <= 1:
+            return None
+        parent_rows = read_slots(self._store, range(ancestor.slot - 1, ancestor.slot))
+        first_slot = max(1, ancestor.slot - PRUNING_ROW_COUNT)
+        rows = read_slots(self._store, range(first_slot, ancestor.slot)) if parent_rows else []
+        for record in (row.record for row in reversed(rows)):
+            if record.slot != ancestor.slot - 1:
+                break
+            if record.hash != ancestor.parent_hash:
+                self._store.delete_row(record.slot)
+                self._forget_slots_from(record.slot)
+                break
+            ancestor = record
+        return ancestor
+
+    def _forget_slots_from(self, slot: int) -> None:
+        self._next_slot = min(self._next_slot, slot)
+        self._gaps = [
+            range(gap.start, min(gap.stop, slot)) for gap in self._gaps if gap.start < slot
+        ]
+
+
+def read_slots(store: Store, slots: range, limit: int | None = None) -> list[LedgerRow]:
+    rows = store.read_rows(slots.start, len(slots[:limit]))
+    return [row for row in rows if row.record.slot in slots]
+
+
+def read_requested_rows(store: Store, gaps: Sequence[range]) -> list[LedgerRow]:
+    rows: list[LedgerRow] = []
+    for gap in gaps:
+        rows += read_slots(store, gap, MAX_ROW_COUNT - len(rows))
+    return rows
+
+
+def find_unlinked_rows(
+    store: Store, run: Sequence[LedgerRow]
+) -> tuple[LedgerRow, LedgerRow] | None:
+    """Return a stored row next to `run`, and the row of `run` that it does not link to.
+
+    `run` has consecutive slots. A stored successor is reported before a stored predecessor.
+    """
+    first, last = run[0].record, run[-1].record
+    for stored in read_slots(store, range(last.slot + 1, last.slot + 2)):
+        if stored.record.parent_hash != last.hash:
+            return stored, run[-1]
+    for stored in read_slots(store, range(first.slot - 1, first.slot)):
+        if stored.record.hash != first.parent_hash:
+            return stored, run[0]
+    return None

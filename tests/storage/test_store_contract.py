@@ -1,0 +1,59 @@
+"""The simulated disk must behave as the state directory does, or the simulator proves nothing."""
+
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from parallax_walk.errors import StorageError
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from tests.protocol.chains import create_started_chain
+
+SLOT_COUNT = 20
+RECORDS = [entry.record for entry in create_started_chain(SLOT_COUNT - 1).entries]
+
+
+def draw_call(random):
+    """Return the name and the arguments of a `Store` method."""
+    slot, generation, name = random.randint(1, SLOT_COUNT), random.randrange(3), random.choice("ab")
+    rows = [
+        LedgerRow(record.replace_fields(generation=random.randrange(3)), None)
+        for record in random.sample(RECORDS, random.randrange(4))
+    ]
+    return random.choice(
+        [
+            *3 * [("write_batch", {name: random.randbytes(4)}, rows)],
+            ("read_value", name),
+            ("read_rows", slot, random.randrange(5)),
+            ("find_ledger_gaps", range(slot, random.randint(1, SLOT_COUNT + 3))),
+            ("skip_ledger_gap", slot),
+            ("truncate_ledger", slot, generation),
+            ("delete_row", slot),
+            ("write_blob", name, random.randbytes(4)),
+            ("read_blob", name),
+            ("delete_blobs", [name]),
+        ]
+    )
+
+
+def call_store(store, method, *arguments):
+    try:
+        result = getattr(store, method)(*arguments)
+    except StorageError:
+        result = StorageError
+    return result, store.get_ledger_end(), store.read_rows(1, SLOT_COUNT), store.list_blobs()
+
+
+@pytest.mark.parametrize("retention_slots", [None, 8])
+@pytest.mark.parametrize("seed", range(3))
+def test_same_calls_give_same_results_across_crashes(tmp_path, seed, retention_slots):
+    random, simulated = Random(seed), SimulatedDisk(1, retention_slots)
+    for _ in range(5):
+        with closing(StateDirectory(tmp_path, retention_slots)) as real:
+            for _ in range(30):
+                call = draw_call(random)
+                assert call_store(simulated, *call) == call_store(real, *call), call
+                simulated.sync()
+        simulated.lose_unsynced_writes(random)
