@@ -3,9 +3,7 @@ import shutil
 import sqlite3
 
 import pytest
-import scipy.stats
 import torch
-import transformers
 from msgspec.structs import replace
 from opacus.accountants import RDPAccountant
 
@@ -18,15 +16,10 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
-from parallax_walk.model.spec import create_model_spec, create_tiny_training_settings
+from parallax_walk.model.spec import create_tiny_training_settings
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.batches import create_batch
 from parallax_walk.training.privacy.budget import PrivacyBudget
-from parallax_walk.training.privacy.gradients import CLIPPING_NORM, PrivateGradients
-from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
 from parallax_walk.training.privacy.visit import PrivateVisit
-from parallax_walk.training.visit import compute_loss_sum
-from tests.model.test_pretrained_model import save_model
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
     MODEL,
@@ -36,13 +29,9 @@ from tests.workers.worker_setup import (
     start_trainer,
 )
 
-# Secret randomness cannot be seeded, so each statistical check fails with at most this probability.
-SIGNIFICANCE = 1e-9
-CPU = torch.device("cpu")
 NOTE_COUNT = NOTES.synthetic.note_count
 EXPECTED_BATCH_SIZE = 8
 AFFORDABLE_STEP_COUNT = 10
-TEXTS = ["cough", "the patient presents with pain", "fever for 3 days", "no acute findings", "ok"]
 
 
 def compute_expected_epsilon(step_count):
@@ -65,10 +54,6 @@ def create_model(spec=MODEL):
     model = AdapterModel(spec, WorkerConfig(device="cpu"))
     model.flat_weights.normal_(std=0.1, generator=torch.Generator().manual_seed(0))
     return model
-
-
-def flatten_gradients(model):
-    return torch.cat([factor.grad.flatten() for factor in model.factors])
 
 
 def start_visit(path, data_position, settings=PRIVATE_SETTINGS, notes=NOTES, max_batch_size=1000):
@@ -95,122 +80,6 @@ def test_assignments_override_the_private_defaults():
     assignments = ["training.grid_ratio=3", "training.decay_steps=0", "training.privacy.epsilon=2"]
     training = create_initial_settings(assignments).training
     assert (training.grid_ratio, training.decay_steps, training.privacy.epsilon) == (3, 0, 2)
-
-
-def test_noise_is_standard_normal_and_independent_of_the_torch_seed():
-    samples = []
-    for _ in range(2):
-        torch.manual_seed(0)
-        samples.append(sample_gaussian_noise(100_000, CPU).numpy())
-    assert scipy.stats.kstest(samples[0], "norm").pvalue > SIGNIFICANCE
-    assert scipy.stats.pearsonr(*samples).pvalue > SIGNIFICANCE
-
-
-def test_every_note_is_sampled_at_the_sample_rate():
-    samples = [sample_poisson_indices(5, 0.2) for _ in range(10_000)]
-    for index in range(5):
-        count = sum(index in sample for sample in samples)
-        assert scipy.stats.binomtest(count, len(samples), 0.2).pvalue > SIGNIFICANCE
-    assert scipy.stats.binomtest(samples.count([]), len(samples), 0.8**5).pvalue > SIGNIFICANCE
-    assert sample_poisson_indices(3, 1.0) == [0, 1, 2]
-
-
-# Model types with their own options. Phi's output layer has a bias, and Granite scales its logits.
-ARCHITECTURE_OPTIONS = {
-    "opt": {"ffn_dim": 32},
-    "phi": {"intermediate_size": 32},
-    "granite": {"intermediate_size": 32, "logits_scaling": 4.0},
-}
-
-
-def create_spec(directory, architecture, **options):
-    if architecture == "tiny":
-        return MODEL
-    save_model(directory, "gpt2")
-    if architecture in ARCHITECTURE_OPTIONS:
-        config = transformers.AutoConfig.for_model(
-            architecture,
-            vocab_size=transformers.AutoConfig.from_pretrained(directory).vocab_size,
-            hidden_size=24,
-            num_hidden_layers=1,
-            num_attention_heads=2,
-            **ARCHITECTURE_OPTIONS[architecture],
-        )
-        torch.manual_seed(0)
-        base_model = transformers.AutoModelForCausalLM.from_config(config)
-        if (bias := base_model.get_output_embeddings().bias) is not None:
-            torch.nn.init.normal_(bias)
-        base_model.save_pretrained(directory)
-    return create_model_spec(str(directory), **options)
-
-
-def compute_expected_clipped_sum(model):
-    expected = 0
-    for text in TEXTS:
-        model.clear_gradients()
-        compute_loss_sum(model, create_batch(model, [text], SETTINGS.sequence_length, 0)).backward()
-        gradient = flatten_gradients(model)
-        expected += gradient * min(1, CLIPPING_NORM / gradient.norm())
-    return expected
-
-
-@pytest.mark.parametrize(
-    ("architecture", "target_modules", "is_closed_form"),
-    [
-        ("tiny", None, True),
-        ("gpt2", None, True),
-        ("opt", None, True),
-        ("phi", None, True),
-        ("phi", ["q_proj", "lm_head"], False),
-        ("granite", None, False),
-    ],
-)
-def test_gradients_are_clipped_per_note(tmp_path, architecture, target_modules, is_closed_form):
-    model = create_model(create_spec(tmp_path, architecture, target_modules=target_modules))
-    expected = compute_expected_clipped_sum(model)
-    gradients = PrivateGradients(model)
-    assert gradients.is_vectorized == (architecture != "opt")
-    assert gradients.backpropagator.is_closed_form == is_closed_form
-    for batch_size in (1, 4):
-        gradients.compute_clipped_sum(TEXTS, replace(SETTINGS, batch_size=batch_size))
-        torch.testing.assert_close(flatten_gradients(model), expected, atol=1e-5, rtol=1e-3)
-
-
-def test_bfloat16_gradients_match_autograd(tmp_path):
-    model = create_model(create_spec(tmp_path, "gpt2", dtype="bfloat16"))
-    expected = compute_expected_clipped_sum(model)
-    actual = PrivateGradients(model).compute_clipped_sum(TEXTS, SETTINGS)
-    assert (actual - expected).norm() < 0.05 * expected.norm()
-
-
-def test_one_note_changes_the_sum_by_at_most_the_clipping_norm():
-    gradients = PrivateGradients(create_model())
-    clipped_sum = gradients.compute_clipped_sum(TEXTS, SETTINGS)
-    for index in range(len(TEXTS)):
-        neighbor = gradients.compute_clipped_sum(TEXTS[:index] + TEXTS[index + 1 :], SETTINGS)
-        assert (clipped_sum - neighbor).norm() == pytest.approx(CLIPPING_NORM, rel=1e-4)
-
-
-def test_note_without_labels_contributes_nothing(tmp_path):
-    gradients = PrivateGradients(create_model(create_spec(tmp_path, "gpt2")))
-    assert not gradients.compute_clipped_sum([""], SETTINGS).any()
-    expected = gradients.compute_clipped_sum(TEXTS, SETTINGS)
-    torch.testing.assert_close(gradients.compute_clipped_sum(["", *TEXTS], SETTINGS), expected)
-
-
-def test_non_finite_gradients_contribute_nothing():
-    model = create_model()
-    gradients = PrivateGradients(model)
-    model.flat_weights.fill_(float("nan"))
-    gradients.compute_clipped_sum(TEXTS, SETTINGS)
-    assert not flatten_gradients(model).any()
-
-
-def test_empty_sample_gives_noise_of_the_configured_size():
-    model = create_model()
-    PrivateGradients(model).compute_noisy_gradients(open_notes(NOTES), PRIVATE_SETTINGS, 1e-18)
-    noise = flatten_gradients(model).numpy() / (PRIVACY.noise_multiplier * CLIPPING_NORM)
-    assert scipy.stats.kstest(noise, "norm").pvalue > SIGNIFICANCE
 
 
 def test_uncommitted_visits_spend_the_budget(tmp_path):

@@ -11,7 +11,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.model.spec import TINY_MODEL_NAME, create_tiny_model_spec
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.privacy.gradients import PrivateGradients
+from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.visit import VisitState
 
 _TINY_ADAPTER_MB = 0.5
@@ -57,8 +57,8 @@ def _run_steps(model: AdapterModel, settings: TrainingSettings) -> None:
     """Run both kinds of step, because a later manifest can change `training.privacy.enabled`."""
     weights = create_initial_weights(model.spec, settings)
     state = VisitState(model, weights.values, weights.grid_step, settings, 0)
-    state.run_step([create_batch(model, _PROBE_TEXTS, settings.sequence_length, 0)])
-    if not PrivateGradients(model).compute_clipped_sum(_PROBE_TEXTS, settings).any():
+    batches = [create_batch(model, _PROBE_TEXTS, settings.sequence_length, 0)]
+    state.run_step(batches)
+    if not RowClipper(model).compute_clipped_sum(batches).any():
         raise ConfigurationError(f"a private step of {model.spec.name} has no finite gradient")
-    state.apply_gradients()
     state.round_weights()

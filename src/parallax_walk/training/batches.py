@@ -3,8 +3,10 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
@@ -27,6 +29,16 @@ class Batch(NamedTuple):
     input_ids: torch.Tensor
     labels: torch.Tensor
     token_count: int
+
+    def move_to(self, device: torch.device) -> "Batch":
+        return Batch(self.input_ids.to(device), self.labels.to(device), self.token_count)
+
+
+class Row(NamedTuple):
+    """`labels[i]` is `tokens[i + 1]`, or IGNORED_LABEL if that token has no loss."""
+
+    tokens: list[int]
+    labels: list[int]
 
 
 def create_step_batches(
@@ -58,28 +70,56 @@ def create_batch(
     model: AdapterModel, texts: Sequence[Note], sequence_length: int, first_position: int
 ) -> Batch:
     """Return one row per note. A note's position selects the window if the note is too long."""
+    check_sequence_length(model, sequence_length)
+    rows = [
+        encode_note(model.tokenizer, note, sequence_length, position)
+        for position, note in enumerate(texts, first_position)
+    ]
+    width = max(1, *(len(row.labels) for row in rows))
+    return stack_rows(rows, np.zeros((len(rows), width), np.int64)).move_to(model.device)
+
+
+def check_sequence_length(model: AdapterModel, sequence_length: int) -> None:
     if sequence_length > model.context_length:
         raise ConfigurationError(
             f"training.sequence_length is {sequence_length}, but the context of "
             f"{model.spec.name} has {model.context_length} tokens"
         )
-    rows = [
-        select_window(model.tokenizer, get_note_text(text), sequence_length, position)
-        for position, text in enumerate(texts, first_position)
-    ]
-    width = max(2, *map(len, rows))
-    tokens = torch.tensor([row + [IGNORED_LABEL] * (width - len(row)) for row in rows])
-    tokens = tokens.to(model.device)
-    token_count = sum(len(row[1:]) for row in rows)
-    return Batch(tokens[:, :-1].clamp(min=0), tokens[:, 1:].contiguous(), token_count)
+
+
+def stack_rows(rows: Sequence[Row], padding: NDArray[np.int64]) -> Batch:
+    """Return a CPU batch that has the shape of `padding`, and its tokens where `rows` have none."""
+    tokens, labels = padding.copy(), np.full(padding.shape, IGNORED_LABEL)
+    for index, row in enumerate(rows):
+        tokens[index, : len(row.tokens)] = row.tokens[: padding.shape[1]]
+        labels[index, : len(row.labels)] = row.labels
+    token_count = int(np.count_nonzero(labels != IGNORED_LABEL))
+    return Batch(torch.from_numpy(tokens), torch.from_numpy(labels), token_count)
+
+
+def encode_note(
+    tokenizer: Tokenizer,
+    note: Note,
+    sequence_length: int,
+    position: int,
+    characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
+) -> Row:
+    """Tokenize at most `sequence_length` * `characters_per_token` characters of `note`."""
+    text = get_note_text(note)
+    tokens = select_window(tokenizer, text, sequence_length, position, characters_per_token)
+    return Row(tokens, tokens[1:])
 
 
 def select_window(
-    tokenizer: Tokenizer, text: str, sequence_length: int, position: int
+    tokenizer: Tokenizer,
+    text: str,
+    sequence_length: int,
+    position: int,
+    characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
 ) -> list[int]:
     """Return up to `sequence_length` + 1 tokens. Over the epochs, every part of `text` is drawn."""
     draw = int.from_bytes(blake3(str(position).encode()).digest(length=16))
-    section_length = sequence_length * _MAX_CHARACTERS_PER_TOKEN
+    section_length = sequence_length * characters_per_token
     draw, start = _draw_tile(draw, len(text), section_length)
     tokens = tokenizer.encode_text(text[start : start + section_length])
     if start == 0:

@@ -22,32 +22,26 @@ class LossBackpropagator:
         self._head = model.module.get_output_embeddings()
         self.is_closed_form = type(self._head) is torch.nn.Linear and self._probe_head(probe_tokens)
 
-    def create_logit_buffer(self, token_count: int) -> torch.Tensor:
-        """Return uninitialized memory for the logits of any batch of up to `token_count` labels."""
+    def backpropagate_loss(self, tokens: torch.Tensor, labels: torch.Tensor) -> None:
+        """Do the same work for every position, whether or not it has a label."""
         if not self.is_closed_form:
-            return torch.empty(0)
-        return self._head.weight.new_empty(token_count, self._head.out_features)
-
-    def backpropagate_loss(self, batch: Batch, logit_buffer: torch.Tensor) -> None:
-        if not self.is_closed_form:
-            compute_loss_sum(self._model, batch).backward()
+            compute_loss_sum(self._model, Batch(tokens, labels, 0)).backward()
             return
-        [hidden], _ = self._run_model(batch.input_ids, logit_position_count=0)
-        labels = batch.labels.flatten()
-        positions = (labels != IGNORED_LABEL).nonzero()[:, 0]
-        hidden = hidden.flatten(0, 1).index_select(0, positions)
-        label_entries = (torch.arange(len(hidden), device=hidden.device), labels[positions])
+        [hidden], _ = self._run_model(tokens, logit_position_count=0)
         with torch.no_grad():
-            buffer = torch.mm(hidden, self._head.weight.T, out=logit_buffer[: len(hidden)])
-            if self._head.bias is not None:
-                buffer += self._head.bias
-            torch.softmax(buffer, 1, out=buffer)
-            # The label's entry is p - 1. As minus the sum of the others, it has no cancellation
-            # error in bfloat16.
-            buffer[label_entries] = 0
-            buffer[label_entries] = -buffer.sum(1)
-            gradient = buffer @ self._head.weight
-        hidden.backward(gradient)
+            gradient = self._compute_hidden_gradient(hidden.flatten(0, 1), labels.flatten())
+        hidden.backward(gradient.view(hidden.shape))
+
+    def _compute_hidden_gradient(self, hidden: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
+        weight, bias = self._head.weight, self._head.bias
+        logits = torch.nn.functional.linear(hidden, weight, bias)
+        torch.softmax(logits, 1, out=logits)
+        label_entries = (torch.arange(len(hidden), device=hidden.device), labels.clamp(min=0))
+        # The label's entry is p - 1. As minus the sum of the others, it has no cancellation
+        # error in bfloat16.
+        logits[label_entries] = 0
+        logits[label_entries] = -logits.sum(1)
+        return (logits @ weight).mul_((labels != IGNORED_LABEL)[:, None])
 
     @torch.no_grad()
     def _probe_head(self, tokens: torch.Tensor) -> bool:

@@ -1,0 +1,129 @@
+"""Sums the clipped gradients of a batch's rows. No shape or branch depends on a row's content."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+import torch
+
+from parallax_walk.adapter.update import BLOCK_LENGTH, count_block_values, count_blocks
+from parallax_walk.adapter.weights import IntegerArray
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.training.batches import IGNORED_LABEL, Batch
+from parallax_walk.training.privacy.layers import (
+    RowShapeError,
+    list_adapted_layers,
+    replace_forward,
+)
+from parallax_walk.training.privacy.loss import LossBackpropagator
+
+# A row's loss is summed over its tokens, so nearly every gradient is longer than this. The
+# optimizer is invariant to the gradient's scale, so the value needs no tuning.
+CLIPPING_NORM = 1.0
+_PROBE_SHAPE = (3, 7)
+# Bounds the float32 copy of bfloat16 row gradients, in elements.
+_SUM_SLICE_SIZE = 1 << 26
+
+BlockIndices = IntegerArray | None
+
+
+class RowClipper:
+    def __init__(self, model: AdapterModel) -> None:
+        self._model = model
+        self._layers = list_adapted_layers(model)
+        self._dtype = model.module.get_input_embeddings().weight.dtype
+        self._sizes = [tensor.size for tensor in model.spec.tensors]
+        self._block_count = count_blocks(model.spec.parameter_count)
+        tokens = torch.arange(math.prod(_PROBE_SHAPE), device=model.device).view(_PROBE_SHAPE)
+        self.backpropagator = LossBackpropagator(model, tokens)
+        self.is_vectorized = self._probe_row_isolation(tokens)
+
+    def count_weights(self, block_indices: BlockIndices) -> int:
+        weight_count = self._model.spec.parameter_count
+        if block_indices is None:
+            return weight_count
+        return count_block_values(block_indices, weight_count)
+
+    def compute_clipped_sum(
+        self, batches: Iterable[Batch], block_indices: BlockIndices = None
+    ) -> torch.Tensor:
+        """Return the sum on the selected blocks, with each row clipped on those blocks alone."""
+        device = self._model.device
+        blocks = None if block_indices is None else torch.tensor(block_indices).long().to(device)
+        block_count = self._block_count if blocks is None else len(blocks)
+        clipped_sum = torch.zeros(block_count * BLOCK_LENGTH, device=device)
+        is_selected = self._find_selected_factors(block_indices)
+        with replace_forward(self._layers):
+            self._load_factors(self._model.flat_weights)
+            for batch in batches:
+                row_count = len(batch.labels) if self.is_vectorized else 1
+                for tokens, labels in zip(
+                    batch.input_ids.split(row_count), batch.labels.split(row_count), strict=True
+                ):
+                    gradients = self._compute_row_gradients(tokens, labels, is_selected)
+                    if blocks is not None:
+                        gradients = gradients.index_select(1, blocks)
+                    _add_clipped_rows(clipped_sum, gradients)
+        return clipped_sum[: self.count_weights(block_indices)]
+
+    def _find_selected_factors(self, block_indices: BlockIndices) -> list[bool]:
+        if block_indices is None:
+            return [True] * len(self._sizes)
+        ends = np.cumsum(self._sizes)
+        first = np.searchsorted(block_indices, (ends - self._sizes) // BLOCK_LENGTH)
+        return (first < np.searchsorted(block_indices, -(-ends // BLOCK_LENGTH))).tolist()
+
+    def _load_factors(self, flat_weights: torch.Tensor) -> None:
+        parts, tensors = flat_weights.to(self._dtype).split(self._sizes), self._model.spec.tensors
+        for layer in self._layers:
+            layer.factors = [parts[i].view(tensors[i].shape) for i in layer.factor_indices]
+
+    def _compute_row_gradients(
+        self, tokens: torch.Tensor, labels: torch.Tensor, is_selected: list[bool]
+    ) -> torch.Tensor:
+        """Return the gradients by row, block and weight. Those of other factors are zero."""
+        shape = (len(tokens), self._block_count, BLOCK_LENGTH)
+        gradients = torch.zeros(shape, dtype=self._dtype, device=self._model.device)
+        parts = gradients.flatten(1)[:, : self._model.spec.parameter_count].split(self._sizes, 1)
+        tensors = self._model.spec.tensors
+        for layer in self._layers:
+            layer.row_gradients = [
+                parts[i].unflatten(1, tensors[i].shape) if is_selected[i] else None
+                for i in layer.factor_indices
+            ]
+        self.backpropagator.backpropagate_loss(tokens, labels)
+        return gradients
+
+    def _probe_row_isolation(self, tokens: torch.Tensor) -> bool:
+        """Return whether a loss in one row gives every other row a gradient of exactly zero.
+
+        It does if each adapted layer receives all tokens in row order. An adapted expert receives
+        a selection of them, so such a model takes one backward pass per row instead.
+        """
+        generator = torch.Generator(tokens.device).manual_seed(0)
+        weights = torch.empty_like(self._model.flat_weights).normal_(0, 0.02, generator=generator)
+        with replace_forward(self._layers):
+            self._load_factors(weights)
+            for is_labelled in torch.eye(len(tokens), dtype=torch.bool, device=tokens.device):
+                labels = tokens.where(is_labelled[:, None], IGNORED_LABEL)
+                try:
+                    gradients = self._compute_row_gradients(
+                        tokens, labels, self._find_selected_factors(None)
+                    )
+                except RowShapeError:
+                    return False
+                if gradients[~is_labelled].any():
+                    return False
+        return True
+
+
+def _add_clipped_rows(clipped_sum: torch.Tensor, gradients: torch.Tensor) -> None:
+    # Failing the visit for a non-finite gradient would reveal that a unit was sampled.
+    gradients.nan_to_num_(0.0, 0.0, 0.0)
+    # A norm of block norms keeps its float32 precision over millions of terms.
+    block_norms = torch.linalg.vector_norm(gradients, dim=2, dtype=torch.float32)
+    scales = CLIPPING_NORM / block_norms.square_().sum(1).sqrt_().clamp_(min=CLIPPING_NORM)
+    length = max(1, _SUM_SLICE_SIZE // len(gradients))
+    slices = gradients.flatten(1).split(length, 1)
+    for total, rows in zip(clipped_sum.split(length), slices, strict=True):
+        total.addmv_(rows.T.float(), scales)

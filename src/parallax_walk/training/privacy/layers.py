@@ -1,0 +1,120 @@
+"""A LoRA layer whose backward pass writes one gradient of each factor per row of the batch."""
+
+import contextlib
+import functools
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import torch
+from peft.tuners.lora import LoraLayer
+from transformers.pytorch_utils import Conv1D
+
+from parallax_walk.model.adapter_model import AdapterModel
+
+
+class RowShapeError(Exception):
+    """An adapted layer's input does not consist of the batch's rows."""
+
+
+class AdaptedLayer:
+    """Computes `base(x) + x A^T B^T * scaling` in the base model's type."""
+
+    def __init__(self, module: Any, factor_indices: tuple[int, int]) -> None:
+        self.module = module
+        self.factor_indices = factor_indices
+        self.scaling: float = module.scaling["default"]
+        base = module.base_layer
+        # The (input, output) matrix of a base layer that is not quantized.
+        self.base_matrix: torch.Tensor | None = None
+        if type(base) in (torch.nn.Linear, Conv1D):
+            self.base_matrix = base.weight if isinstance(base, Conv1D) else base.weight.T
+        self.factors: list[torch.Tensor] = []
+        # For each factor, the (row, *factor.shape) destination, or None if it needs no gradient.
+        self.row_gradients: list[torch.Tensor | None] = []
+
+    def compute_output(self, anchor: torch.Tensor, inputs: torch.Tensor) -> torch.Tensor:
+        """`anchor` requires a gradient, so that autograd reaches the first layer that has one."""
+        base_output = None if self.base_matrix is not None else self.module.base_layer(inputs)
+        is_selected = any(gradient is not None for gradient in self.row_gradients)
+        return _AdaptedProduct.apply(inputs, base_output, anchor if is_selected else None, self)
+
+
+class _AdaptedProduct(torch.autograd.Function):
+    @staticmethod
+    def forward(
+        context: Any,
+        inputs: torch.Tensor,
+        base_output: torch.Tensor | None,
+        anchor: torch.Tensor | None,
+        layer: AdaptedLayer,
+    ) -> torch.Tensor:
+        down, up = layer.factors
+        flat = inputs.reshape(-1, inputs.shape[-1]).to(down.dtype)
+        projected = torch.nn.functional.linear(flat, down)
+        # A result that is not a view can be modified in place by the model.
+        result = flat.new_empty(*inputs.shape[:-1], len(up))
+        output = result.view(-1, len(up))
+        if layer.base_matrix is None:
+            output.copy_(base_output.reshape(output.shape))  # type: ignore[union-attr]
+        elif (bias := layer.module.base_layer.bias) is None:
+            torch.mm(flat, layer.base_matrix, out=output)
+        else:
+            torch.addmm(bias, flat, layer.base_matrix, out=output)
+        output.addmm_(projected, up.T, alpha=layer.scaling)
+        context.save_for_backward(None if layer.row_gradients[0] is None else flat, projected)
+        context.layer = layer
+        return result
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
+        layer, [result_gradient] = context.layer, gradients
+        flat, projected = context.saved_tensors
+        down, up = layer.factors
+        gradient = result_gradient.reshape(-1, len(up))
+        projected_gradient = gradient @ up
+        operands = ((projected_gradient, flat), (gradient, projected))
+        for destination, (left, right) in zip(layer.row_gradients, operands, strict=True):
+            if destination is not None:
+                left, right = (_split_rows(operand, len(destination)) for operand in (left, right))
+                destination.baddbmm_(left.mT, right, alpha=layer.scaling)
+        input_gradient = None
+        if context.needs_input_grad[0]:
+            if layer.base_matrix is None:
+                input_gradient = (projected_gradient * layer.scaling) @ down
+            else:
+                input_gradient = gradient @ layer.base_matrix.T
+                input_gradient.addmm_(projected_gradient, down, alpha=layer.scaling)
+            input_gradient = input_gradient.view(*result_gradient.shape[:-1], down.shape[1])
+        return input_gradient, result_gradient if context.needs_input_grad[1] else None, None, None
+
+
+def _split_rows(tokens: torch.Tensor, row_count: int) -> torch.Tensor:
+    if len(tokens) % row_count:
+        raise RowShapeError
+    return tokens.unflatten(0, (row_count, len(tokens) // row_count))
+
+
+def list_adapted_layers(model: AdapterModel) -> list[AdaptedLayer]:
+    indices = {id(factor): index for index, factor in enumerate(model.factors)}
+    modules: list[Any] = [item for item in model.module.modules() if isinstance(item, LoraLayer)]
+    return [
+        AdaptedLayer(
+            module,
+            (indices[id(module.lora_A.default.weight)], indices[id(module.lora_B.default.weight)]),
+        )
+        for module in modules
+    ]
+
+
+@contextlib.contextmanager
+def replace_forward(layers: Sequence[AdaptedLayer]) -> Iterator[None]:
+    """Use `layers` instead of PEFT's forward pass, and release their tensors afterwards."""
+    anchor = torch.empty(0, requires_grad=True)
+    for layer in layers:
+        layer.module.forward = functools.partial(layer.compute_output, anchor)
+    try:
+        yield
+    finally:
+        for layer in layers:
+            del layer.module.forward
+            layer.factors, layer.row_gradients = [], []

@@ -1,0 +1,150 @@
+"""The batch shapes of a private step, fixed before sampling, and the rule for overflow.
+
+docs/privacy.md proves that the rule adds nothing to the Renyi divergence of a step.
+"""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from opacus.accountants import RDPAccountant
+from opacus.accountants.analysis import rdp
+from scipy.optimize import brentq
+from scipy.special import logsumexp
+
+# The spare rows of each width, in standard deviations: see journal/fixed-shapes.md.
+_MARGIN_DEVIATIONS = 2.3
+_MIN_OVERFLOW_RATIO = 1 + 1e-9
+_MAX_OVERFLOW_RATIO = 1000.0
+
+
+class StepPlan(NamedTuple):
+    """The public parameters of a step. The accountant uses no order above `renyi_order`."""
+
+    sample_rate: float
+    noise_multiplier: float
+    sequence_length: int
+    renyi_order: float
+
+
+class LengthHistogram(NamedTuple):
+    """A noisy estimate of the share of units whose row needs each of `list_widths`."""
+
+    shares: NDArray[np.float64]
+    # The standard deviation of each share's noise.
+    noise_deviation: float
+    # The sample rate of the survey.
+    sample_rate: float
+
+
+class Shape(NamedTuple):
+    row_count: int
+    width: int
+
+
+class Layout(NamedTuple):
+    """`shapes` are in descending order of width. Rows fill them in descending order of length."""
+
+    shapes: tuple[Shape, ...]
+    # The factor by which one more unit may raise the probability of overflow. None if `shapes`
+    # have a full-width row for every unit of the site.
+    overflow_ratio: float | None
+
+    @property
+    def row_count(self) -> int:
+        return sum(shape.row_count for shape in self.shapes)
+
+    @property
+    def token_count(self) -> int:
+        return sum(shape.row_count * shape.width for shape in self.shapes)
+
+    def compute_overflow_probability(self, lengths: Sequence[int]) -> float:
+        """Return 1 if `lengths` do not fit. It falls by `overflow_ratio` with each spare row."""
+        if self.overflow_ratio is None:
+            return 0.0
+        row_counts, widths = np.array(self.shapes).T
+        # The rows that are too long for the next shape must fit this one and the earlier ones.
+        longer_counts = (np.array(lengths)[:, None] > np.append(widths[1:], -1)).sum(0)
+        spare_count = int((row_counts.cumsum() - longer_counts).min())
+        return self.overflow_ratio ** -max(0, spare_count + 1)
+
+
+def list_widths(sequence_length: int) -> list[int]:
+    """Return multiples of 8, at most 8 per octave. Kernel caches grow with each distinct shape."""
+    widths = [8]
+    while widths[-1] < sequence_length:
+        widths.append(widths[-1] + max(8, 1 << widths[-1].bit_length() - 4))
+    return [*widths[:-1], sequence_length]
+
+
+def plan_layout(
+    plan: StepPlan, unit_count: int, histogram: LengthHistogram, max_token_count: int
+) -> Layout:
+    """Return shapes of up to `max_token_count` tokens that hold about 97% of the samples."""
+    widths = list_widths(plan.sequence_length)[::-1]
+    ratio = compute_overflow_ratio(plan)
+    batch_size = plan.sample_rate * unit_count
+    # Entry i counts the sampled units that need widths[i] or more.
+    means = batch_size * histogram.shares[::-1].cumsum().clip(0, 1)
+    survey_variances = (
+        means * plan.sample_rate * (1 / histogram.sample_rate - 1)
+        + np.arange(1, len(widths) + 1) * (batch_size * histogram.noise_deviation) ** 2
+    )
+    means[-1], survey_variances[-1] = batch_size, 0
+    # The overflow rule removes an exponentially distributed number of rows with this mean.
+    scale = 1 / math.log(ratio)
+    deviations = np.sqrt(means * (1 - plan.sample_rate) + survey_variances + scale**2)
+    capacities = np.ceil(means + scale + _MARGIN_DEVIATIONS * deviations)
+    capacities = np.maximum.accumulate(capacities.clip(max=capacities[-1]))
+    added_counts = np.diff(capacities, prepend=0)
+    if added_counts @ widths >= unit_count * plan.sequence_length:
+        return Layout(group_rows([plan.sequence_length] * unit_count, max_token_count), None)
+    row_widths = np.repeat(widths, added_counts.astype(int)).tolist()
+    return Layout(group_rows(row_widths, max_token_count), ratio)
+
+
+def group_rows(row_widths: Sequence[int], max_token_count: int) -> tuple[Shape, ...]:
+    """Return shapes for rows in descending order of width."""
+    shapes, start = [], 0
+    while start < len(row_widths):
+        row_count = min(max(1, max_token_count // row_widths[start]), len(row_widths) - start)
+        shapes.append(Shape(row_count, row_widths[start]))
+        start += row_count
+    return tuple(shapes)
+
+
+@functools.lru_cache(maxsize=1024)
+def compute_overflow_ratio(plan: StepPlan) -> float:
+    """Return the largest ratio at which overflow reveals no more than the Gaussian mechanism."""
+    rate = plan.sample_rate
+    if rate == 1:
+        return _MIN_OVERFLOW_RATIO
+    lower_orders = [
+        order for order in RDPAccountant.DEFAULT_ALPHAS if 2 <= order < plan.renyi_order
+    ]
+    orders = np.array([*lower_orders, plan.renyi_order], float)
+    limits = (orders - 1) * rdp.compute_rdp(
+        q=rate, noise_multiplier=plan.noise_multiplier, steps=1, orders=orders.tolist()
+    )
+
+    def compute_excess(ratio: float) -> float:
+        """Compare the log moments in both directions with `limits`.
+
+        In the worst case, overflow has probability 1 with the unit and 1 / ratio without it.
+        """
+        log_likelihoods = np.log1p([[rate * (ratio - 1)], [-rate]])
+        weights = np.array([[1 / ratio], [1 - 1 / ratio]])
+        return max(
+            (logsumexp(exponents * log_likelihoods, axis=0, b=weights) - limits).max()
+            for exponents in (orders, 1 - orders)
+        )
+
+    if compute_excess(_MAX_OVERFLOW_RATIO) <= 0:
+        return _MAX_OVERFLOW_RATIO
+    if compute_excess(_MIN_OVERFLOW_RATIO) >= 0:
+        return _MIN_OVERFLOW_RATIO
+    # The root is approximate, and a smaller ratio is the safe side.
+    return brentq(compute_excess, _MIN_OVERFLOW_RATIO, _MAX_OVERFLOW_RATIO) ** 0.999

@@ -1,0 +1,139 @@
+"""Reads and tokenizes a secret sample of privacy units, in a time that is fixed beforehand."""
+
+import contextlib
+import math
+import random
+import string
+import time
+from collections.abc import Callable, Iterator
+
+import numpy as np
+import torch
+
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.tokenizer import Tokenizer
+from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
+from parallax_walk.training.privacy.layout import (
+    Layout,
+    LengthHistogram,
+    Shape,
+    StepPlan,
+    list_widths,
+)
+from parallax_walk.training.privacy.randomness import (
+    SECRET_RANDOM,
+    sample_gaussian_noise,
+    sample_poisson_indices,
+)
+
+# Bounds the text that is tokenized for one unit. English has 4 to 5 characters per token.
+_CHARACTERS_PER_TOKEN = 6
+# The time that is reserved for the store, per unit and per sample.
+_UNIT_READ_S = 1e-4
+_SAMPLE_READ_S = 0.02
+# A survey of lengths reads as many units as this many steps.
+_SURVEY_STEP_COUNT = 8
+
+
+class UnitSampler:
+    """A sampled unit gives one row: a random window of one of its notes, chosen at random."""
+
+    def __init__(
+        self,
+        tokenizer: Tokenizer,
+        notes: NoteDataset,
+        sequence_length: int,
+        wait_until: Callable[[float], None],
+    ) -> None:
+        self._tokenizer = tokenizer
+        self._notes = notes
+        self._sequence_length = sequence_length
+        self._wait_until = wait_until
+        # Random letters have more tokens than prose, and miss the tokenizer's cache.
+        generator, durations = random.Random(), []
+        for _ in range(3):
+            length = sequence_length * _CHARACTERS_PER_TOKEN
+            text = "".join(generator.choices(string.ascii_lowercase + "    ", k=length))
+            start = time.monotonic()
+            tokens = tokenizer.encode_text(text)
+            durations.append(time.monotonic() - start)
+        self._padding_tokens = np.array(tokens, np.int64)
+        self._unit_s = min(durations) + _UNIT_READ_S
+        self._time_factor = 1
+
+    def create_padded_batch(self, rows: list[Row], shape: Shape) -> Batch:
+        return stack_rows(rows, np.resize(self._padding_tokens, shape))
+
+    def sample_batches(self, sample_rate: float, layout: Layout) -> list[Batch]:
+        """Return one batch per shape of `layout`. After an overflow, they have no labels."""
+        with self._reserve_time(layout.row_count):
+            indices = sample_poisson_indices(self._notes.training_unit_count, sample_rate)
+            # One unit beyond `row_count` already makes the overflow certain.
+            rows = self.read_rows(indices[: layout.row_count + 1])
+            probability = layout.compute_overflow_probability([len(row.labels) for row in rows])
+            if SECRET_RANDOM.random() < probability:
+                rows = []
+            return self.fill_shapes(rows, layout.shapes)
+
+    def fill_shapes(self, rows: list[Row], shapes: tuple[Shape, ...]) -> list[Batch]:
+        rows = sorted(rows, key=lambda row: -len(row.labels))
+        ends = np.cumsum([shape.row_count for shape in shapes])
+        return [
+            self.create_padded_batch(rows[end - shape.row_count : end], shape)
+            for shape, end in zip(shapes, ends, strict=True)
+        ]
+
+    def survey_lengths(self, sample_rate: float, noise_multiplier: float) -> LengthHistogram:
+        """Release a histogram to which each sampled unit adds 1. The caller charges it first."""
+        unit_count = self._notes.training_unit_count
+        expected_count = sample_rate * unit_count
+        widths = [0, *list_widths(self._sequence_length)]
+        self._time_factor = 1
+        with self._reserve_time(min(unit_count, expected_count + 8 * math.sqrt(expected_count))):
+            indices = sample_poisson_indices(unit_count, sample_rate)
+            lengths = [len(self._read_row(index).labels) for index in indices]
+            counts = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths))
+        noise = sample_gaussian_noise(len(widths), torch.device("cpu")).numpy()
+        shares = np.rint(counts + noise_multiplier * noise) / expected_count
+        deviation = noise_multiplier / expected_count
+        if shares[0] > 0.5 + 6 * (deviation + expected_count**-0.5):
+            raise ConfigurationError(
+                "most training notes cannot be read, or are rejected by the model's chat "
+                "template; run `parallax doctor`"
+            )
+        return LengthHistogram(shares[1:], deviation, sample_rate)
+
+    def read_rows(self, unit_indices: list[int]) -> list[Row]:
+        return [self._read_row(index) for index in unit_indices]
+
+    def _read_row(self, unit_index: int) -> Row:
+        try:
+            [note] = self._notes.read_unit_notes("training", unit_index, 1, SECRET_RANDOM)
+            position = SECRET_RANDOM.getrandbits(62)
+            return encode_note(
+                self._tokenizer, note, self._sequence_length, position, _CHARACTERS_PER_TOKEN
+            )
+        except Exception:
+            # An error would reveal that the unit was sampled. The survey reports a broken store.
+            return Row([], [])
+
+    @contextlib.contextmanager
+    def _reserve_time(self, unit_count: float) -> Iterator[None]:
+        """End the block at a time that covers `unit_count` units of the greatest length.
+
+        If the machine is slower than that, the time doubles until the next survey.
+        """
+        start = time.monotonic()
+        duration_s = _SAMPLE_READ_S + unit_count * self._unit_s
+        yield
+        while time.monotonic() > start + self._time_factor * duration_s:
+            self._time_factor *= 2
+        self._wait_until(start + self._time_factor * duration_s)
+
+
+def plan_survey(plan: StepPlan) -> tuple[float, float]:
+    """Return a sample rate and a noise multiplier that cost about as much as one step."""
+    sample_rate = min(1.0, _SURVEY_STEP_COUNT * plan.sample_rate)
+    divergence = math.expm1(min(100, plan.noise_multiplier**-2))
+    return sample_rate, math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5

@@ -1,0 +1,153 @@
+"""The noisy gradient sum of one DP-SGD step, in shapes and time that the sample cannot change."""
+
+import functools
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import torch
+
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.training.batches import Batch, check_sequence_length
+from parallax_walk.training.padding import sleep_until
+from parallax_walk.training.privacy.clipping import CLIPPING_NORM, BlockIndices, RowClipper
+from parallax_walk.training.privacy.layout import (
+    LengthHistogram,
+    Shape,
+    StepPlan,
+    group_rows,
+    plan_layout,
+)
+from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
+from parallax_walk.training.privacy.sampling import UnitSampler, plan_survey
+
+# A survey of lengths is repeated after this many steps, or this relative change of the unit count.
+_SURVEY_INTERVAL = 100
+_SURVEY_UNIT_CHANGE = 0.02
+# The time of a mixture-of-experts model depends on its tokens, so its step is extended to this
+# multiple of the time that padding takes.
+_ROUTED_TIME_MARGIN = 1.25
+_MAX_TOKEN_COUNTS = {"cpu": 768, "cuda": 8192}
+
+
+class _Survey(NamedTuple):
+    histogram: LengthHistogram
+    unit_count: int
+    step_number: int
+
+
+class PrivateSteps:
+    """One site's steps. Call its methods within `notes.hold_snapshot()`.
+
+    `charge_survey(sample_rate, noise_multiplier)` must record one subsampled Gaussian release on
+    the training split durably, or raise.
+
+    `hides_timing=False` computes the same sum without surveys, waits, padding and overflow. It
+    is for experiments whose timing nobody observes: see journal/fixed-shapes.md.
+    """
+
+    def __init__(
+        self,
+        model: AdapterModel,
+        notes: NoteDataset,
+        charge_survey: Callable[[float, float], None],
+        hides_timing: bool = True,
+        wait_until: Callable[[float], None] = sleep_until,
+    ) -> None:
+        self._model = model
+        self._notes = notes
+        self._charge_survey = charge_survey
+        self._hides_timing = hides_timing
+        self._wait_until = wait_until
+        self._clipper = create_clipper(model)
+        self._is_routed = any("experts" in name for name, _ in model.module.named_modules())
+        self._max_token_count = _MAX_TOKEN_COUNTS[model.device.type]
+        self._sequence_length = 0
+        self._step_number = 0
+        self._survey: _Survey | None = None
+        self._sample_key: tuple[object, ...] | None = None
+        self._batches: list[Batch] = []
+        self._noise: torch.Tensor | None = None
+
+    def estimate_unit_s(self, sequence_length: int) -> float:
+        """Time one batch of padding, and return the seconds per expected unit of a step."""
+        self._set_sequence_length(sequence_length)
+        return self._measure_token_s() * self._tokens_per_unit
+
+    def prepare_step(self, plan: StepPlan, block_indices: BlockIndices = None) -> None:
+        """Do the work that needs no weights. Only the size of `block_indices` matters."""
+        self._set_sequence_length(plan.sequence_length)
+        key = (plan, self._notes.training_unit_count, self._notes.training_note_count)
+        if key != self._sample_key:
+            batches = self._sample_batches(plan)
+            self._batches = [batch.move_to(self._model.device) for batch in batches]
+            self._sample_key = key
+        weight_count = self._clipper.count_weights(block_indices)
+        if self._noise is None or len(self._noise) != weight_count:
+            self._noise = sample_gaussian_noise(weight_count, self._model.device)
+
+    def compute_noisy_sum(self, plan: StepPlan, block_indices: BlockIndices = None) -> torch.Tensor:
+        """Return the float32 sum on the selected blocks, at the model's current weights."""
+        self.prepare_step(plan, block_indices)
+        batches, noise = self._batches, self._noise
+        assert noise is not None
+        # Neither a sample nor its noise is used twice, even after a failure.
+        self._sample_key, self._batches, self._noise = None, [], None
+        self._step_number += 1
+        min_duration_s = 0.0
+        if self._is_routed and self._hides_timing:
+            token_count = sum(batch.labels.numel() for batch in batches)
+            min_duration_s = _ROUTED_TIME_MARGIN * token_count * self._measure_token_s()
+        release_time = time.monotonic() + min_duration_s
+        clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
+        noisy_sum = noise.mul_(plan.noise_multiplier * CLIPPING_NORM).add_(clipped_sum).float()
+        if min_duration_s:
+            self._wait_until(release_time)
+        return noisy_sum
+
+    def _set_sequence_length(self, sequence_length: int) -> None:
+        if sequence_length != self._sequence_length:
+            check_sequence_length(self._model, sequence_length)
+            self._sampler = UnitSampler(
+                self._model.tokenizer, self._notes, sequence_length, self._wait_until
+            )
+            self._sequence_length, self._survey = sequence_length, None
+            self._tokens_per_unit = float(sequence_length)
+
+    def _sample_batches(self, plan: StepPlan) -> list[Batch]:
+        unit_count = self._notes.training_unit_count
+        if not self._hides_timing:
+            rows = self._sampler.read_rows(sample_poisson_indices(unit_count, plan.sample_rate))
+            widths = sorted((max(1, len(row.labels)) for row in rows), reverse=True)
+            return self._sampler.fill_shapes(rows, group_rows(widths, self._max_token_count))
+        layout = plan_layout(plan, unit_count, self._get_histogram(plan), self._max_token_count)
+        self._tokens_per_unit = layout.token_count / max(1.0, plan.sample_rate * unit_count)
+        return self._sampler.sample_batches(plan.sample_rate, layout)
+
+    def _get_histogram(self, plan: StepPlan) -> LengthHistogram:
+        survey, unit_count = self._survey, self._notes.training_unit_count
+        if (
+            survey is None
+            or self._step_number >= survey.step_number + _SURVEY_INTERVAL
+            or abs(unit_count - survey.unit_count) > _SURVEY_UNIT_CHANGE * survey.unit_count
+        ):
+            mechanism = plan_survey(plan)
+            self._charge_survey(*mechanism)
+            histogram = self._sampler.survey_lengths(*mechanism)
+            survey = self._survey = _Survey(histogram, unit_count, self._step_number)
+        return survey.histogram
+
+    def _measure_token_s(self) -> float:
+        width = self._sequence_length
+        shape = Shape(max(1, self._max_token_count // width), width)
+        batch = self._sampler.create_padded_batch([], shape).move_to(self._model.device)
+        start = time.monotonic()
+        # Reading a value waits for the device.
+        self._clipper.compute_clipped_sum([batch])[0].item()
+        return (time.monotonic() - start) / batch.labels.numel()
+
+
+@functools.lru_cache(maxsize=1)
+def create_clipper(model: AdapterModel) -> RowClipper:
+    return RowClipper(model)

@@ -1,0 +1,129 @@
+"""Compares the sum of clipped row gradients with one backward pass of PEFT per note."""
+
+import numpy as np
+import pytest
+import torch
+
+from parallax_walk.adapter.update import count_blocks, gather_blocks
+from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.pinning import pin_model
+from parallax_walk.training.batches import create_batch
+from parallax_walk.training.privacy.clipping import CLIPPING_NORM, RowClipper
+from parallax_walk.training.visit import compute_loss_sum
+from tests.model.checkpoints import ARCHITECTURES, save_model
+from tests.workers.worker_setup import MODEL
+
+TEXTS = ["cough", "the patient presents with pain", "fever for 3 days", "no acute findings", "ok"]
+# OPT flattens rows and tokens, Phi's output layer has a bias, and Granite scales its logits.
+OPTIONS = {"opt": {"ffn_dim": 32, "word_embed_proj_dim": 32}, "granite": {"logits_scaling": 4.0}}
+
+
+def create_model(spec=MODEL):
+    model = AdapterModel(spec, WorkerConfig(device="cpu"))
+    model.flat_weights.normal_(std=0.1, generator=torch.Generator().manual_seed(0))
+    if (bias := model.module.get_output_embeddings().bias) is not None:
+        bias.data.normal_(generator=torch.Generator().manual_seed(0))
+    return model
+
+
+def create_spec(directory, architecture, **options):
+    path = save_model(directory, architecture, **OPTIONS.get(architecture, {}))
+    return pin_model(path, **options).spec
+
+
+def compute_clipped_sum(clipper, model, texts=TEXTS, block_indices=None):
+    return clipper.compute_clipped_sum([create_batch(model, texts, 48, 0)], block_indices)
+
+
+def compute_expected_sum(model, block_indices=None):
+    expected = 0
+    for text in TEXTS:
+        loss = compute_loss_sum(model, create_batch(model, [text], 48, 0))
+        parts = torch.autograd.grad(loss, model.factors, materialize_grads=True)
+        gradient = torch.cat([part.flatten() for part in parts])
+        if block_indices is not None:
+            gradient = torch.from_numpy(gather_blocks(gradient.numpy(), block_indices))
+        expected += gradient * min(1, CLIPPING_NORM / gradient.norm())
+    return expected
+
+
+def assert_matches_peft(clipper, model, block_indices=None):
+    actual = compute_clipped_sum(clipper, model, block_indices=block_indices)
+    expected = compute_expected_sum(model, block_indices)
+    torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)
+
+
+@pytest.mark.parametrize("architecture", [*ARCHITECTURES, "opt", "phi", "granite"])
+def test_gradients_are_clipped_per_note(tmp_path, architecture):
+    model = create_model(create_spec(tmp_path, architecture))
+    clipper = RowClipper(model)
+    assert clipper.is_vectorized
+    assert clipper.backpropagator.is_closed_form == (architecture != "granite")
+    assert_matches_peft(clipper, model)
+
+
+def test_adapted_output_layer_uses_autograd(tmp_path):
+    model = create_model(create_spec(tmp_path, "phi", target_modules=["q_proj", "lm_head"]))
+    clipper = RowClipper(model)
+    assert not clipper.backpropagator.is_closed_form
+    assert_matches_peft(clipper, model)
+
+
+@pytest.mark.parametrize("routing", ["reordered", "selected"])
+def test_layer_that_receives_routed_tokens_takes_one_pass_per_note(routing):
+    model = create_model()
+    mlp = model.module.model.layers[0].mlp
+
+    def run_expert(hidden):
+        tokens = hidden.flatten(0, 1)
+        indices = tokens[:, 0].argsort()
+        if routing == "selected":
+            indices = indices[tokens[indices, 0] > 0]
+        output = type(mlp).forward(mlp, tokens[indices])
+        return torch.zeros_like(tokens).index_add(0, indices, output).view(hidden.shape)
+
+    mlp.forward = run_expert
+    clipper = RowClipper(model)
+    assert not clipper.is_vectorized
+    assert_matches_peft(clipper, model)
+
+
+@pytest.mark.parametrize("selection", ["first", "last", "spread"])
+def test_clipping_applies_to_the_selected_blocks(tmp_path, selection):
+    model = create_model(create_spec(tmp_path, "llama", rank=3))
+    assert model.spec.parameter_count % 256
+    blocks = np.arange(count_blocks(model.spec.parameter_count), dtype=np.int32)
+    selections = {"first": blocks[:1], "last": blocks[-1:], "spread": blocks[1::3]}
+    assert_matches_peft(RowClipper(model), model, selections[selection])
+
+
+def test_bfloat16_gradients_match_autograd(tmp_path):
+    model = create_model(create_spec(tmp_path, "gpt2", dtype="bfloat16"))
+    expected = compute_expected_sum(model)
+    actual = compute_clipped_sum(RowClipper(model), model)
+    assert (actual - expected).norm() < 0.05 * expected.norm()
+
+
+def test_one_note_changes_the_sum_by_the_clipping_norm():
+    model = create_model()
+    clipper = RowClipper(model)
+    clipped_sum = compute_clipped_sum(clipper, model)
+    for index in range(len(TEXTS)):
+        neighbor = compute_clipped_sum(clipper, model, TEXTS[:index] + TEXTS[index + 1 :])
+        assert (clipped_sum - neighbor).norm() == pytest.approx(CLIPPING_NORM, rel=1e-4)
+
+
+def test_note_without_labels_contributes_nothing(tmp_path):
+    model = create_model(create_spec(tmp_path, "gpt2"))
+    clipper = RowClipper(model)
+    assert not compute_clipped_sum(clipper, model, [""]).any()
+    expected = compute_clipped_sum(clipper, model)
+    torch.testing.assert_close(compute_clipped_sum(clipper, model, ["", *TEXTS]), expected)
+
+
+def test_non_finite_gradients_contribute_nothing():
+    model = create_model()
+    clipper = RowClipper(model)
+    model.flat_weights.fill_(float("nan"))
+    assert not compute_clipped_sum(clipper, model).any()

@@ -1,0 +1,262 @@
+"""A private step's sample, noise, shapes and release time."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+import scipy.stats
+import torch
+from opacus.accountants.analysis import rdp
+
+from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, StorageError
+from parallax_walk.notes.corpus import Corpus
+from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.training.batches import create_batch
+from parallax_walk.training.privacy import sampling, step
+from parallax_walk.training.privacy.clipping import RowClipper
+from parallax_walk.training.privacy.layout import (
+    Layout,
+    LengthHistogram,
+    Shape,
+    StepPlan,
+    compute_overflow_ratio,
+    list_widths,
+    plan_layout,
+)
+from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
+from parallax_walk.training.privacy.step import PrivateSteps
+from tests.training.test_clipping import create_model, create_spec
+
+# Secret randomness cannot be seeded, so each statistical check fails with at most this probability.
+SIGNIFICANCE = 1e-9
+CPU = torch.device("cpu")
+PLAN = StepPlan(sample_rate=0.05, noise_multiplier=0.8, sequence_length=32, renyi_order=5)
+LONG_NOTE = "a long note " * 100_000
+
+
+class VirtualClock:
+    def __init__(self):
+        self.time = 0.0
+
+    def monotonic(self):
+        return self.time
+
+    def wait_until(self, deadline):
+        self.time = max(self.time, deadline)
+
+
+class ListCorpus(Corpus):
+    """Reading takes virtual time in proportion to the note's length. None is a corrupt note."""
+
+    def __init__(self, notes, clock=None, notes_per_unit=1):
+        self.notes, self.notes_per_unit, self.read_indices = notes, notes_per_unit, []
+        self.clock = clock or VirtualClock()
+
+    def count_notes(self, split):
+        return len(self.notes) if split == "training" else 0
+
+    def count_units(self, split):
+        return self.count_notes(split) // self.notes_per_unit
+
+    def get_note_indices(self, split, unit_index):
+        return range(unit_index * self.notes_per_unit, (unit_index + 1) * self.notes_per_unit)
+
+    def read_note(self, split, index):
+        self.read_indices.append(index)
+        if self.notes[index] is None:
+            raise StorageError("the note is corrupt")
+        self.clock.time += 5e-5 + 1e-8 * len(self.notes[index])
+        return self.notes[index]
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = VirtualClock()
+    for module in (sampling, step):
+        monkeypatch.setattr(module, "time", clock)
+    return clock
+
+
+def create_steps(corpus, model=None, charge_survey=lambda *_: None, **options):
+    notes, wait_until = NoteDataset(corpus), corpus.clock.wait_until
+    return PrivateSteps(
+        model or create_model(), notes, charge_survey, wait_until=wait_until, **options
+    )
+
+
+def test_noise_is_standard_normal_and_independent_of_the_torch_seed():
+    samples = []
+    for _ in range(2):
+        torch.manual_seed(0)
+        samples.append(sample_gaussian_noise(100_000, CPU).numpy())
+    assert scipy.stats.kstest(samples[0], "norm").pvalue > SIGNIFICANCE
+    assert scipy.stats.pearsonr(*samples).pvalue > SIGNIFICANCE
+
+
+def test_every_note_is_sampled_at_the_sample_rate():
+    samples = [sample_poisson_indices(5, 0.2) for _ in range(10_000)]
+    for index in range(5):
+        count = sum(index in sample for sample in samples)
+        assert scipy.stats.binomtest(count, len(samples), 0.2).pvalue > SIGNIFICANCE
+    assert scipy.stats.binomtest(samples.count([]), len(samples), 0.8**5).pvalue > SIGNIFICANCE
+    assert sample_poisson_indices(3, 1.0) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("hides_timing", [True, False])
+def test_empty_sample_gives_noise_of_the_planned_size(hides_timing):
+    steps = create_steps(ListCorpus(["cough"] * 9), hides_timing=hides_timing)
+    noise = steps.compute_noisy_sum(PLAN._replace(sample_rate=1e-12), np.array([0, 5, 9]))
+    assert noise.shape == (3 * 256,)
+    assert scipy.stats.kstest(noise / PLAN.noise_multiplier, "norm").pvalue > SIGNIFICANCE
+
+
+@pytest.mark.parametrize("hides_timing", [True, False])
+def test_patient_with_many_notes_contributes_one_clipped_gradient(hides_timing):
+    model, texts = create_model(), ["cough", "no acute findings", "ok"]
+    corpus = ListCorpus([text for text in texts for _ in range(64)], notes_per_unit=64)
+    steps = create_steps(corpus, model, hides_timing=hides_timing)
+    actual = steps.compute_noisy_sum(PLAN._replace(sample_rate=1, noise_multiplier=1e-7))
+    expected = RowClipper(model).compute_clipped_sum([create_batch(model, texts, 32, 0)])
+    torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)
+    assert len({index % 64 for index in corpus.read_indices}) > 1 or not hides_timing
+
+
+def test_shapes_and_release_time_are_the_same_for_every_sample(clock):
+    corpus = ListCorpus([LONG_NOTE, None, *(("x" * (index % 9)) for index in range(98))], clock)
+    model = create_model()
+    steps, plan = create_steps(corpus, model), PLAN._replace(sample_rate=0.2)
+    steps.compute_noisy_sum(plan)
+    shapes, observations, long_note_reads = [], set(), set()
+    model.module.get_input_embeddings().register_forward_pre_hook(
+        lambda _, inputs: shapes.append(inputs[0].shape)
+    )
+    for _ in range(96):
+        shapes.clear()
+        corpus.read_indices.clear()
+        start = clock.time
+        steps.compute_noisy_sum(plan, np.array([90]))
+        observations.add((round(clock.time - start, 9), *shapes))
+        long_note_reads.add(0 in corpus.read_indices)
+    assert long_note_reads == {False, True}
+    assert len(observations) == 1
+
+
+def test_slow_store_doubles_the_reserved_time(clock):
+    steps = create_steps(ListCorpus([LONG_NOTE] * 10, clock))
+    durations = []
+    for _ in range(2):
+        steps.compute_noisy_sum(PLAN._replace(sample_rate=1))
+        durations.append(clock.time - sum(durations))
+    assert durations[1] == pytest.approx(8 * (0.02 + 10 * 1e-4))
+
+
+def test_mixture_of_experts_is_released_at_a_time_that_padding_sets(clock, tmp_path):
+    model = create_model(create_spec(tmp_path, "qwen2_moe"))
+    steps = create_steps(ListCorpus(["!", "cough", "pain"] * 30, clock), model)
+    steps.compute_noisy_sum(PLAN)
+
+    def advance_clock(_, inputs):
+        is_slow = inputs[0] == model.tokenizer.encode_text("!")[0]
+        clock.time += inputs[0].numel() + is_slow.sum().item()
+
+    model.module.get_input_embeddings().register_forward_pre_hook(advance_clock)
+    durations = set()
+    for _ in range(5):
+        start = clock.time
+        steps.compute_noisy_sum(PLAN)
+        durations.add(round(clock.time - start, 6))
+    assert len(durations) == 1
+
+
+def test_prepared_sample_and_noise_are_used_once():
+    corpus = ListCorpus(["cough"] * 5)
+    steps, plan = create_steps(corpus), PLAN._replace(sample_rate=1)
+    steps.prepare_step(plan)
+    corpus.read_indices.clear()
+    first = steps.compute_noisy_sum(plan)
+    assert corpus.read_indices == []
+    second = steps.compute_noisy_sum(plan)
+    assert corpus.read_indices == [0, 1, 2, 3, 4]
+    assert (first - second).std() > plan.noise_multiplier
+
+
+def test_survey_is_charged_before_a_note_is_read():
+    def refuse_charge(sample_rate, noise_multiplier):
+        step_cost, survey_cost = (
+            rdp.compute_rdp(q=rate, noise_multiplier=noise, steps=1, orders=2.0)
+            for rate, noise in (PLAN[:2], (sample_rate, noise_multiplier))
+        )
+        assert survey_cost == pytest.approx(step_cost)
+        raise PrivacyBudgetError("spent")
+
+    corpus = ListCorpus(["cough"] * 100)
+    with pytest.raises(PrivacyBudgetError):
+        create_steps(corpus, charge_survey=refuse_charge).prepare_step(PLAN)
+    assert corpus.read_indices == []
+
+
+def test_survey_reports_an_unreadable_store():
+    with pytest.raises(ConfigurationError, match="cannot be read"):
+        create_steps(ListCorpus([None] * 5000)).prepare_step(PLAN)
+
+
+def test_overflow_gives_no_gradient(monkeypatch):
+    monkeypatch.setattr(step, "plan_layout", lambda *_: Layout((Shape(2, 32),), 2.0))
+    steps = create_steps(ListCorpus(["cough"] * 3))
+    assert (
+        steps.compute_noisy_sum(PLAN._replace(sample_rate=1, noise_multiplier=1e-7)).norm() < 1e-3
+    )
+
+
+def test_one_unit_raises_the_overflow_probability_by_at_most_the_ratio():
+    layout = Layout((Shape(1, 32), Shape(2, 16), Shape(2, 8)), overflow_ratio=3.0)
+    widths, lengths = [32, 16, 16, 8, 8], (32, 17, 16, 9, 8, 0)
+    for count in range(7):
+        for sample in itertools.combinations_with_replacement(lengths, count):
+            probability = layout.compute_overflow_probability(sample)
+            is_fitting = count <= 5 and all(map(int.__le__, sample, widths))
+            assert (probability < 1) == is_fitting
+            for length in lengths:
+                ratio = layout.compute_overflow_probability([*sample, length]) / probability
+                assert 1 <= ratio <= 3 + 1e-9
+
+
+@pytest.mark.parametrize(
+    ("rate", "noise", "order"), [(0.01, 0.8, 5.5), (1e-4, 0.5, 4), (0.2, 4, 5), (0.05, 6, 24)]
+)
+def test_overflow_adds_no_renyi_divergence(rate, noise, order):
+    """Integrate the densities of a step whose overflow is public, with and without a unit."""
+    ratio = compute_overflow_ratio(StepPlan(rate, noise, 32, order))
+    limit = rdp.compute_rdp(q=rate, noise_multiplier=noise, steps=1, orders=float(order))
+    values, spacing = np.linspace(-14 * noise, 14 * noise + order, 20_001, retstep=True)
+
+    def compute_masses(mean, overflow_probability):
+        masses = scipy.stats.norm.pdf(values, mean, noise) * spacing
+        return np.append((1 - overflow_probability) * masses, overflow_probability)
+
+    for probability, factor in itertools.product((1e-9, 0.01, 0.5, 1), (1, ratio**0.5, ratio)):
+        absent = compute_masses(0, probability / factor * (1 - 1e-12))
+        present = (1 - rate) * absent + rate * compute_masses(1, probability)
+        for first, second in ((present, absent), (absent, present)):
+            moment = (second * (first / second) ** order).sum()
+            assert math.log(moment) / (order - 1) <= limit * (1 + 1e-5)
+
+
+@pytest.mark.parametrize("distribution", ["short", "uniform", "long"])
+def test_most_of_the_compute_goes_to_notes(distribution):
+    generator, plan = np.random.default_rng(0), StepPlan(256 / 20_000, 0.8, 256, 5)
+    lengths = {
+        "short": generator.lognormal(3.75, 0.5, 20_000).clip(1, 256).astype(int),
+        "uniform": generator.integers(10, 257, 20_000),
+        "long": np.full(20_000, 256),
+    }[distribution]
+    widths = list_widths(256)
+    shares = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths)) / len(lengths)
+    rate, noise = sampling.plan_survey(plan)
+    layout = plan_layout(plan, 20_000, LengthHistogram(shares, noise / 2048, rate), 768)
+    samples = [lengths[generator.random(20_000) < plan.sample_rate] for _ in range(300)]
+    useful = [
+        sample.sum() * (1 - layout.compute_overflow_probability(sample)) for sample in samples
+    ]
+    assert np.mean(useful) > 0.55 * layout.token_count
