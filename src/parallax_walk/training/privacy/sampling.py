@@ -12,6 +12,7 @@ import torch
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.tokenizer import Tokenizer
+from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.layout import (
@@ -45,9 +46,11 @@ class UnitSampler:
         notes: NoteDataset,
         sequence_length: int,
         wait_until: Callable[[float], None],
+        split: Split = "training",
     ) -> None:
         self._tokenizer = tokenizer
         self._notes = notes
+        self._split = split
         self._sequence_length = sequence_length
         self._wait_until = wait_until
         # Random letters have more tokens than prose, and miss the tokenizer's cache.
@@ -67,7 +70,7 @@ class UnitSampler:
 
     def sample_batches(self, sample_rate: float, layout: Layout) -> list[Batch]:
         """Return one batch per shape of `layout`. After an overflow, they have no labels."""
-        with self._reserve_time(layout.row_count):
+        with self.reserve_time(layout.row_count):
             indices = sample_poisson_indices(self._notes.training_unit_count, sample_rate)
             # One unit beyond `row_count` already makes the overflow certain.
             rows = self.read_rows(indices[: layout.row_count + 1])
@@ -90,7 +93,7 @@ class UnitSampler:
         expected_count = sample_rate * unit_count
         widths = [0, *list_widths(self._sequence_length)]
         self._time_factor = 1
-        with self._reserve_time(min(unit_count, expected_count + 8 * math.sqrt(expected_count))):
+        with self.reserve_time(min(unit_count, expected_count + 8 * math.sqrt(expected_count))):
             indices = sample_poisson_indices(unit_count, sample_rate)
             lengths = [len(self._read_row(index).labels) for index in indices]
             counts = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths))
@@ -109,7 +112,7 @@ class UnitSampler:
 
     def _read_row(self, unit_index: int) -> Row:
         try:
-            [note] = self._notes.read_unit_notes("training", unit_index, 1, SECRET_RANDOM)
+            [note] = self._notes.read_unit_notes(self._split, unit_index, 1, SECRET_RANDOM)
             position = SECRET_RANDOM.getrandbits(62)
             return encode_note(
                 self._tokenizer, note, self._sequence_length, position, _CHARACTERS_PER_TOKEN
@@ -119,7 +122,7 @@ class UnitSampler:
             return Row([], [])
 
     @contextlib.contextmanager
-    def _reserve_time(self, unit_count: float) -> Iterator[None]:
+    def reserve_time(self, unit_count: float) -> Iterator[None]:
         """End the block at a time that covers `unit_count` units of the greatest length.
 
         If the machine is slower than that, the time doubles until the next survey.
