@@ -11,6 +11,8 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError
+from parallax_walk.evaluation.types import EvaluationTask
+from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.store import Store
 from parallax_walk.training.update import TrainedUpdate
 
@@ -61,6 +63,18 @@ class Trainer(Protocol):
         callback: Callable[[TrainedUpdate | ParallaxError], None],
     ) -> None:
         """Train one visit from `weights`, cancelling any visit that is still running."""
+
+
+class Evaluator(Protocol):
+    def start_evaluation(
+        self,
+        manifest: Manifest,
+        task: EvaluationTask,
+        callback: Callable[[Measurement | ParallaxError], None],
+    ) -> None:
+        """Measure a version, cancelling any evaluation that is still running."""
+
+    def cancel_evaluation(self) -> None: ...
 
 
 class Host(Protocol):

@@ -13,6 +13,7 @@ import msgspec
 from blake3 import blake3
 
 from parallax_walk.protocol import record_format_1
+from parallax_walk.protocol.versions import Review, Version
 
 RECORD_FORMAT_VERSION = 2
 # A proposal repeats every uncommitted record, so most received records were decoded before.
@@ -55,15 +56,6 @@ class Voter(NamedTuple):
 
 
 Committee = tuple[Voter, ...]
-
-
-class Version(NamedTuple):
-    """The weights at `step`, selected for publication at `walk_time_ms`."""
-
-    step: int
-    weights_hash: bytes
-    walk_time_ms: int
-    held_out_loss: float | None = None
 
 
 class Visit(msgspec.Struct, frozen=True, array_like=True):
@@ -118,6 +110,7 @@ class Payload(msgspec.Struct, frozen=True, array_like=True):
     term_start_slot: int = 0
     # Links between the author and the next holder.
     hop_count: int = 0
+    review: Review = Review()
 
 
 if TYPE_CHECKING:

@@ -16,8 +16,10 @@ from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.evaluation.types import MeasurementRequest
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.records import Visit
+from parallax_walk.protocol.versions import Measurement
 
 Role = Literal["trainer", "inference"]
 
@@ -105,6 +107,18 @@ class Generated(Message, frozen=True):
     chunks: list[tuple[int, GenerationChunk]]
 
 
+class Measure(Message, frozen=True):
+    request_id: int
+    request: MeasurementRequest
+
+
+class Measured(Message, frozen=True):
+    """`measurement` is None in the messages that only show progress."""
+
+    request_id: int
+    measurement: Measurement | None
+
+
 class Cancel(Message, frozen=True):
     request_id: int = 0
 
@@ -129,6 +143,8 @@ _decoder = msgspec.msgpack.Decoder(
     | VersionLoaded
     | Generate
     | Generated
+    | Measure
+    | Measured
     | Cancel
     | Failed
 )

@@ -1,0 +1,1 @@
+"""Measuring a staged version before it is published."""
