@@ -64,7 +64,7 @@ class Checker:
         self.saved: dict[bytes, Record] = {}
         self.max_gap_updates = 0
         self._is_sweep = manifest.walk.policy == "sweep"
-        self._plans: list[RecoveryPlan] = []
+        self.plans: list[RecoveryPlan] = []
         self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
@@ -149,14 +149,14 @@ class Checker:
     def is_abandoned(self, version: Version) -> bool:
         """Return whether a recovery that announced a possible loss has dropped `version`."""
         return version not in self.history.newest.published and any(
-            plan.may_have_lost_saved_updates for plan in self._plans
+            plan.may_have_lost_saved_updates for plan in self.plans
         )
 
     def check_recovery(self, plan: RecoveryPlan) -> bool:
         """Start the generation of `plan`, and return whether it loses a saved update."""
         previous = self.history.newest
         lineage = self.history.start_generation(plan.entry.record)
-        self._plans.append(plan)
+        self.plans.append(plan)
         self._wait_start_steps = [plan.entry.record.step] * len(self._wait_start_steps)
         lost = [
             record
@@ -208,7 +208,7 @@ class Checker:
             raise ViolationError(f"P2: slot {slot} was saved twice")
         self.saved[record.hash] = record
         if not self.history.newest.has_retained(record):
-            later = [p for p in self._plans if p.entry.record.generation > record.generation]
+            later = [p for p in self.plans if p.entry.record.generation > record.generation]
             self._check_loss_was_announced(record, later)
 
     def _check_waits(self, record: Record) -> None:

@@ -1,0 +1,72 @@
+"""A simulation without drawn faults, with the steps that scripted cases are written in."""
+
+from itertools import combinations
+
+from msgspec.structs import replace
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.reporting import get_node_status
+from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
+from parallax_walk.testbed.simulator.authority import SimulatedAuthority
+from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+
+class ScriptedSimulation(Simulation):
+    """Every site is a neighbor of every other, unless `link_offsets` gives the index distances."""
+
+    def __init__(self, site_count, seed=0, link_offsets=None, region_count=4, **options):
+        sites = tuple(
+            ScenarioSite(f"s{index:03}", f"r{index % region_count}", note_count=1000)
+            for index in range(site_count)
+        )
+        links = tuple(
+            ScenarioLink(sites[a].id, sites[b].id, rtt_ms=10)
+            for a, b in combinations(range(site_count), 2)
+            if link_offsets is None or min(b - a, site_count + a - b) in link_offsets
+        )
+        scenario = Scenario(
+            duration_s=1.0,
+            adapter_mb=1.0,
+            train_ms=400.0,
+            sites=sites,
+            links=links,
+            readers=Readers(count=4, requests_per_s=4),
+        )
+        schedule = Schedule(seed, scenario, WalkSettings(publish_interval_s=1.0))
+        super().__init__(replace(schedule, **options))
+        self.authority = SimulatedAuthority(self)
+        self.sites = list(range(site_count))
+        self.start()
+        self.wait_for_saves(5)
+
+    def list_acceptors(self):
+        return [voter.site for voter in self.checker.chosen[-1].child_acceptors]
+
+    def list_others(self, sites):
+        return [site for site in self.sites if site not in sites]
+
+    def get_status(self, site):
+        return get_node_status(self.hosts[site].engine)
+
+    def wait_for_saves(self, count, timeout_s=60):
+        expected_count = len(self.checker.saved) + count
+        assert self.loop.run_until(lambda: len(self.checker.saved) >= expected_count, timeout_s)
+
+    def stop_sites(self, sites):
+        for site in sites:
+            self.stop_site(site, is_silent=False)
+
+    def start_sites(self, sites):
+        for site in sites:
+            self.start_site(site)
+
+    def set_isolated(self, sites, is_isolated):
+        outbound = self.links.list_crossing(sites)
+        self.links.set_cut(outbound + [endpoint.peer for endpoint in outbound], is_isolated)
+
+    def run_recover(self):
+        """Return the plan that the authority signed."""
+        self.authority.start_recovery()
+        assert self.loop.run_until(lambda: not self.authority.is_recovering, 60)
+        return self.checker.plans[-1]

@@ -1,0 +1,59 @@
+"""Ledger copies pass rows that no disk holds, and drop the rows that a recovery abandoned."""
+
+from parallax_walk.protocol.records import Kind, LedgerRow
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def list_stored_records(simulation, site):
+    return [row.record for row in simulation.machines[site].disk.read_rows(1, 10_000)]
+
+
+def test_row_that_no_running_site_holds_delays_no_other_and_spreads_when_it_returns():
+    simulation = ScriptedSimulation(10, link_offsets=(1, 3))
+    simulation.loop.run_for(12)
+    simulation.stop_sites(simulation.sites)
+    for machine in simulation.machines[1:]:
+        machine.disk.delete_row(3)
+    simulation.machines[9].disk = simulation.create_disk()
+    simulation.start_sites(simulation.sites)
+    simulation.machines[0].disk.rows.pop(3)
+    last_slot = simulation.checker.chosen[-1].slot
+    simulation.loop.run_for(15)
+    assert simulation.machines[9].disk.find_ledger_gaps(range(1, last_slot)) == [range(3, 4)]
+    simulation.loop.run_for(25)
+    assert all(machine.disk.ledger_end > last_slot for machine in simulation.machines)
+
+    simulation.machines[0].disk.rows[3] = LedgerRow(simulation.checker.chosen[3], None)
+    assert simulation.loop.run_until(lambda: all(3 in m.disk.rows for m in simulation.machines), 20)
+
+
+def test_abandoned_rows_are_removed_after_a_failed_write():
+    simulation = ScriptedSimulation(10)
+    simulation.stop_sites([9])
+    plan = simulation.run_recover()
+    simulation.wait_for_saves(3)
+    slot, disk = plan.entry.record.slot, simulation.machines[9].disk
+    parent = simulation.checker.chosen[slot - 3]
+    # A branch that starts below the recovery record and ends far beyond the walk.
+    for _ in range(500):
+        parent = parent.replace_fields(
+            slot=parent.slot + 1, parent_hash=parent.hash, kind=Kind.SKIP
+        )
+        disk.rows[parent.slot] = LedgerRow(parent, None)
+    truncate_ledger, attempts = disk.truncate_ledger, []
+
+    def fail_once(*arguments):
+        disk.is_full = not attempts
+        attempts.append(arguments)
+        try:
+            return truncate_ledger(*arguments)
+        finally:
+            disk.is_full = False
+
+    disk.truncate_ledger = fail_once
+    simulation.start_sites([9])
+    simulation.loop.run_for(25)
+    records = list_stored_records(simulation, 9)
+    assert len(attempts) == 2
+    assert all(record in simulation.checker.history.newest for record in records)
+    assert records[: slot + 3] == simulation.checker.chosen[1 : slot + 4]
