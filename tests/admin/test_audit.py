@@ -124,7 +124,7 @@ def test_recovery_may_adopt_an_uncertified_term_change(ledger):
 def test_command_audits_an_open_state_directory_and_finds_corruption(ledger):
     state_directory = ledger.directory / "sites/s0/state"
     with closing(StateDirectory(state_directory)) as store:
-        values = {get_manifest_key(1): ledger.authority.read_signed_manifest()}
+        values = {get_manifest_key(1, b""): ledger.authority.read_signed_manifest()}
         store.write_batch(values, ledger.rows)
         assert run_command("audit", state_directory)["verified_row_count"] == 8
     with closing(sqlite3.connect(state_directory / "state.db")) as database, database:

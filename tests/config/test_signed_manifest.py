@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from parallax_walk.admin import changes
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.manifest import Link
-from parallax_walk.config.signed_manifest import check_successor, sign_manifest
+from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.config.signed_manifest import sign_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry
 from tests.admin.consortia import create_consortium
@@ -72,7 +73,8 @@ def test_successor_keeps_everything_that_nodes_rely_on(authority):
         "model": replace(new, model=replace(old.model, seed=1)),
         "generation 0": replace(new, generation=0),
         "fewer": replace(new, sites=old.sites[:-1]),
-        "index 0": replace(new, sites=old.sites[::-1]),
+        "index 0": replace(new, sites=(*old.sites[1::-1], *old.sites[2:])),
+        "key of s0": replace(new, sites=old.sites[::-1]),
         "public key": changes.update_site(new, "s0", public_keys=(bytes(32),)),
         "removed site": replace(new, sites=first.sites),
         "revocation": replace(new, revoked_certificate_serials=()),

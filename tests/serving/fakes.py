@@ -70,8 +70,8 @@ class FakeBackend:
     def get_manifest(self):
         return self.manifest
 
-    def get_signed_manifest(self):
-        return self.signed_manifest
+    def list_signed_manifests(self):
+        return [self.signed_manifest]
 
     def get_status(self):
         site_ids = [site.site_id for site in self.manifest.sites]

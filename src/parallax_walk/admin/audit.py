@@ -6,7 +6,8 @@ from pathlib import Path
 import msgspec
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.signed_manifest import check_successor, verify_manifest
+from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError, CorruptDataError, InvalidMessageError
 from parallax_walk.protocol.records import Kind, LedgerRow, Record
 from parallax_walk.protocol.verification import check_child, verify_certificate

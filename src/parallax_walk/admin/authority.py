@@ -7,6 +7,7 @@ issued/SITE_ID/SERIAL.crt        every issued certificate
 certificates/SITE_ID.crt         a copy of the site's newest one, to hand to the site
 """
 
+from collections.abc import Sequence
 from datetime import timedelta
 from functools import cached_property
 from pathlib import Path
@@ -24,7 +25,8 @@ from parallax_walk.config.keys import (
     load_private_key,
 )
 from parallax_walk.config.manifest import Manifest, Site
-from parallax_walk.config.signed_manifest import check_successor, sign_manifest, verify_manifest
+from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.config.signed_manifest import sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
 
 
@@ -87,12 +89,29 @@ class Authority:
         self.check_genesis_unsigned()
         self._store_manifest(manifest.serial, sign_manifest(manifest, self.ca_key))
 
-    def sign_successor(self, changed: Manifest) -> Manifest:
-        """Sign `changed`, an edited copy of the newest manifest, with the next serial."""
-        successor = msgspec.structs.replace(changed, serial=changed.serial + 1)
-        check_successor(self.load_manifest(), successor)
-        self._store_manifest(successor.serial, sign_manifest(successor, self.ca_key))
-        return successor
+    def sign_successor(self, changed: Manifest, rivals: Sequence[Manifest] = ()) -> Manifest:
+        """Sign `changed`, an edited copy of the newest manifest, with the next serial.
+
+        The result also replaces `rivals`, which other copies of the authority signed.
+        """
+        newest = self.load_manifest()
+        parents = [changed, *rivals]
+        if not newest.ancestors:
+            archived = [path.read_bytes() for path in self._list_manifest_files()]
+            parents += map(self.verify_manifest, archived)
+        ancestors = {item for parent in parents for item in (*parent.ancestors, parent.identifier)}
+        serial = max(parent.serial for parent in (changed, *rivals)) + 1
+        successor = msgspec.structs.replace(
+            changed, serial=serial, ancestors=tuple(sorted(ancestors))
+        )
+        if changed.identifier not in [item.identifier for item in (newest, *rivals)]:
+            raise ConfigurationError(
+                f"serial {newest.serial} was signed during this change; run the command again"
+            )
+        for parent in (newest, *rivals):
+            check_successor(parent, successor)
+        self._store_manifest(serial, sign_manifest(successor, self.ca_key))
+        return self.load_manifest()
 
     def create_certificate(
         self,

@@ -3,7 +3,8 @@
 import msgspec
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.signed_manifest import check_successor, decode_unverified_manifest
+from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import get_quorum_size

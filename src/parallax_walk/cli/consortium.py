@@ -22,7 +22,9 @@ from parallax_walk.cli.api_options import (
     UrlOption,
     create_client,
 )
+from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
+from parallax_walk.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from parallax_walk.admin.topology import TopologyReport
@@ -201,6 +203,9 @@ def push_manifest(
     with create_client(urls, api_key, ca_file) as client:
         manifest = distribution.push_manifest(client, signed, force)
         coverage = distribution.wait_for_coverage(client, manifest, timeout_s)
+        status = client.get_status()
+    if status.has_manifest_conflict:
+        raise ConfigurationError(status.pause_reason)
     lines = [
         f"{coverage.updated_count} of {coverage.member_count} members have stored manifest "
         f"{coverage.serial}."
@@ -223,7 +228,7 @@ def _format_topology(report: "TopologyReport") -> list[str]:
 
 
 consortium_app = typer.Typer(
-    help="Sign and push the consortium's manifest. Only push and rollback contact a node.",
+    help="Sign and push the manifest. Only push, rollback and reconcile contact a node.",
     no_args_is_help=True,
 )
 consortium_app.command("topology")(check_topology)
@@ -241,4 +246,5 @@ consortium_app.command("set")(changes.set_settings)
 consortium_app.command("pause")(changes.pause_walk)
 consortium_app.command("resume")(changes.resume_walk)
 consortium_app.command("rollback")(changes.order_rollback)
+consortium_app.command("reconcile")(reconcile_manifests)
 consortium_app.command("sign-recovery")(sign_recovery)

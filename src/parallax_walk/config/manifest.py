@@ -1,6 +1,6 @@
 """The manifest: the consortium's members, links and settings, signed by its authority."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -58,8 +58,16 @@ class Rollback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: Version
 
 
+class ManifestIdentifier(NamedTuple):
+    serial: int
+    digest: bytes
+
+    def __str__(self) -> str:
+        return f"{self.serial} ({self.digest.hex()[:8]})"
+
+
 class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A manifest with a higher `serial` and the same `genesis` replaces this one.
+    """A manifest that lists this one among its `ancestors` replaces it.
 
     Nodes take no part in a recovery generation below `generation`. `recovery` is the first
     record of the newest generation that has been started.
@@ -78,3 +86,11 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     generation: int = 0
     recovery: Entry | None = None
     format_version: int = MANIFEST_FORMAT_VERSION
+    # Every earlier manifest, oldest first.
+    ancestors: tuple[ManifestIdentifier, ...] = ()
+    # The hash of the signed text, set by decoding. It is empty within that text.
+    digest: bytes = b""
+
+    @property
+    def identifier(self) -> ManifestIdentifier:
+        return ManifestIdentifier(self.serial, self.digest)

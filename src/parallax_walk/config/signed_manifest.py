@@ -8,6 +8,7 @@ when a later release adds fields with defaults.
 import codecs
 
 import msgspec
+from blake3 import blake3
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -21,6 +22,7 @@ from parallax_walk.protocol.record_format_1 import wrap_records
 MAX_SIGNED_MANIFEST_BYTES = 16 * 2**20
 
 _SIGNATURE_CONTEXT = b"parallax-walk manifest\n"
+_DIGEST_SIZE = 16
 
 
 class _Envelope(msgspec.Struct, frozen=True):
@@ -32,7 +34,7 @@ class _Envelope(msgspec.Struct, frozen=True):
 def sign_manifest(manifest: Manifest, ca_key: Ed25519PrivateKey) -> bytes:
     """Return the contents of `manifest.json`. An invalid manifest raises ConfigurationError."""
     validate_manifest(manifest)
-    body = msgspec.json.encode(manifest)
+    body = msgspec.json.encode(msgspec.structs.replace(manifest, digest=b""))
     _decode_manifest(body)
     signature = ca_key.sign(_SIGNATURE_CONTEXT + body)
     envelope = _Envelope(manifest.format_version, signature, msgspec.Raw(body))
@@ -57,48 +59,6 @@ def verify_manifest(signed: bytes, ca_certificate_pem: bytes) -> Manifest:
 def decode_unverified_manifest(signed: bytes) -> Manifest:
     """Decode without checking the signature, for tools that leave that check to a node."""
     return _decode_manifest(_decode_envelope(signed)[1])
-
-
-def check_successor(old: Manifest, new: Manifest) -> None:
-    """Raise ConfigurationError unless `new` may replace `old`. Serials may be skipped."""
-    if new.genesis != old.genesis:
-        raise ConfigurationError("the manifest has another genesis record")
-    if new.model != old.model:
-        raise ConfigurationError("the manifest changes the model, which is fixed at genesis")
-    if new.serial <= old.serial:
-        raise ConfigurationError(
-            f"manifest serial {new.serial} is not above the current serial {old.serial}"
-        )
-    if new.generation < old.generation:
-        raise ConfigurationError(
-            f"manifest generation {new.generation} is below the current generation {old.generation}"
-        )
-    if len(new.sites) < len(old.sites):
-        raise ConfigurationError(
-            f"the manifest lists {len(new.sites)} sites, fewer than the current {len(old.sites)}"
-        )
-    for index, (old_site, new_site) in enumerate(zip(old.sites, new.sites, strict=False)):
-        if new_site.site_id != old_site.site_id:
-            raise ConfigurationError(
-                f"site index {index} changes from {old_site.site_id} to {new_site.site_id}"
-            )
-        if new_site.public_keys[: len(old_site.public_keys)] != old_site.public_keys:
-            raise ConfigurationError(f"the manifest drops a public key of {old_site.site_id}")
-        if old_site.removed and not new_site.removed:
-            raise ConfigurationError(f"the manifest restores the removed site {old_site.site_id}")
-    if dropped := set(old.revoked_certificate_serials) - set(new.revoked_certificate_serials):
-        raise ConfigurationError(f"the manifest drops the revocation of certificate {min(dropped)}")
-    if (
-        old.recovery is not None
-        and new.recovery != old.recovery
-        and (
-            new.recovery is None or new.recovery.record.generation <= old.recovery.record.generation
-        )
-    ):
-        raise ConfigurationError(
-            f"the manifest replaces the recovery record of generation "
-            f"{old.recovery.record.generation} without starting a later generation"
-        )
 
 
 def _decode_envelope(signed: bytes) -> tuple[bytes, bytes]:
@@ -126,6 +86,7 @@ def _decode_manifest(body: bytes) -> Manifest:
         for name in fields.keys() & {"genesis", "recovery"}:
             value = wrap_records(msgspec.json.decode(fields[name]))
             fields[name] = msgspec.Raw(msgspec.json.encode(value))
+        fields["digest"] = msgspec.Raw(msgspec.json.encode(blake3(body).digest(_DIGEST_SIZE)))
         return msgspec.json.decode(msgspec.json.encode(fields), type=Manifest)
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"the manifest is invalid for this release: {error}") from None

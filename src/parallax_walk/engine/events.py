@@ -54,6 +54,10 @@ class ManifestInstalled(Event, frozen=True):
     serial: int
 
 
+class ManifestConflictDetected(AlarmEvent, frozen=True):
+    cause: str
+
+
 class MessageRejected(WarningEvent, frozen=True):
     neighbor: int
     cause: str

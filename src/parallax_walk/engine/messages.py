@@ -2,6 +2,7 @@
 
 import msgspec
 
+from parallax_walk.config.manifest import ManifestIdentifier
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.acceptor import AcceptorState
@@ -20,7 +21,8 @@ class Advertisements(Message, frozen=True, tag=1):
 class NeighborStatus(Message, frozen=True, tag=2):
     committed: Chain
     is_caught_up: bool
-    manifest_serial: int
+    # The current manifest, followed by any that conflict with it.
+    manifests: tuple[ManifestIdentifier, ...]
     ledger_end: int
     version_steps: tuple[int, ...]
     topology_digest: int

@@ -43,6 +43,7 @@ def get_node_status(site: Site) -> NodeStatus:
         live_neighbors=_get_site_ids(context, live),
         down_neighbors=_get_site_ids(context, [item for item in configured if item not in live]),
         counters=dict(context.event_counts),
+        has_manifest_conflict=context.manifest_conflict is not None,
     )
 
 
@@ -82,6 +83,8 @@ def _explain_pause(site: Site) -> tuple[str | None, list[int]]:
     reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable"
     if context.site not in view.members:
         return "this site was removed from the consortium; stop its node", []
+    if context.manifest_conflict is not None:
+        return context.manifest_conflict, []
     if not site.replica.is_caught_up:
         return f"this site needs a caught-up neighbor or a majority of sites; {reach}", unreachable
     if manifest.generation > anchor.generation:

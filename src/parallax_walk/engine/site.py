@@ -5,8 +5,6 @@ and in a poll every component does whatever the current state allows. A periodic
 timeouts and retries.
 """
 
-from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.signed_manifest import check_successor
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
 from parallax_walk.engine.consensus.holder_role import HolderRole
@@ -21,16 +19,15 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.ledger.sync import LedgerSync
-from parallax_walk.engine.messages import Commit, ManifestUpdate, Propose
+from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
+from parallax_walk.engine.messages import Commit, Propose
 from parallax_walk.engine.routing.gossip import Gossip
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.errors import ConfigurationError, InvalidMessageError
-from parallax_walk.protocol.chain import create_root_chain
-from parallax_walk.storage.layout import MANIFEST_KEY, get_manifest_key
+from parallax_walk.errors import ConfigurationError
 
 BUSY_TICK_S, IDLE_TICK_S = 0.1, 1.0
 # A tick that is this late means that the process itself was suspended.
@@ -43,18 +40,18 @@ class Site:
     def __init__(
         self, host: Host, site_id: str, signed_manifest: bytes, retained_version_count: int = 4
     ) -> None:
-        manifest, self.signed_manifest = _load_newest_manifest(host, signed_manifest)
+        manifest, signed_manifest = load_newest_manifest(host, signed_manifest)
         site_ids = [site.site_id for site in manifest.sites]
         if site_id not in site_ids:
             raise ConfigurationError(f"site_id {site_id!r} is not in manifest {manifest.serial}")
         self._host = host
-        self._stored_manifest_serial = manifest.serial
         self._is_poll_requested = False
         self._tick_at = float("inf")
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.replica = replica = Replica(context)
         self.weights = weights = WeightStore(context)
         self.neighbors = neighbors = Neighbors()
+        self.manifests = ManifestKeeper(context, replica, neighbors, signed_manifest)
         self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
         self.reads = Reads(context, replica, self.publisher)
         self._surveys = Surveys(context, replica, weights)
@@ -62,12 +59,7 @@ class Site:
         self.recovery_planner = RecoveryPlanner(context, replica, self._surveys)
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
         self._gossip = Gossip(
-            context,
-            replica,
-            self.publisher,
-            neighbors,
-            self._link_state,
-            lambda: self.signed_manifest,
+            context, replica, self.publisher, neighbors, self._link_state, self.manifests
         )
         self._ledger_sync = LedgerSync(context, replica, neighbors)
         self._proposer = proposer = Proposer(context, replica)
@@ -77,7 +69,6 @@ class Site:
         self._receiver = receiver = ReceiverRole(context, replica, weights)
         self._holder = HolderRole(context, replica, weights, proposer, receiver, self.publisher)
         context.network.subscribe(Propose, self._receive_proposal)
-        context.network.subscribe(ManifestUpdate, self._receive_manifest)
 
     @property
     def storage_error(self) -> str | None:
@@ -96,7 +87,7 @@ class Site:
 
     def start(self) -> None:
         self.context.log_event(events.NodeStarted(slot=self.replica.anchor.slot))
-        self._store_manifest()
+        self.manifests.store_manifest()
         self.request_poll()
 
     def drain(self) -> None:
@@ -120,11 +111,7 @@ class Site:
             self._gossip.send_status([neighbor])
 
     def install_manifest(self, signed_manifest: bytes) -> None:
-        """Adopt and spread a newer manifest, or raise ConfigurationError."""
-        if signed_manifest != self.signed_manifest:
-            manifest = self._host.signer.verify_manifest(signed_manifest)
-            check_successor(self.context.manifest, manifest)
-            self._adopt_manifest(manifest, signed_manifest)
+        self.manifests.install_manifest(signed_manifest)
 
     def request_poll(self) -> None:
         if not self._is_poll_requested:
@@ -180,12 +167,10 @@ class Site:
     def _advertise(self) -> None:
         is_available = self.replica.is_caught_up and not self.context.is_draining
         is_durable = is_available and self.storage_error is None
-        if self.replica.is_value_stored(MANIFEST_KEY):
-            self._stored_manifest_serial = self.context.manifest.serial
         self._link_state.advertise(
             is_trainable=is_durable and self._host.trainer.is_ready(),
             is_durable=is_durable,
-            manifest_serial=self._stored_manifest_serial,
+            manifest_serial=self.manifests.get_stored_serial(),
         )
 
     def _get_pinned_hashes(self) -> list[bytes]:
@@ -206,49 +191,3 @@ class Site:
         if proposal is not None:
             self.weights.observe_proposal(origin, message, replica.latest.chain)
             self._acceptor.answer_proposal(origin, proposal, message.is_repeat)
-
-    def _receive_manifest(self, origin: int, message: ManifestUpdate) -> None:
-        if message.signed_manifest == self.signed_manifest:
-            return
-        try:
-            manifest = self._host.signer.verify_manifest(message.signed_manifest)
-            if manifest.serial > self.context.manifest.serial:
-                check_successor(self.context.manifest, manifest)
-                self._adopt_manifest(manifest, message.signed_manifest)
-        except ConfigurationError as error:
-            raise InvalidMessageError(str(error)) from error
-
-    def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
-        self.context.manifest, self.signed_manifest = manifest, signed_manifest
-        self.context.log_event(events.ManifestInstalled(serial=manifest.serial))
-        # Neighbors that the manifest removes get it before their links close.
-        self._gossip.offer_manifest_to_all()
-        self.context.network.apply_manifest(manifest)
-        self._host.apply_manifest(manifest)
-        self._store_manifest()
-        self.request_poll()
-
-    def _store_manifest(self) -> None:
-        manifest = self.context.manifest
-        self.replica.set_value(MANIFEST_KEY, self.signed_manifest)
-        self.replica.set_value(get_manifest_key(manifest.serial), self.signed_manifest)
-        if manifest.recovery is not None:
-            self.replica.commit(create_root_chain(manifest.recovery))
-        self.replica.call_when_stored(self.request_poll)
-
-
-def _load_newest_manifest(host: Host, configured: bytes) -> tuple[Manifest, bytes]:
-    manifest, stored = (
-        host.signer.verify_manifest(configured),
-        host.disk.store.read_value(MANIFEST_KEY),
-    )
-    if stored is None or stored == configured:
-        return manifest, configured
-    stored_manifest = host.signer.verify_manifest(stored)
-    if stored_manifest.genesis.hash != manifest.genesis.hash:
-        raise ConfigurationError(
-            f"the state directory belongs to another consortium, {stored_manifest.name!r}"
-        )
-    if manifest.serial > stored_manifest.serial:
-        return manifest, configured
-    return stored_manifest, stored

@@ -52,3 +52,4 @@ class NodeStatus(msgspec.Struct, frozen=True):
     down_neighbors: list[str]
     # Counters since this process started.
     counters: dict[str, int]
+    has_manifest_conflict: bool = False

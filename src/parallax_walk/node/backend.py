@@ -38,8 +38,8 @@ class SiteBackend:
     def get_manifest(self) -> Manifest:
         return self._site.context.manifest
 
-    def get_signed_manifest(self) -> bytes:
-        return self._site.signed_manifest
+    def list_signed_manifests(self) -> list[bytes]:
+        return [self._site.manifests.signed_manifest, *self._site.manifests.rivals]
 
     def get_status(self) -> NodeStatus:
         status = reporting.get_node_status(self._site)

@@ -62,8 +62,11 @@ class AdminRoutes:
         return build_json_response(items)
 
     async def get_manifest(self, request: web.Request) -> web.Response:
-        signed_manifest = self._backend.get_signed_manifest()
+        signed_manifest = self._backend.list_signed_manifests()[0]
         return web.Response(body=signed_manifest, content_type="application/octet-stream")
+
+    async def list_manifests(self, request: web.Request) -> web.Response:
+        return build_json_response(self._backend.list_signed_manifests())
 
     async def install_manifest(self, request: web.Request) -> web.Response:
         signed_manifest = await read_body(request, MAX_SIGNED_MANIFEST_BYTES)

@@ -12,7 +12,8 @@ from parallax_walk.protocol.records import Record, Version
 class NodeBackend(Protocol):
     def get_manifest(self) -> Manifest: ...
 
-    def get_signed_manifest(self) -> bytes: ...
+    def list_signed_manifests(self) -> list[bytes]:
+        """Return the current manifest, followed by any that conflict with it."""
 
     def get_status(self) -> NodeStatus: ...
 

@@ -158,6 +158,10 @@ class Client:
     def get_signed_manifest(self) -> bytes:
         return self._request_bytes("/admin/manifest")
 
+    def list_signed_manifests(self) -> list[bytes]:
+        """Return the node's manifest, followed by any that conflict with it."""
+        return self._get_json("/admin/manifests", list[bytes])
+
     def install_manifest(self, signed_manifest: bytes) -> None:
         self._request_bytes("/admin/manifest", signed_manifest)
 

@@ -107,6 +107,7 @@ class ApiServer:
             ("GET", "/admin/sites", "analyst", admin.list_sites),
             ("GET", "/admin/ledger", "operator", admin.read_ledger),
             ("GET", "/admin/manifest", "operator", admin.get_manifest),
+            ("GET", "/admin/manifests", "operator", admin.list_manifests),
             ("POST", "/admin/manifest", "operator", admin.install_manifest),
             ("GET", "/admin/recovery", "operator", admin.plan_recovery),
             ("GET", "/", "public", dashboard.get_page),

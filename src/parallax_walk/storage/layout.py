@@ -12,11 +12,12 @@ T = TypeVar("T")
 ACCEPTOR_KEY = "acceptor"
 VERSIONS_KEY = "versions"
 MANIFEST_KEY = "manifest"
+RIVAL_MANIFESTS_KEY = "rival_manifests"
 MANIFEST_HISTORY_PREFIX = "manifest/"
 
 
-def get_manifest_key(serial: int) -> str:
-    return f"{MANIFEST_HISTORY_PREFIX}{serial:012d}"
+def get_manifest_key(serial: int, digest: bytes) -> str:
+    return f"{MANIFEST_HISTORY_PREFIX}{serial:012d}-{digest.hex()}"
 
 
 def decode_stored(value: bytes, value_type: type[T]) -> T:

@@ -69,7 +69,8 @@ class Replica:
         """
         if not self.is_caught_up or self.anchor.generation < self._context.manifest.generation:
             return False
-        return self._context.topology.get_view().has_majority
+        has_majority = self._context.topology.get_view().has_majority
+        return has_majority and self._context.manifest_conflict is None
 
     @property
     def is_voting(self) -> bool:

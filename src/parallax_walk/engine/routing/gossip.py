@@ -1,11 +1,10 @@
 """Exchanging status with neighbors: certificates, manifests, and catching up after a start."""
 
-from collections.abc import Callable
-
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
+from parallax_walk.engine.manifests import ManifestKeeper
+from parallax_walk.engine.messages import NeighborStatus
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.publisher import Publisher
@@ -25,18 +24,17 @@ class Gossip:
         publisher: Publisher,
         neighbors: Neighbors,
         link_state: LinkState,
-        get_signed_manifest: Callable[[], bytes],
+        manifests: ManifestKeeper,
     ) -> None:
         self._context = context
         self._replica = replica
         self._publisher = publisher
         self._neighbors = neighbors
         self._link_state = link_state
-        self._get_signed_manifest = get_signed_manifest
+        self._manifests = manifests
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
-        self._manifest_sent_at: dict[int, float] = {}
         context.network.subscribe(NeighborStatus, self._receive_status)
 
     def send_status(self, neighbors: list[int]) -> None:
@@ -44,7 +42,7 @@ class Gossip:
         status = NeighborStatus(
             replica.committed,
             replica.is_caught_up,
-            self._context.manifest.serial,
+            self._manifests.identifiers,
             replica.ledger_end,
             tuple(version.step for version in self._publisher.versions),
             self._context.topology.digest,
@@ -64,7 +62,7 @@ class Gossip:
         urgent_state = (
             _get_milestones(anchor),
             replica.is_caught_up or anchor.slot,
-            context.manifest.serial,
+            self._manifests.identifiers,
             self._publisher.versions,
         )
         routine_state = (anchor.slot, replica.ledger_end)
@@ -105,7 +103,7 @@ class Gossip:
         return len(known) >= majority and all(item.boot_position <= position for item in known)
 
     def _receive_status(self, origin: int, status: NeighborStatus) -> None:
-        context, now = self._context, self._context.get_time()
+        context = self._context
         if not status.committed.entries:
             raise InvalidMessageError("a neighbor's status has no committed record")
         is_urgent = _get_milestones(status.committed.anchor) != _get_milestones(
@@ -117,26 +115,13 @@ class Gossip:
             return
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
         self._link_state.compare_digest(origin, status.topology_digest)
-        if status.manifest_serial < context.manifest.serial:
-            self._offer_manifest(origin, now)
+        self._manifests.offer_manifests(origin, status)
         if (
             not self._replica.is_caught_up
             or not previous
             or previous.version_steps != status.version_steps
         ):
             context.request_poll()
-
-    def offer_manifest_to_all(self) -> None:
-        for neighbor, status in self._neighbors.list_statuses():
-            if status.manifest_serial < self._context.manifest.serial:
-                self._manifest_sent_at.pop(neighbor, None)
-                self._offer_manifest(neighbor, self._context.get_time())
-
-    def _offer_manifest(self, neighbor: int, now: float) -> None:
-        if now - self._manifest_sent_at.get(neighbor, float("-inf")) >= ROUTINE_INTERVAL_S:
-            self._manifest_sent_at[neighbor] = now
-            message = ManifestUpdate(self._get_signed_manifest())
-            self._context.network.send_to_neighbors([neighbor], message)
 
 
 def _get_milestones(record: Record) -> tuple[int, ...]:

@@ -61,7 +61,9 @@ class Reads:
         for read in reads:
             if read.min_step is None and self._is_confirmed(read):
                 read.min_step = self._replica.anchor.published.step
-            if (
+            if self._context.manifest_conflict is not None:
+                read.callback(ReadRefusedError(self._context.manifest_conflict))
+            elif (
                 self._replica.is_caught_up
                 and read.min_step is not None
                 and versions

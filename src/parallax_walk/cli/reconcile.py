@@ -1,0 +1,51 @@
+"""`parallax consortium reconcile`: sign a manifest that replaces two conflicting histories."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from parallax_walk.cli.admin_options import (
+    DEFAULT_AUTHORITY_DIRECTORY,
+    AuthorityOption,
+    open_authority,
+    print_result,
+)
+from parallax_walk.cli.api_options import (
+    ApiKeyOption,
+    CaFileOption,
+    JsonOption,
+    UrlOption,
+    create_client,
+)
+
+
+def reconcile_manifests(
+    manifest_files: Annotated[
+        list[Path] | None,
+        typer.Argument(help="The other copies' manifest.json.", show_default="asks the node"),
+    ] = None,
+    urls: UrlOption = None,
+    api_key: ApiKeyOption = None,
+    ca_file: CaFileOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Merge manifests that another copy of the authority signed. This copy's settings win."""
+    from parallax_walk.admin.reconciliation import sign_reconciliation
+
+    authority = open_authority(authority_directory)
+    if manifest_files:
+        signed_manifests = [path.read_bytes() for path in manifest_files]
+    else:
+        with create_client(urls, api_key, ca_file) as client:
+            signed_manifests = client.list_signed_manifests()
+    others = [authority.verify_manifest(signed) for signed in signed_manifests]
+    manifest, warnings = sign_reconciliation(authority, others)
+    print_result(
+        as_json,
+        {"serial": manifest.serial, "warnings": warnings},
+        *(f"warning: {warning}" for warning in warnings),
+        f"Signed manifest {manifest.serial}. Check it with `parallax consortium show`, then run "
+        f"`parallax consortium push {authority.manifest_file}`. Destroy the other copies.",
+    )

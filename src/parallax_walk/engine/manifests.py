@@ -1,0 +1,164 @@
+"""Keeping the newest manifest, spreading it, and stopping when two histories of it appear."""
+
+import msgspec
+
+from parallax_walk.config.manifest import Manifest, ManifestIdentifier
+from parallax_walk.config.manifest_lineage import (
+    check_successor,
+    describe_conflict,
+    is_conflict,
+    is_descendant,
+)
+from parallax_walk.engine import events
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.host import Host
+from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
+from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.errors import ConfigurationError, InvalidMessageError
+from parallax_walk.protocol.chain import create_root_chain
+from parallax_walk.storage.layout import MANIFEST_KEY, RIVAL_MANIFESTS_KEY, get_manifest_key
+
+OFFER_INTERVAL_S = 2.0
+
+
+class ManifestKeeper:
+    """A rival is a manifest of another history, until the current one descends from it."""
+
+    def __init__(
+        self,
+        context: Context,
+        replica: Replica,
+        neighbors: Neighbors,
+        signed_manifest: bytes,
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._neighbors = neighbors
+        self._stored_serial = context.manifest.serial
+        self._offered_at: dict[int, float] = {}
+        self.signed_manifest = signed_manifest
+        stored = context.host.disk.store.read_value(RIVAL_MANIFESTS_KEY)
+        signed_rivals = msgspec.msgpack.decode(stored, type=list[bytes]) if stored else []
+        # By their signed form.
+        self.rivals = {item: context.host.signer.verify_manifest(item) for item in signed_rivals}
+        context.network.subscribe(ManifestUpdate, self._receive_manifest)
+        self._update_conflict()
+
+    @property
+    def identifiers(self) -> tuple[ManifestIdentifier, ...]:
+        """The current manifest, followed by its rivals."""
+        return tuple(item.identifier for item in (self._context.manifest, *self.rivals.values()))
+
+    def get_stored_serial(self) -> int:
+        if self._replica.is_value_stored(MANIFEST_KEY):
+            self._stored_serial = self._context.manifest.serial
+        return self._stored_serial
+
+    def install_manifest(self, signed_manifest: bytes) -> None:
+        """Adopt and spread an operator's manifest, or raise ConfigurationError."""
+        manifest = self._context.host.signer.verify_manifest(signed_manifest)
+        if manifest.identifier != self._context.manifest.identifier:
+            check_successor(self._context.manifest, manifest)
+            self._adopt_manifest(manifest, signed_manifest)
+
+    def store_manifest(self) -> None:
+        manifest = self._context.manifest
+        self._replica.set_value(MANIFEST_KEY, self.signed_manifest)
+        self._replica.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
+        if manifest.recovery is not None:
+            self._replica.commit(create_root_chain(manifest.recovery))
+        self._replica.call_when_stored(self._context.request_poll)
+
+    def offer_manifests(self, neighbor: int, status: NeighborStatus) -> None:
+        """Send the manifests that `neighbor` lacks, unless it is merely ahead of this site."""
+        context, known = self._context, status.manifests
+        if not known:
+            raise InvalidMessageError("a neighbor's status names no manifest")
+        if known[0].serial > context.manifest.serial and not self.rivals:
+            return
+        held = {self.signed_manifest: context.manifest, **self.rivals}
+        missing = [signed for signed, item in held.items() if item.identifier not in known]
+        now = context.get_time()
+        if missing and now - self._offered_at.get(neighbor, float("-inf")) >= OFFER_INTERVAL_S:
+            self._offered_at[neighbor] = now
+            for signed_manifest in missing:
+                context.network.send_to_neighbors([neighbor], ManifestUpdate(signed_manifest))
+
+    def _offer_to_all(self) -> None:
+        self._offered_at.clear()
+        for neighbor, status in self._neighbors.list_statuses():
+            self.offer_manifests(neighbor, status)
+
+    def _receive_manifest(self, origin: int, message: ManifestUpdate) -> None:
+        current, signed_manifest = self._context.manifest, message.signed_manifest
+        if signed_manifest == self.signed_manifest or signed_manifest in self.rivals:
+            return
+        try:
+            manifest = self._context.host.signer.verify_manifest(signed_manifest)
+            if manifest.genesis == current.genesis and is_conflict(current, manifest):
+                self._add_rival(manifest, signed_manifest)
+            elif manifest.serial > current.serial:
+                check_successor(current, manifest)
+                self._adopt_manifest(manifest, signed_manifest)
+        except ConfigurationError as error:
+            raise InvalidMessageError(str(error)) from error
+
+    def _add_rival(self, manifest: Manifest, signed_manifest: bytes) -> None:
+        if manifest.identifier in self.identifiers:
+            return
+        self.rivals[signed_manifest] = manifest
+        self._replica.set_value(get_manifest_key(*manifest.identifier), signed_manifest)
+        self._update_conflict()
+        self._offer_to_all()
+        self._replica.call_when_stored(self._context.request_poll)
+
+    def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
+        context = self._context
+        context.manifest, self.signed_manifest = manifest, signed_manifest
+        context.log_event(events.ManifestInstalled(serial=manifest.serial))
+        self._update_conflict()
+        # Neighbors that the manifest removes get it before their links close.
+        self._offer_to_all()
+        context.network.apply_manifest(manifest)
+        context.host.apply_manifest(manifest)
+        self.store_manifest()
+        context.request_poll()
+
+    def _update_conflict(self) -> None:
+        if not self.rivals:
+            return
+        context, rivals = self._context, self.rivals.items()
+        self.rivals = {
+            key: item for key, item in rivals if not is_descendant(context.manifest, item)
+        }
+        self._replica.set_value(RIVAL_MANIFESTS_KEY, msgspec.msgpack.encode(list(self.rivals)))
+        rival = next(iter(self.rivals.values()), None)
+        cause = None if rival is None else describe_conflict(context.manifest, rival)
+        if cause is not None and cause != context.manifest_conflict:
+            context.log_event(events.ManifestConflictDetected(cause))
+        context.manifest_conflict = cause
+
+
+def load_newest_manifest(host: Host, configured: bytes) -> tuple[Manifest, bytes]:
+    """Return the newer of the configured and the stored manifest, and its signed form."""
+    manifest = host.signer.verify_manifest(configured)
+    stored = host.disk.store.read_value(MANIFEST_KEY)
+    if stored is None or stored == configured:
+        return manifest, configured
+    stored_manifest = host.signer.verify_manifest(stored)
+    if stored_manifest.genesis.hash != manifest.genesis.hash:
+        raise ConfigurationError(
+            f"the state directory belongs to another consortium, {stored_manifest.name!r}"
+        )
+    if manifest.identifier == stored_manifest.identifier or is_descendant(
+        stored_manifest, manifest
+    ):
+        return stored_manifest, stored
+    try:
+        check_successor(stored_manifest, manifest)
+    except ConfigurationError as error:
+        raise ConfigurationError(
+            f"manifest_file cannot replace the stored manifest {stored_manifest.serial}: {error}"
+        ) from None
+    return manifest, configured
