@@ -111,6 +111,12 @@ def test_csv_variants_give_the_same_sites(tmp_path, text):
         (SITES_CSV + "d,west,d:1,fast\n", "line 5.*uplink_mbit_s"),
         (SITES_CSV + "d,west,d:1,1,5\n", "line 5.*no column name"),
         (SITES_CSV + "d,west,d:1,nan\n", "positive finite"),
+        (SITES_CSV.replace("uplink_mbit_s", "uplink_gbit_s"), "rename it to uplink_mbit_s"),
+        (SITES_CSV.replace(",", ";") + "d;west;d:1;1.000\n", "line 5.*1000 or 1.0000"),
+        (SITES_CSV + 'd,west,d:1,"1,000"\n', "line 5.*thousands"),
+        ("site_id,region,uplink_mbit_s,contact\na,west,1,5,\n", "line 2.*decimal comma"),
+        ('site_id,region,contact\na,west,"x\nb,west,y"\n', "look like rows"),
+        ("name,region\na,west\n", "no header with the columns site_id and region"),
         (SITES_CSV + "../d,west\n", "site id"),
     ],
 )
@@ -118,6 +124,27 @@ def test_invalid_site_list_names_the_cause(tmp_path, text, message):
     (tmp_path / "sites.csv").write_text(text)
     with pytest.raises(ConfigurationError, match=message):
         load_sites(tmp_path / "sites.csv")
+
+
+@pytest.mark.parametrize("title", ["", "sep=;\n", "Our sites, 2026;;;\n;;;\n"])
+def test_site_list_may_have_a_title_an_extra_column_and_decimal_commas(tmp_path, caplog, title):
+    rows = "a;Smith, J.;west;2,5\nb;;west;1000\nc;;east;0,125\n"
+    (tmp_path / "sites.csv").write_text(f"{title}Site ID;Contact;Region;Uplink (Mbit/s)\n{rows}")
+    sites = load_sites(tmp_path / "sites.csv")
+    assert [(site.site_id, site.region, site.uplink_mbit_s) for site in sites] == [
+        ("a", "west", 2.5),
+        ("b", "west", 1000),
+        ("c", "east", 0.125),
+    ]
+    assert "ignoring the columns contact" in caplog.text
+
+
+@pytest.mark.parametrize("name", ["sites.csv", "sites.toml"])
+def test_oversized_site_list_is_refused(tmp_path, name):
+    with (tmp_path / name).open("wb") as file:
+        file.truncate(3 * 10**9)
+    with pytest.raises(ConfigurationError, match="larger than the limit"):
+        load_sites(tmp_path / name)
 
 
 def test_links_load_from_toml_and_round_trip_through_csv(tmp_path):

@@ -69,6 +69,10 @@ def test_byte_order_mark_and_crlf_give_the_same_config(tmp_path):
         (b"listen_adress = 1\n" + MINIMAL_CONFIG.encode(), "unknown field `listen_adress`"),
         (b'listen_address = "7400"\n' + MINIMAL_CONFIG.encode(), "HOST:PORT"),
         (b"retained_version_count = 0\n" + MINIMAL_CONFIG.encode(), "at least 1"),
+        pytest.param(b"a." * 30_000 + b"a = 1", "dotted name", id="bare-key"),
+        pytest.param(b"[" + b'\'a\' . "\\"".' * 9_000 + b"a]", "dotted name", id="quoted-key"),
+        pytest.param(b"a = " + b"[" * 60_000, "node.toml", id="nested-array"),
+        pytest.param(b"a = " + b"1" * 60_000, "node.toml", id="long-integer"),
         (MINIMAL_CONFIG.encode("utf-16"), "UTF-8"),
     ],
 )

@@ -1,5 +1,3 @@
-import base64
-import csv
 import gzip
 import io
 import itertools
@@ -12,81 +10,37 @@ import sys
 import pyarrow
 import pyarrow.parquet
 import pytest
-from typer.testing import CliRunner
 
-from parallax_walk.cli.data import data_app
-from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.dataset import open_notes
 from parallax_walk.notes.formats import json_document
 from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS
+from tests.notes.note_files import (
+    SECRET,
+    build_document,
+    encode_csv,
+    encode_json_lines,
+    encode_parquet,
+    get_positions,
+    open_prepared,
+    read_all_notes,
+    run_prepare,
+)
 
 NOTES = [
     'Pain, "sharp"; 3|10\n\nsecond\tline',
     "Fièvre 39 °C \u2028 stable",
     "long " * 50_000 + ".",
 ]
-SECRET = "SECRET-4711"
-
-
-def encode_csv(notes=NOTES, separator=",", encoding="utf-8"):
-    output = io.StringIO()
-    csv.writer(output, delimiter=separator).writerows([("id", "text"), *enumerate(notes)])
-    return output.getvalue().encode(encoding)
-
-
-def encode_json_lines(records):
-    return "".join(json.dumps(record, ensure_ascii=False) + "\n" for record in records).encode()
-
-
-def encode_parquet(values):
-    output = io.BytesIO()
-    pyarrow.parquet.write_table(pyarrow.table({"text": values}), output)
-    return output.getvalue()
-
-
-def build_document(text, content_type="text/plain", charset="utf-8", **fields):
-    data = base64.b64encode(text.encode(charset)).decode()
-    content = [
-        {"attachment": {"contentType": "application/pdf", "url": "Binary/1"}},
-        {"attachment": {"contentType": content_type, "data": data}},
-    ]
-    return {"resourceType": "DocumentReference", "content": content, **fields}
-
-
-def run_prepare(tmp_path, name, content, *arguments):
-    if content is not None:
-        (tmp_path / name).write_bytes(content)
-    command = ["prepare", str(tmp_path / name), "--output", str(tmp_path / "out"), "--json"]
-    result = CliRunner().invoke(data_app, [*command, *arguments], catch_exceptions=False)
-    assert SECRET not in result.output + (tmp_path / "out/problems.jsonl").read_text()
-    report = json.loads(result.stdout)
-    assert result.exit_code == (1 if report["error"] else 0)
-    return report
-
-
-def open_prepared(tmp_path):
-    return open_notes(NotesConfig(directory=str(tmp_path / "out")))
-
-
-def read_all_notes(tmp_path):
-    dataset = open_prepared(tmp_path)
-    return sorted(
-        [dataset.get_training_note(index) for index in range(dataset.training_note_count)]
-        + [dataset.get_held_out_note(index) for index in range(dataset.held_out_note_count)]
-    )
-
-
-def get_positions(report):
-    return [problem["position"] for problem in report["first_problems"]]
 
 
 SOURCES = {
-    "comma.csv": encode_csv(),
-    "semicolon.CSV": encode_csv(separator=";", encoding="utf-8-sig"),
-    "tab.tsv": encode_csv(separator="\t"),
+    "comma.csv": encode_csv(NOTES),
+    "semicolon.CSV": encode_csv(NOTES, separator=";", encoding="utf-8-sig"),
+    "tab.tsv": encode_csv(NOTES, separator="\t"),
     "pipe.csv": encode_csv([note.replace("\n", "\r\n") for note in NOTES], "|"),
-    "title.csv": b"sep=,\nExport of notes\n\n" + encode_csv().replace(b"text", b" Text ") + b",\n",
+    "title.csv": b"sep=,\nExport of notes\n\n"
+    + encode_csv(NOTES).replace(b"text", b" Text ")
+    + b",\n",
     "plain.jsonl": encode_json_lines({"text": note} for note in NOTES),
     "lines.json": encode_json_lines({"text": note} for note in NOTES),
     "array.json": json.dumps([{"text": note} for note in NOTES]).encode("utf-8-sig"),
@@ -119,7 +73,7 @@ def test_directory_is_read_recursively_without_hidden_files_or_the_output(tmp_pa
 
 
 def test_options_select_the_format_column_separator_and_encoding(tmp_path):
-    content = encode_csv(separator="^", encoding="utf-8").replace(b"text", b"body").decode()
+    content = encode_csv(NOTES, separator="^", encoding="utf-8").replace(b"text", b"body").decode()
     options = ["--format=csv", "--text-column=body", "--separator=^", "--encoding=utf-16"]
     run_prepare(tmp_path, "export.dat", content.encode("utf-16"), *options)
     assert read_all_notes(tmp_path) == sorted(NOTES)
@@ -132,8 +86,13 @@ def test_single_column_keeps_unquoted_separators(tmp_path):
 
 def test_bad_csv_rows_are_reported_by_position(tmp_path):
     content = f'id,text\n1,{SECRET},x\n2,\n3,{SECRET} é\n4,valid\n5,"{SECRET}\n6,last\n'
-    report = run_prepare(tmp_path, "a.csv", content.encode("cp1252"))
+    report = run_prepare(tmp_path, "a.csv", content.encode("cp1252"), "--skip-bad-rows")
     assert get_positions(report) == ["line 2", "line 3", "line 4", "lines 6-7"]
+    assert read_all_notes(tmp_path) == []
+    balanced = content.partition("5,")[0].encode("cp1252")
+    assert "--skip-bad-rows" in run_prepare(tmp_path, "a.csv", balanced)["error"]
+    report = run_prepare(tmp_path, "a.csv", balanced, "--skip-bad-rows")
+    assert get_positions(report) == ["line 2", "line 3", "line 4"]
     assert read_all_notes(tmp_path) == ["valid"]
 
 
@@ -161,7 +120,7 @@ def test_json_array_is_independent_of_chunk_boundaries(tmp_path, monkeypatch, ch
     report = run_prepare(tmp_path, "a.json", json.dumps(items, indent=3).encode())
     assert report["error"] is None
     assert get_positions(report) == ["item 2", "item 3", "item 4"]
-    assert "jq -c" in report["first_problems"][-1]["reason"]
+    assert "no entry" in report["first_problems"][-1]["reason"]
     assert read_all_notes(tmp_path) == ['a], {"b', "c"]
 
 
@@ -188,7 +147,7 @@ def test_problems_file_lists_every_bad_row(tmp_path):
 UNREADABLE_SOURCES = {
     "headerless.csv": (f"1,{SECRET}\n".encode(), "--text-column"),
     "ambiguous.csv": (f"text,text\n{SECRET},b\n".encode(), "found 2"),
-    "truncated.csv.gz": (gzip.compress(encode_csv())[:-20], "gzip"),
+    "truncated.csv.gz": (gzip.compress(encode_csv(NOTES))[:-20], "gzip"),
     "plain.jsonl.gz": (SECRET.encode(), "gzip"),
     "corrupt.parquet": (SECRET.encode(), "Parquet"),
     "numbers.parquet": (encode_parquet([1, 2]), "not a string column"),
@@ -214,45 +173,51 @@ def test_append_is_visible_to_an_open_dataset_and_skips_duplicates(tmp_path):
     notes = [f"note {index}" for index in range(200)]
     run_prepare(tmp_path, "a.csv", encode_csv(notes[:100]))
     dataset = open_prepared(tmp_path)
-    held_out = {dataset.get_held_out_note(index) for index in range(2)}
+    held_out = set(map(dataset.get_held_out_note, range(dataset.held_out_note_count)))
     report = run_prepare(tmp_path, "b.parquet", encode_parquet(notes))
     assert (report["added_count"], report["duplicate_count"]) == (100, 100)
-    assert dataset.training_note_count == 98
+    assert dataset.training_note_count == 100 - len(held_out) < 100
     dataset.refresh_counts()
-    assert (dataset.training_note_count, dataset.held_out_note_count) == (196, 4)
-    assert held_out.isdisjoint(dataset.get_training_note(index) for index in range(196))
+    assert dataset.training_note_count + dataset.held_out_note_count == 200
+    assert held_out.isdisjoint(dataset.get_training_note(index) for index in range(200))
     assert read_all_notes(tmp_path) == sorted(notes)
     for path in [tmp_path / "out", *(tmp_path / "out").iterdir()]:
         assert path.stat().st_mode & 0o077 == 0
 
 
-KILL_DURING_APPEND = """
+KILL_DURING_IMPORT = """
 import os, pathlib, signal, sys
-from parallax_walk.notes.store import NoteStore
+from parallax_walk.notes import writer
+from parallax_walk.notes.digests import NoteRecord
+from parallax_walk.notes.insertion import insert_records
 
-def generate_notes():
-    yield from (b"note %d" % index for index in range(1000))
+def generate_records():
+    yield from (NoteRecord(b"note %d" % index) for index in range(10_000))
     os.kill(os.getpid(), signal.SIGKILL)
 
-store = NoteStore(pathlib.Path(sys.argv[1]), create=True)
-store.append_notes([b"note 0", b"note 1"], 0.02)
-store.append_notes(generate_notes(), 0.02)
+writer.WRITER_CACHE_KIB = 64
+writer.create_database_file(pathlib.Path(sys.argv[1]))
+store = writer.StoreWriter(pathlib.Path(sys.argv[1]))
+with store.open_transaction():
+    insert_records(store, generate_records(), 0.1, False)
 """
 
 
-def test_rerun_after_a_crash_stores_every_note_once(tmp_path):
-    process = subprocess.run([sys.executable, "-c", KILL_DURING_APPEND, tmp_path / "out"])
+@pytest.mark.parametrize("stored_notes", [[], ["note 0", "note 1"]])
+def test_rerun_after_a_crash_stores_every_note_once(tmp_path, stored_notes):
+    run_prepare(tmp_path, "a.csv", encode_csv(stored_notes))
+    process = subprocess.run([sys.executable, "-c", KILL_DURING_IMPORT, tmp_path / "out"])
     assert process.returncode == -signal.SIGKILL
-    assert read_all_notes(tmp_path) == ["note 0", "note 1"]
+    assert read_all_notes(tmp_path) == stored_notes
     notes = [f"note {index}" for index in range(1000)]
     run_prepare(tmp_path, "a.csv", encode_csv(notes))
     assert read_all_notes(tmp_path) == sorted(notes)
 
 
 def test_newer_format_version_is_refused(tmp_path):
-    run_prepare(tmp_path, "a.csv", encode_csv())
-    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 2")
-    with pytest.raises(ConfigurationError, match="format version 2"):
+    run_prepare(tmp_path, "a.csv", encode_csv(NOTES))
+    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 3")
+    with pytest.raises(ConfigurationError, match="format version 3"):
         open_prepared(tmp_path)
-    with pytest.raises(ConfigurationError, match="format version 2"):
+    with pytest.raises(ConfigurationError, match="format version 3"):
         run_prepare(tmp_path, "a.csv", None)

@@ -1,21 +1,34 @@
-"""`parallax data`: prepare a site's notes for training."""
+"""`parallax data`: prepare a site's notes for training, and withdraw them."""
 
-import contextlib
-import dataclasses
 import json
 import sys
+from collections.abc import Iterable
+from dataclasses import asdict
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
+from parallax_walk.cli import data_options as options
 from parallax_walk.cli.api_options import JsonOption
+from parallax_walk.cli.data_report import (
+    format_import,
+    format_problems,
+    format_store_counts,
+    read_store_counts,
+)
+from parallax_walk.config.loading import read_text_file
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
+from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import ReadOptions
-from parallax_walk.notes.prepare import DEFAULT_HELD_OUT_FRACTION, PrepareReport, prepare_notes
-from parallax_walk.notes.sources import SourceFormat
-from parallax_walk.notes.store import NoteStore
+from parallax_walk.notes.prepare import StoreOptions, prepare_notes
+from parallax_walk.notes.reading import MAX_LISTED_PROBLEM_COUNT, SourceReader
+from parallax_walk.notes.removal import remove_notes
 
-data_app = typer.Typer(help="Prepare this site's notes for training.", no_args_is_help=True)
+data_app = typer.Typer(help="Prepare and withdraw this site's notes.", no_args_is_help=True)
+
+NotesDirectory = Annotated[Path, typer.Argument(help="A prepared notes directory.")]
 
 
 @data_app.command("prepare")
@@ -23,88 +36,155 @@ def prepare_data(
     sources: Annotated[
         list[Path],
         typer.Argument(
-            help="JSON Lines, JSON, FHIR NDJSON, CSV, Parquet or text files, gzipped or not, "
+            help="JSON Lines, JSON, FHIR, CSV, Parquet or text files, gzipped or not, "
             "or directories of them."
         ),
     ],
     output_directory: Annotated[
         Path, typer.Option("--output", "-o", help="The notes directory named in node.toml.")
     ],
-    text_column: Annotated[
-        str, typer.Option(help="The column or field that holds the note.")
-    ] = ReadOptions.text_column,
-    source_format: Annotated[
-        SourceFormat | None, typer.Option("--format", help="Default: from each file's suffix.")
+    text_column: options.TextColumn = None,
+    prompt_column: options.PromptColumn = None,
+    completion_column: options.CompletionColumn = None,
+    messages_column: options.MessagesColumn = None,
+    patient_column: options.PatientColumn = None,
+    note_id_column: options.NoteIdColumn = None,
+    line_column: options.LineColumn = None,
+    source_format: options.Format = None,
+    separator: options.Separator = None,
+    quoting: options.QuotingOption = None,
+    header_line: options.HeaderLine = None,
+    encoding: options.Encoding = ReadOptions.encoding,
+    skips_bad_rows: options.SkipsBadRows = False,
+    allows_markup: Annotated[
+        bool, typer.Option("--allow-markup", help="Store HTML, RTF and base64 as they are.")
+    ] = False,
+    allowed_security_labels: Annotated[
+        list[str] | None,
+        typer.Option("--allow-security-label", help="Import FHIR documents with this label code."),
     ] = None,
-    separator: Annotated[
-        str | None, typer.Option(help="CSV separator. Default: from the header row.")
-    ] = None,
-    encoding: Annotated[
-        str, typer.Option(help="Text encoding, such as cp1252 or utf-16.")
-    ] = ReadOptions.encoding,
     held_out_fraction: Annotated[
-        float, typer.Option(help="Share of the notes that is kept for evaluation.")
+        float, typer.Option(help="Share of the new units that is kept for evaluation.")
     ] = DEFAULT_HELD_OUT_FRACTION,
+    previous_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--previous",
+            help="The notes directory that a new --output replaces. Default: the one beside it.",
+        ),
+    ] = None,
+    has_no_previous: Annotated[
+        bool, typer.Option("--no-previous", help="A new --output replaces no directory.")
+    ] = False,
+    restores_withdrawn: Annotated[
+        bool, typer.Option("--restore-withdrawn", help="Undo `data remove` for these notes.")
+    ] = False,
+    sequence_length: Annotated[
+        int, typer.Option(min=1, help="training.sequence_length, for the report on long notes.")
+    ] = ReadOptions.sequence_length,
     as_json: JsonOption = False,
 ) -> None:
-    """Add notes to a notes directory. Safe to repeat, and to run while the node runs."""
+    """Add notes to a notes directory, all or none. Safe to repeat, and while the node runs."""
+    read_options = options.create_read_options(
+        locals() | {"allowed_security_labels": tuple(allowed_security_labels or ())}
+    )
     from rich.console import Console
     from rich.progress import Progress
 
-    options = ReadOptions(text_column, "\t" if separator == r"\t" else separator, encoding)
     with Progress(console=Console(stderr=True), disable=not sys.stderr.isatty()) as progress:
         task = progress.add_task("Reading notes", total=None)
         report = prepare_notes(
             sources,
             output_directory,
-            options,
-            source_format,
-            held_out_fraction,
+            read_options,
+            StoreOptions(
+                held_out_fraction, previous_directory, not has_no_previous, restores_withdrawn
+            ),
             lambda completed, total: progress.update(task, completed=completed, total=total),
         )
-    error = find_error(report)
-    if as_json:
-        print(json.dumps({**dataclasses.asdict(report), "error": error}))
-    else:
-        print_report(report)
-        if error:
-            print(f"error: {error}", file=sys.stderr)
-    raise typer.Exit(1 if error else 0)
+    lines = list(format_problems(report.reading))
+    if report.error is None:
+        lines += format_import(report.reading, report.counts, sequence_length)
+    fields = asdict(report.reading) | asdict(report.counts)
+    _print_result(output_directory, lines, fields, report.error, as_json)
+
+
+@data_app.command("remove")
+def remove_data(
+    directory: NotesDirectory,
+    patient_ids: Annotated[
+        list[str] | None, typer.Option("--patient", help="Remove every note of this patient.")
+    ] = None,
+    patients_file: Annotated[
+        Path | None, typer.Option(help="A file with one patient identifier on each line.")
+    ] = None,
+    note_ids: Annotated[
+        list[str] | None, typer.Option("--note-id", help="Remove the note with this identifier.")
+    ] = None,
+    sources: Annotated[
+        list[Path] | None,
+        typer.Option("--notes", help="Remove the notes in this source, read as by `prepare`."),
+    ] = None,
+    text_column: options.TextColumn = None,
+    prompt_column: options.PromptColumn = None,
+    completion_column: options.CompletionColumn = None,
+    messages_column: options.MessagesColumn = None,
+    patient_column: options.PatientColumn = None,
+    note_id_column: options.NoteIdColumn = None,
+    line_column: options.LineColumn = None,
+    source_format: options.Format = None,
+    separator: options.Separator = None,
+    quoting: options.QuotingOption = None,
+    header_line: options.HeaderLine = None,
+    encoding: options.Encoding = ReadOptions.encoding,
+    skips_bad_rows: options.SkipsBadRows = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Erase patients or notes, and exclude them from later imports. Safe while the node runs."""
+    read_options = options.create_read_options(locals() | {"allows_markup": True})
+    patient_ids = [*(patient_ids or ()), *_read_patient_ids(patients_file, read_options)]
+    if not (patient_ids or note_ids or sources):
+        raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
+    reader = SourceReader(sources or (), directory, read_options)
+    records = reader.read_records() if sources else ()
+    report = remove_notes(directory, patient_ids, note_ids or (), records)
+    lines = [*format_problems(reader.report), f"Removed: {report.removed_count:,}."]
+    if patient_ids and report.notes_without_patient_count:
+        lines.append(
+            f"{report.notes_without_patient_count:,} stored notes name no patient. To remove any "
+            "of them, pass --notes, or prepare an export with a patient column."
+        )
+    error = None
+    if report.unmatched:
+        error = (
+            f"{len(report.unmatched):,} request(s) matched no stored note, and apply to later "
+            f"imports only: {', '.join(report.unmatched[:MAX_LISTED_PROBLEM_COUNT])}"
+        )
+    fields = asdict(report) | {"first_problems": reader.report.first_problems}
+    _print_result(directory, lines, fields, error, as_json)
 
 
 @data_app.command("status")
-def show_data_status(
-    directory: Annotated[Path, typer.Argument(help="A prepared notes directory.")],
-    as_json: JsonOption = False,
+def show_data_status(directory: NotesDirectory, as_json: JsonOption = False) -> None:
+    """Count the notes and the units of privacy in a notes directory."""
+    counts = read_store_counts(directory)
+    print(json.dumps(counts) if as_json else format_store_counts(counts))
+
+
+def _read_patient_ids(path: Path | None, read_options: ReadOptions) -> list[str]:
+    lines = [line.strip('" \t') for line in read_text_file(path).splitlines()] if path else []
+    has_header = bool(lines) and is_patient_column(lines[0], read_options)
+    return list(filter(None, lines[has_header:]))
+
+
+def _print_result(
+    directory: Path, lines: Iterable[str], fields: dict[str, Any], error: str | None, as_json: bool
 ) -> None:
-    """Count the notes in a notes directory."""
-    with contextlib.closing(NoteStore(directory)) as store:
-        counts = {
-            "training_note_count": store.count_notes("training"),
-            "held_out_note_count": store.count_notes("held_out"),
-        }
-    print(json.dumps(counts) if as_json else format_counts(**counts))
-
-
-def find_error(report: PrepareReport) -> str | None:
-    if report.failed_file_count:
-        return f"{report.failed_file_count} source file(s) could not be read to the end"
-    if report.added_count + report.duplicate_count == 0:
-        return "the sources contain no valid note"
-    return None
-
-
-def format_counts(training_note_count: int, held_out_note_count: int) -> str:
-    return f"Stored notes: {training_note_count:,} training, {held_out_note_count:,} held out."
-
-
-def print_report(report: PrepareReport) -> None:
-    for problem in report.first_problems:
-        print(f"{problem['file']!r}, {problem['position']}: {problem['reason']}")
-    if report.bad_row_count + report.failed_file_count > len(report.first_problems):
-        print(f"The complete list is in {report.problems_file}.")
-    print(
-        f"Added: {report.added_count:,}. Duplicates: {report.duplicate_count:,}. "
-        f"Bad rows: {report.bad_row_count:,}."
-    )
-    print(format_counts(report.training_note_count, report.held_out_note_count))
+    counts = read_store_counts(directory)
+    if as_json:
+        print(json.dumps({**fields, **counts, "error": error}))
+    else:
+        print(*lines, format_store_counts(counts), sep="\n")
+        if error:
+            print(f"error: {error}", file=sys.stderr)
+    raise typer.Exit(1 if error else 0)

@@ -1,6 +1,8 @@
 """Reads and writes TOML configuration files."""
 
+import io
 import os
+import re
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,11 +17,24 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 # A string field of NodeConfig, at any depth, is a path if its name has one of these suffixes.
 _PATH_SUFFIXES = ("directory", "_file", "_socket", "_path")
 
+MAX_TEXT_FILE_BYTES = 64 * 1024 * 1024
+MAX_TOML_BYTES = 1024 * 1024
+# The TOML parser's memory is quadratic in the number of parts of a dotted key.
+MAX_TOML_KEY_PART_COUNT = 16
+_TOML_KEY_PART = r"""[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+'"""
+_LONG_TOML_KEY = re.compile(
+    rf"(?:\.[ \t]*+(?:{_TOML_KEY_PART})[ \t]*+){{{MAX_TOML_KEY_PART_COUNT}}}"
+)
 
-def read_text_file(path: Path) -> str:
+
+def read_text_file(path: Path, max_bytes: int = MAX_TEXT_FILE_BYTES) -> str:
     """Return the contents of a UTF-8 file, without a byte-order mark."""
     try:
-        return path.read_text(encoding="utf-8-sig")
+        with path.open("rb") as file:
+            data = file.read(max_bytes + 1)
+        if len(data) > max_bytes:
+            raise ConfigurationError(f"{path} is larger than the limit of {max_bytes:,} bytes")
+        return io.TextIOWrapper(io.BytesIO(data), "utf-8-sig").read()
     except UnicodeDecodeError:
         raise ConfigurationError(f"{path} is not UTF-8 text; save it as UTF-8") from None
     except OSError as error:
@@ -27,10 +42,14 @@ def read_text_file(path: Path) -> str:
 
 
 def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
-    text = read_text_file(path)
+    text = read_text_file(path, MAX_TOML_BYTES)
+    if _LONG_TOML_KEY.search(text):
+        raise ConfigurationError(
+            f"{path} has a dotted name of more than {MAX_TOML_KEY_PART_COUNT} parts"
+        )
     try:
         return msgspec.toml.decode(text, type=struct_type)
-    except (msgspec.DecodeError, ConfigurationError, RecursionError) as error:
+    except (msgspec.DecodeError, ConfigurationError, RecursionError, ValueError) as error:
         raise ConfigurationError(f"{path}: {error}") from None
 
 

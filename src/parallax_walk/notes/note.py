@@ -2,6 +2,7 @@
 
 import msgspec
 
+from parallax_walk.errors import CorruptDataError
 from parallax_walk.model.chat import ChatMessage
 
 
@@ -20,6 +21,24 @@ class Conversation(msgspec.Struct, frozen=True, tag="conversation"):
 
 SupervisedExample = PromptCompletion | Conversation
 Note = str | SupervisedExample
+
+# A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.
+_EXAMPLE_PREFIX = b"\0"
+_EXAMPLE_DECODER = msgspec.json.Decoder(SupervisedExample)
+
+
+def encode_note(note: Note) -> bytes:
+    """Raise UnicodeEncodeError if `note` contains a lone surrogate."""
+    return note.encode() if isinstance(note, str) else _EXAMPLE_PREFIX + msgspec.json.encode(note)
+
+
+def decode_note(data: bytes) -> Note:
+    if not data.startswith(_EXAMPLE_PREFIX):
+        return data.decode(errors="replace")
+    try:
+        return _EXAMPLE_DECODER.decode(data.removeprefix(_EXAMPLE_PREFIX))
+    except (msgspec.DecodeError, UnicodeError):
+        raise CorruptDataError("a stored supervised example does not decode") from None
 
 
 def get_note_text(note: Note) -> str:

@@ -1,10 +1,11 @@
 """Finds source files and reads each with the reader for its format."""
 
+import codecs
 import gzip
 import os
+import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from enum import StrEnum
 from pathlib import Path
 from typing import IO, cast
 
@@ -12,24 +13,16 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.formats.delimited import read_delimited
 from parallax_walk.notes.formats.json_document import read_json_document
 from parallax_walk.notes.formats.json_lines import read_json_lines
-from parallax_walk.notes.formats.rows import (
-    MAX_NOTE_CHARACTERS,
-    Note,
-    ReadOptions,
-    Row,
-    SourceFileError,
-    decode_stream,
+from parallax_walk.notes.formats.rows import ReadOptions, Row, SourceFileError, SourceFormat
+from parallax_walk.notes.formats.text_file import read_text_file
+
+CHUNK_BYTES = 1024 * 1024
+# Hidden entries, and what file managers, Office and Spark leave beside the data.
+IGNORED_NAME = re.compile(
+    r"\..*|~\$.*|(eh)?thumbs\.db|desktop\.ini|__macosx|@eadir|.*:zone\.identifier"
+    r"|_success(\.crc)?|_(common_)?metadata|_(started|committed)_\w+",
+    re.IGNORECASE,
 )
-
-
-class SourceFormat(StrEnum):
-    JSONL = "jsonl"
-    JSON = "json"
-    CSV = "csv"
-    PARQUET = "parquet"
-    TEXT = "text"
-
-
 SUFFIX_FORMATS = {
     **dict.fromkeys((".jsonl", ".ndjson"), SourceFormat.JSONL),
     ".json": SourceFormat.JSON,
@@ -40,7 +33,7 @@ SUFFIX_FORMATS = {
 
 
 def find_source_files(sources: Sequence[Path], output_directory: Path) -> Iterator[Path]:
-    """Expand directories in sorted order, without hidden entries and `output_directory`."""
+    """Expand directories in sorted order, without ignored names and `output_directory`."""
     excluded = output_directory.resolve()
     for source in sources:
         if source.is_file():
@@ -54,37 +47,61 @@ def find_source_files(sources: Sequence[Path], output_directory: Path) -> Iterat
             directories[:] = sorted(
                 name
                 for name in directories
-                if not name.startswith(".") and Path(parent, name).resolve() != excluded
+                if not IGNORED_NAME.fullmatch(name) and Path(parent, name).resolve() != excluded
             )
-            yield from (Path(parent, name) for name in sorted(files) if not name.startswith("."))
+            yield from (
+                Path(parent, name) for name in sorted(files) if not IGNORED_NAME.fullmatch(name)
+            )
 
 
 def raise_error(error: OSError) -> None:
     raise error
 
 
-def read_source(
-    path: Path, file: IO[bytes], source_format: SourceFormat | None, options: ReadOptions
-) -> Iterator[Row]:
-    """Read `file`, opened from `path`. A `source_format` of None is taken from the suffix."""
+def open_source_file(path: Path) -> IO[bytes]:
+    if not path.is_file():
+        raise SourceFileError("not a regular file")
+    try:
+        return path.open("rb")
+    except OSError as error:
+        raise SourceFileError(f"cannot open: {error.strerror}") from None
+
+
+def read_source(path: Path, file: IO[bytes], options: ReadOptions) -> Iterator[Row]:
+    """Read `file`, which was opened from `path`."""
     name = path.name.lower()
-    source_format = source_format or SUFFIX_FORMATS.get(Path(name.removesuffix(".gz")).suffix)
+    suffix = Path(name.removesuffix(".gz")).suffix
+    source_format = options.source_format or SUFFIX_FORMATS.get(suffix)
     if source_format is None:
         raise SourceFileError(
             f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
         )
     stream = cast(IO[bytes], gzip.GzipFile(fileobj=file)) if name.endswith(".gz") else file
     try:
-        if stream is not file:
-            # The gzip checksum is at the end. Verify it before any corrupt note can be stored.
-            stream.seek(0, os.SEEK_END)
-            stream.seek(0)
+        if source_format != SourceFormat.PARQUET:
+            check_encoding(stream, options.encoding)
         yield from get_reader(source_format)(stream, options)
     # The messages of these exceptions can quote the file, so they are replaced.
     except (gzip.BadGzipFile, EOFError, zlib.error):
         raise SourceFileError("the gzip data is truncated or corrupt") from None
     except UnicodeError:
         raise SourceFileError(f"not valid {options.encoding}; check --encoding") from None
+
+
+def check_encoding(stream: IO[bytes], encoding: str) -> None:
+    """Refuse a UTF-8 file that `encoding`, meant for other files of the run, would garble."""
+    if codecs.lookup(encoding).name.startswith("utf-8"):
+        return
+    chunks = iter(lambda: stream.read(CHUNK_BYTES), b"")
+    try:
+        is_utf8 = sum(not text.isascii() for text in codecs.iterdecode(chunks, "utf-8")) > 0
+    except UnicodeDecodeError:
+        is_utf8 = False
+    if is_utf8:
+        raise SourceFileError(
+            f"the file is UTF-8, not {encoding}; import it in a separate run without --encoding"
+        )
+    stream.seek(0)
 
 
 def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], ReadOptions], Iterator[Row]]:
@@ -102,8 +119,3 @@ def get_reader(source_format: SourceFormat) -> Callable[[IO[bytes], ReadOptions]
             from parallax_walk.notes.formats.parquet import read_parquet
 
             return read_parquet
-
-
-def read_text_file(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
-    text_stream = decode_stream(stream, options.encoding)
-    yield Note("line 1", text_stream.read(MAX_NOTE_CHARACTERS + 1))

@@ -2,76 +2,115 @@
 
 import csv
 import itertools
-from collections.abc import Iterator
+import re
+from collections.abc import Iterable, Iterator, Sequence
 from typing import IO
 
+from parallax_walk.notes.formats.columns import Layout, find_layout
+from parallax_walk.notes.formats.header import MAX_HEADER_LINE_NUMBER, Header, require_header
+from parallax_walk.notes.formats.quoting import QUOTING_REMEDY, QuotingCheck
 from parallax_walk.notes.formats.rows import (
     MAX_NOTE_CHARACTERS,
     BadRow,
-    Note,
+    Notice,
+    Quoting,
     ReadOptions,
     Row,
     SourceFileError,
-    find_text_column,
-    match_columns,
     read_lines,
 )
+from parallax_walk.notes.formats.values import read_values
 
-SEPARATORS = ",;\t|"
-# A file with one column has no separator, so commas in its unquoted notes are text.
-SINGLE_COLUMN_SEPARATOR = "\x1f"
-MAX_HEADER_LINE_NUMBER = 20
+# The underline and the row count that SQL clients print, and a spreadsheet's last row.
+_REPORT_DECORATION = re.compile(r"[-+= ]{3,}|\(?\d+ rows?( affected| selected)?\)?\.?|totals?:?")
 
 
 def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     csv.field_size_limit(MAX_NOTE_CHARACTERS)
     lines = read_lines(stream, options.encoding)
-    header_line_number, header, separator = read_header(lines, options)
-    text_index = find_text_column(header, options.text_column)
-    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=True)
-    while True:
-        first_line_number = header_line_number + reader.line_num + 1
-        try:
-            fields = next(reader)
-        except StopIteration:
-            return
-        except csv.Error:
-            fields = None
-        position = format_line_range(first_line_number, header_line_number + reader.line_num)
-        if fields is None:
-            yield BadRow(position, "unbalanced quotes, or a field above the size limit")
-        elif fields == header:
-            yield BadRow(position, "repeats the header")
-        elif not any(field.strip() for field in fields):
-            continue
-        elif len(fields) != len(header):
-            yield BadRow(position, f"has {len(fields)} fields, and the header has {len(header)}")
-        else:
-            yield Note(position, fields[text_index])
-
-
-def read_header(lines: Iterator[str], options: ReadOptions) -> tuple[int, list[str], str]:
-    """Consume the lines up to the first one that names the text column.
-
-    Return its line number, its fields and the separator that splits it into the most fields.
-    """
-    separators = options.separator or SINGLE_COLUMN_SEPARATOR + SEPARATORS
-    for line_number, line in enumerate(itertools.islice(lines, MAX_HEADER_LINE_NUMBER), 1):
-        headers = {
-            separator: fields
-            for separator in separators
-            for fields in csv.reader([line], delimiter=separator, skipinitialspace=True)
-            if match_columns(fields, options.text_column)
-        }
-        if headers:
-            separator = max(headers, key=lambda candidate: len(headers[candidate]))
-            return line_number, headers[separator], separator
-    # The lines are not quoted: in a file without a header they are notes.
-    raise SourceFileError(
-        f"no header with a column named {options.text_column!r} in the first "
-        f"{MAX_HEADER_LINE_NUMBER} lines; check --text-column, --separator and --encoding"
+    first_lines = _take_lines(lines, MAX_HEADER_LINE_NUMBER + (options.header_line or 0))
+    header = require_header(first_lines, options)
+    layout = find_layout(header.names, options)
+    if any(line.strip() for line in first_lines[: header.line_number - 1]):
+        yield Notice(f"the header is line {header.line_number}; the lines above it are skipped.")
+    # A space that starts a completion is part of it, unless the header is padded as well.
+    skips_spaces = layout.completion is None or (
+        f"{header.separator} " in first_lines[header.line_number - 1]
     )
+    lines = itertools.chain(first_lines[header.line_number :], lines)
+    for position, fields in _read_records(lines, header, layout, options, skips_spaces):
+        if any(map(str.strip, fields)):
+            yield _read_fields(position, fields, header.names, layout)
 
 
-def format_line_range(first: int, last: int) -> str:
-    return f"line {first}" if last <= first else f"lines {first}-{last}"
+def _take_lines(lines: Iterator[str], line_count: int) -> list[str]:
+    taken_lines, character_count = [], 0
+    for line in itertools.islice(lines, line_count):
+        taken_lines.append(line)
+        if (character_count := character_count + len(line)) > MAX_NOTE_CHARACTERS:
+            break
+    return taken_lines
+
+
+def _read_records(
+    lines: Iterable[str], header: Header, layout: Layout, options: ReadOptions, skips_spaces: bool
+) -> Iterator[tuple[str, list[str]]]:
+    record_lines: list[str] = []
+
+    def record_each_line() -> Iterator[str]:
+        for line in lines:
+            record_lines.append(line)
+            yield line
+
+    reader = csv.reader(
+        record_each_line(),
+        delimiter=header.separator,
+        quoting=csv.QUOTE_NONE if options.quoting == Quoting.NONE else csv.QUOTE_MINIMAL,
+        skipinitialspace=skips_spaces,
+        strict=True,
+    )
+    quoting_check = QuotingCheck(header, layout)
+    line_number = header.line_number + 1
+    try:
+        for fields in reader:
+            position = _format_line_range(line_number, len(record_lines))
+            if len(record_lines) > 1 and options.quoting is None:
+                quoting_check.add_record(position, fields, record_lines)
+            line_number += len(record_lines)
+            record_lines.clear()
+            yield position, fields
+    except csv.Error:
+        raise SourceFileError(
+            f"unbalanced quotes, or a field above the size limit; {QUOTING_REMEDY}",
+            _format_line_range(line_number, len(record_lines)),
+        ) from None
+    quoting_check.check_file()
+
+
+def _read_fields(position: str, fields: list[str], names: Sequence[str], layout: Layout) -> Row:
+    while len(fields) > len(names) and not fields[-1].strip():
+        fields.pop()
+    if len(fields[0]) < 64 and _is_decoration(fields):
+        return BadRow(position, "an underline or a total, not a note")
+    if len(fields) != len(names):
+        reason = (
+            f"has {len(fields)} fields, and the header has {len(names)}; quote each field that "
+            "holds a separator or a line break"
+        )
+        return BadRow(position, reason, is_uncertain=True)
+    note_column_name = next(names[index] for index in layout if index is not None)
+    if note_column_name in fields and len({*names} & {*fields} - {""}) >= min(2, len(names)):
+        if fields == names:
+            return BadRow(position, "repeats the header")
+        raise SourceFileError("a second header with other columns; split the file there", position)
+    return read_values(position, fields, layout)
+
+
+def _is_decoration(fields: Sequence[str]) -> bool:
+    if not _REPORT_DECORATION.fullmatch(fields[0].strip().lower()):
+        return False
+    return not any(character.isalpha() for field in fields[1:] for character in field)
+
+
+def _format_line_range(first: int, line_count: int) -> str:
+    return f"line {first}" if line_count <= 1 else f"lines {first}-{first + line_count - 1}"

@@ -1,11 +1,11 @@
-"""A `.json` file: an array of records, one indented record, or JSON Lines."""
+"""A `.json` file: an array of records, one object, or JSON Lines."""
 
 import json
 import re
 from collections.abc import Iterator
 from typing import IO, Any
 
-from parallax_walk.notes.formats.json_lines import parse_record, read_json_lines
+from parallax_walk.notes.formats.json_lines import RecordParser, read_json_lines
 from parallax_walk.notes.formats.rows import (
     MAX_NOTE_CHARACTERS,
     ReadOptions,
@@ -18,7 +18,8 @@ CHUNK_CHARACTERS = 1024 * 1024
 
 _DECODER = json.JSONDecoder(strict=False)
 _ARRAY_START = re.compile(r"\ufeff?\s*\[")
-_INDENTED_OBJECT_START = re.compile(r"\ufeff?\s*(?=\{[ \t]*\n)")
+# A first line that ends within the object that it opens.
+_MULTILINE_OBJECT_START = re.compile(r"\ufeff?\s*(?=\{(?:[^\n]*[\[{,:])?[ \t]*\n)")
 _NON_WHITESPACE = re.compile(r"\S")
 _ITEM_END = re.compile(r"\s*(?:,|(?=\]))")
 
@@ -26,12 +27,13 @@ _ITEM_END = re.compile(r"\s*(?:,|(?=\]))")
 def read_json_document(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     text_stream = decode_stream(stream, options.encoding)
     buffer = text_stream.read(CHUNK_CHARACTERS)
+    parser = RecordParser(options)
     if start := _ARRAY_START.match(buffer):
         for number, item in enumerate(read_array_items(text_stream, buffer[start.end() :]), 1):
-            yield parse_record(f"item {number}", item, options.text_column)
-    elif start := _INDENTED_OBJECT_START.match(buffer):
+            yield from parser.parse_record(f"item {number}", item)
+    elif start := _MULTILINE_OBJECT_START.match(buffer):
         record = read_object(text_stream, buffer[start.end() :])
-        yield parse_record("line 1", record, options.text_column)
+        yield from parser.parse_record("line 1", record)
     else:
         stream.seek(0)
         yield from read_json_lines(stream, options)
@@ -46,7 +48,7 @@ def read_object(text_stream: IO[str], buffer: str) -> Any:
         pass
     raise SourceFileError(
         f"not a single JSON object of at most {MAX_NOTE_CHARACTERS} characters; "
-        "convert it to JSON Lines, for example with `jq -c .`"
+        "convert it to JSON Lines, for example with `jq -c .` or `jq -c '.data[]'`"
     )
 
 

@@ -1,48 +1,102 @@
-"""JSON Lines with a text field, or FHIR NDJSON."""
+"""JSON records, one on each line: plain objects, objects that wrap a list, or FHIR resources."""
 
+import functools
 import json
 from collections.abc import Iterator
-from typing import IO
+from typing import IO, Any
 
-from parallax_walk.notes.formats.fhir import read_resource
-from parallax_walk.notes.formats.rows import (
-    BadRow,
-    Note,
-    ReadOptions,
-    Row,
-    match_columns,
-    read_lines,
+import msgspec
+
+from parallax_walk.notes.formats.columns import (
+    Layout,
+    describe_note_columns,
+    find_layout,
+    has_note_column,
+    is_patient_column,
 )
+from parallax_walk.notes.formats.fhir import read_resource
+from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, read_lines
+from parallax_walk.notes.formats.values import read_values
+
+MAX_WRAPPER_DEPTH = 4
 
 
 def read_json_lines(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
+    parser = RecordParser(options)
     for line_number, line in enumerate(read_lines(stream, options.encoding), 1):
-        if line.strip():
-            yield parse_line(f"line {line_number}", line, options.text_column)
+        if not line or line.isspace():
+            continue
+        position, record = f"line {line_number}", decode_line(line)
+        if isinstance(record, list):
+            yield BadRow(position, "an array, not a JSON object; for an array, pass --format json")
+        elif record is None:
+            yield BadRow(position, "not a JSON object on one line; check the syntax and --encoding")
+        else:
+            yield from parser.parse_record(position, record)
 
 
-def parse_line(position: str, line: str, text_column: str) -> Row:
+def decode_line(line: str) -> object:
     try:
-        record = json.loads(line, strict=False)
+        return msgspec.json.decode(line)
+    except (ValueError, msgspec.DecodeError, RecursionError):
+        pass
+    # The slower decoder also accepts NaN and unescaped control characters, which exports contain.
+    try:
+        return json.loads(line, strict=False)
     except (ValueError, RecursionError):
-        record = None
-    if isinstance(record, list):
-        return BadRow(position, "an array, not a JSON object; for an array, pass --format json")
-    if record is None:
-        return BadRow(position, "not a JSON object on one line; check the syntax and --encoding")
-    return parse_record(position, record, text_column)
+        return None
 
 
-def parse_record(position: str, record: object, text_column: str) -> Row:
-    if not isinstance(record, dict):
-        return BadRow(position, "not a JSON object")
-    if "resourceType" in record:
-        return read_resource(position, record)
-    names = list(record)
-    matches = match_columns(names, text_column)
-    if len(matches) != 1:
-        return BadRow(position, f"no single field named {text_column!r}; check --text-column")
-    text = record[names[matches[0]]]
-    if not isinstance(text, str):
-        return BadRow(position, f"field {text_column!r} is not a string")
-    return Note(position, text)
+class RecordParser:
+    def __init__(self, options: ReadOptions) -> None:
+        self._options = options
+        self._get_layout = functools.lru_cache(maxsize=256)(self._find_layout)
+
+    def parse_record(self, position: str, record: object, depth: int = 0) -> Iterator[Row]:
+        if not isinstance(record, dict):
+            yield BadRow(position, "not a JSON object")
+        elif "resourceType" in record:
+            yield from read_resource(position, record, self._options)
+        else:
+            fields = _flatten_objects(record)
+            if layout := self._get_layout(tuple(fields)):
+                yield read_values(position, list(fields.values()), layout)
+            else:
+                yield from self._parse_wrapper(position, fields, depth)
+
+    def _parse_wrapper(self, position: str, fields: dict[str, Any], depth: int) -> Iterator[Row]:
+        """Read the objects in `{"data": [...]}`. They inherit the wrapper's patient."""
+        items = [
+            item
+            for value in fields.values()
+            if isinstance(value, list) and any(isinstance(item, dict) for item in value)
+            for item in value
+        ]
+        if not items or depth == MAX_WRAPPER_DEPTH:
+            names = describe_note_columns(self._options)
+            yield BadRow(position, f"no field named {names}; check --text-column")
+            return
+        patient = {
+            name: value
+            for name, value in fields.items()
+            if is_patient_column(name, self._options) and not isinstance(value, list)
+        }
+        for number, item in enumerate(items, 1):
+            record = patient | item if isinstance(item, dict) else item
+            yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
+
+    def _find_layout(self, names: tuple[str, ...]) -> Layout | None:
+        return find_layout(names, self._options) if has_note_column(names, self._options) else None
+
+
+def _flatten_objects(record: dict[str, Any]) -> dict[str, Any]:
+    """Name the fields of a nested object as in `patient.id`."""
+    if dict not in map(type, record.values()):
+        return record
+    fields = {}
+    for name, value in record.items():
+        if isinstance(value, dict):
+            fields.update({f"{name}.{inner_name}": inner for inner_name, inner in value.items()})
+        else:
+            fields[name] = value
+    return fields

@@ -6,32 +6,42 @@ from typing import IO
 import pyarrow
 import pyarrow.parquet
 
-from parallax_walk.notes.formats.rows import (
-    Note,
-    ReadOptions,
-    Row,
-    SourceFileError,
-    find_text_column,
-)
+from parallax_walk.notes.formats.columns import describe_note_columns, find_layout, has_note_column
+from parallax_walk.notes.formats.rows import ReadOptions, Row, SourceFileError
+from parallax_walk.notes.formats.values import read_values
 
 BATCH_ROW_COUNT = 256
 BUFFER_BYTES = 1024 * 1024
 
 
 def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
+    """Parquet text is UTF-8, whatever `options.encoding` is."""
     row_number = 0
     try:
         file = pyarrow.parquet.ParquetFile(stream, buffer_size=BUFFER_BYTES, pre_buffer=False)
-        names = file.schema_arrow.names
-        name = names[find_text_column(names, options.text_column)]
-        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=[name], use_threads=False):
-            for value in batch.column(0).cast(pyarrow.large_binary()).to_pylist():
+        empty_table = file.schema_arrow.empty_table().flatten()
+        names = empty_table.column_names
+        if not has_note_column(names, options):
+            raise SourceFileError(
+                f"no column named {describe_note_columns(options)}; check --text-column"
+            )
+        layout = find_layout(names, options)
+        if layout.text is not None:
+            check_text_column(empty_table.column(layout.text))
+        selected_names = [name for index, name in enumerate(names) if index in layout]
+        layout = find_layout(selected_names, options)
+        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=selected_names, use_threads=False):
+            table = pyarrow.Table.from_batches([batch]).flatten()
+            columns = [table.column(name).to_pylist() for name in selected_names]
+            for values in zip(*columns, strict=True):
                 row_number += 1
-                text = (value or b"").decode(options.encoding, errors="surrogateescape")
-                yield Note(f"row {row_number}", text)
-    except pyarrow.ArrowNotImplementedError:
-        raise SourceFileError(
-            f"column {options.text_column!r} is not a string column; check --text-column"
-        ) from None
-    except (pyarrow.ArrowException, OSError):
+                yield read_values(f"row {row_number}", values, layout)
+    except (pyarrow.ArrowException, OSError, UnicodeError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
+
+
+def check_text_column(column: pyarrow.ChunkedArray) -> None:
+    try:
+        column.cast(pyarrow.large_binary())
+    except pyarrow.ArrowNotImplementedError:
+        raise SourceFileError("the text is not a string column; check --text-column") from None

@@ -1,43 +1,115 @@
-"""What every reader yields, and the limits and column matching that they share."""
+"""What every reader yields, and the options and limits that they share."""
 
 import io
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
+from enum import StrEnum
 from typing import IO, NamedTuple
 
-from parallax_walk.errors import ParallaxError
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.notes.note import Note
 
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
+# What databases write for a missing value. In a label or a line of a note, "None" is text.
+NULL_MARKERS = frozenset(("", "NULL", "\\N"))
+_MISSING_VALUES = frozenset(
+    {marker.lower() for marker in NULL_MARKERS}
+    | {"(null)", "<null>", "[null]", "none", "nan", "na", "<na>", "n/a", "#n/a", "undefined"}
+    | {"#name?", "#ref!", "#value!", "#null!", "(clob)", "(blob)", "[object object]"}
+)
+_MAX_MISSING_VALUE_LENGTH = max(map(len, _MISSING_VALUES))
 
 
 class SourceFileError(ParallaxError):
-    """The rest of a source file cannot be read. The message never quotes its contents."""
+    """A source file cannot be read with certainty. The message never quotes its contents."""
+
+    def __init__(self, reason: str, position: str | None = None) -> None:
+        super().__init__(reason)
+        self.position = position
 
 
-class Note(NamedTuple):
+class SourceNote(NamedTuple):
+    """With a `line_number`, `note` is one line of the note `note_id`."""
+
     position: str
-    text: str
+    note: Note
+    patient_id: str | None = None
+    note_id: str | None = None
+    line_number: int | None = None
 
 
 class BadRow(NamedTuple):
+    """An uncertain row suggests that the file is misread, so it fails the import by default."""
+
     position: str
     reason: str
+    is_uncertain: bool = False
 
 
-Row = Note | BadRow
+class Notice(NamedTuple):
+    text: str
+
+
+Row = SourceNote | BadRow | Notice
+
+
+class SourceFormat(StrEnum):
+    JSONL = "jsonl"
+    JSON = "json"
+    CSV = "csv"
+    PARQUET = "parquet"
+    TEXT = "text"
+
+
+class Quoting(StrEnum):
+    STANDARD = "standard"
+    NONE = "none"
 
 
 @dataclass(frozen=True)
 class ReadOptions:
-    """A `separator` of None is taken from the header row."""
+    """None is determined from each file. A column name of "" means no such column."""
 
-    text_column: str = "text"
+    text_column: str | None = None
+    prompt_column: str | None = None
+    completion_column: str | None = None
+    messages_column: str | None = None
+    patient_column: str | None = None
+    note_id_column: str | None = None
+    line_column: str | None = None
+    source_format: SourceFormat | None = None
     separator: str | None = None
+    quoting: Quoting | None = None
+    header_line: int | None = None
     encoding: str = "utf-8-sig"
+    skips_bad_rows: bool = False
+    allows_markup: bool = False
+    allowed_security_labels: tuple[str, ...] = ()
+    sequence_length: int = TrainingSettings().sequence_length
+
+    def __post_init__(self) -> None:
+        if self.separator is not None and (len(self.separator) != 1 or self.separator in '" \r\n'):
+            raise ConfigurationError(
+                "--separator must be one character other than a quote, space or line break, "
+                f"got {self.separator!r}"
+            )
+        try:
+            "text".encode(self.encoding)
+        except LookupError:
+            raise ConfigurationError(f"--encoding {self.encoding!r} is unknown") from None
+
+
+def is_missing(value: str) -> bool:
+    return len(value) <= _MAX_MISSING_VALUE_LENGTH and value.lower() in _MISSING_VALUES
+
+
+def normalize_line_endings(text: str) -> str:
+    return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
 
 
 def decode_stream(stream: IO[bytes], encoding: str) -> IO[str]:
-    """Invalid bytes become lone surrogates, so that only the rows that hold them are rejected."""
+    """Invalid bytes become lone surrogates, so that the rows that hold them can be named."""
     return io.TextIOWrapper(stream, encoding, errors="surrogateescape")
 
 
@@ -52,22 +124,3 @@ def read_lines(stream: IO[bytes], encoding: str) -> Iterator[str]:
             )
         # Concatenated files have a byte-order mark at the start of each part.
         yield line.removeprefix("\ufeff")
-
-
-def match_columns(names: Sequence[str], text_column: str) -> list[int]:
-    """Return the indices of `text_column`. Case and padding count only to break a tie."""
-    exact_matches = [index for index, name in enumerate(names) if name == text_column]
-    expected = text_column.strip().casefold()
-    return exact_matches or [
-        index for index, name in enumerate(names) if name.strip().casefold() == expected
-    ]
-
-
-def find_text_column(names: Sequence[str], text_column: str) -> int:
-    matches = match_columns(names, text_column)
-    if len(matches) != 1:
-        raise SourceFileError(
-            f"expected one column named {text_column!r}, found {len(matches)} among "
-            f"{len(names)} columns; name the column with --text-column"
-        )
-    return matches[0]

@@ -1,0 +1,71 @@
+"""The options with which `data prepare` and `data remove` read source files."""
+
+import dataclasses
+from typing import Annotated, Any
+
+import typer
+
+from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
+
+
+def _create_option(name: str, description: str, **settings: Any) -> Any:
+    return typer.Option(name, help=description, rich_help_panel="Reading sources", **settings)
+
+
+TextColumn = Annotated[
+    str | None, _create_option("--text-column", "The column or field of the note. Default: text.")
+]
+PromptColumn = Annotated[
+    str | None, _create_option("--prompt-column", "The prompt of an example. Default: prompt.")
+]
+CompletionColumn = Annotated[
+    str | None, _create_option("--completion-column", "Its answer. Default: completion.")
+]
+MessagesColumn = Annotated[
+    str | None, _create_option("--messages-column", "A conversation. Default: messages.")
+]
+PatientColumn = Annotated[
+    str | None,
+    _create_option(
+        "--patient-column",
+        "The patient's identifier, or '' for none. Default: mrn, patient_id or similar.",
+    ),
+]
+NoteIdColumn = Annotated[
+    str | None,
+    _create_option(
+        "--note-id-column", "The note's identifier, or '' for none. Default: note_id or similar."
+    ),
+]
+LineColumn = Annotated[
+    str | None,
+    _create_option(
+        "--line-column", "Orders the rows of one note, or '' for none. Default: line or similar."
+    ),
+]
+Format = Annotated[
+    SourceFormat | None, _create_option("--format", "Default: from each file's suffix.")
+]
+Separator = Annotated[
+    str | None, _create_option("--separator", "CSV separator. Default: from the header row.")
+]
+QuotingOption = Annotated[
+    Quoting | None,
+    _create_option("--quoting", "Whether quotes enclose CSV fields. Default: yes, with a check."),
+]
+HeaderLine = Annotated[
+    int | None, _create_option("--header-line", "The line of the CSV header.", min=1, max=10_000)
+]
+Encoding = Annotated[str, _create_option("--encoding", "Text encoding, such as cp1252 or utf-16.")]
+SkipsBadRows = Annotated[
+    bool, _create_option("--skip-bad-rows", "Leave out the rows that would fail the run.")
+]
+
+
+def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
+    """`parameters` are a command's, which are named like the fields of ReadOptions."""
+    names = {field.name for field in dataclasses.fields(ReadOptions)}
+    values = {name: value for name, value in parameters.items() if name in names}
+    if values["separator"] == r"\t":
+        values["separator"] = "\t"
+    return ReadOptions(**values)

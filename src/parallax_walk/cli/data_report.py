@@ -1,0 +1,62 @@
+"""What the `parallax data` commands print."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+from parallax_walk.notes.corpus import SPLITS
+from parallax_walk.notes.insertion import InsertionCounts
+from parallax_walk.notes.reading import CHARACTERS_PER_TOKEN, ReadReport
+from parallax_walk.notes.store import NoteStore
+
+
+def read_store_counts(directory: Path) -> dict[str, int]:
+    with contextlib.closing(NoteStore(directory)) as store, store.hold_snapshot():
+        return {
+            **{f"{split}_note_count": store.count_notes(split) for split in SPLITS},
+            **{f"{split}_unit_count": store.count_units(split) for split in SPLITS},
+        }
+
+
+def format_store_counts(counts: dict[str, int]) -> str:
+    text = (
+        "Stored notes: {training_note_count:,} training, {held_out_note_count:,} held out.\n"
+        "Units of privacy: {training_unit_count:,} training, {held_out_unit_count:,} held out."
+    ).format(**counts)
+    if counts["held_out_unit_count"] and not counts["training_unit_count"]:
+        text += "\nEvery unit is held out, so this site cannot train until it has more notes."
+    return text
+
+
+def format_problems(report: ReadReport) -> Iterator[str]:
+    yield from report.notices
+    for problem in report.first_problems:
+        yield f"{problem['file']!r}, {problem['position']}: {problem['reason']}"
+    if report.bad_row_count + report.failed_file_count > len(report.first_problems):
+        yield f"The complete list is in {report.problems_file}."
+
+
+def format_import(
+    report: ReadReport, counts: InsertionCounts, sequence_length: int
+) -> Iterator[str]:
+    yield (
+        f"Added: {counts.added_count:,}. Duplicates: {counts.duplicate_count:,}. "
+        f"Bad rows: {report.bad_row_count:,}."
+    )
+    details = {
+        "Supervised examples": report.supervised_count,
+        "Rows that were joined into notes by their line numbers": report.joined_row_count,
+        "Notes that name no patient, and are each a unit of privacy": report.without_patient_count,
+        "Skipped, because `data remove` withdrew them": counts.withdrawn_count,
+        "Stored notes that were removed, because they are withdrawn": counts.removed_count,
+        "Stored notes that now have a patient": counts.linked_count,
+        "Withheld, because their patient is in the other split": counts.withheld_count,
+    }
+    yield from (f"{description}: {count:,}." for description, count in details.items() if count)
+    if report.long_note_count:
+        yield (
+            f"Longer than a training window of {sequence_length:,} tokens, at an estimated "
+            f"{CHARACTERS_PER_TOKEN} characters a token: {report.long_note_count:,} of "
+            f"{report.note_count:,} notes. A window covers {report.window_coverage:.0%} of their "
+            "text."
+        )

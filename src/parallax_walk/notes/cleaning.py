@@ -1,0 +1,67 @@
+"""Normalizes a note, and rejects values that are not the text of a note."""
+
+import base64
+import re
+
+from parallax_walk.notes.formats.rows import (
+    MAX_NOTE_CHARACTERS,
+    BadRow,
+    SourceNote,
+    is_missing,
+    normalize_line_endings,
+)
+from parallax_walk.notes.note import encode_note, get_note_text
+
+_MARKUP_PREFIXES = {"{\\rtf": "RTF", "%PDF-": "PDF", "<?xml": "XML"}
+_HTML_TAG = re.compile(
+    r"<(?:/(?:html|body|div|span|p|b|i|u|a|em|strong|font|pre|table|tr|td|ul|ol|li|h[1-6])>"
+    r"|br ?/?>|p>|html[ >]|!doctype )",
+    re.IGNORECASE,
+)
+_BASE64 = re.compile(r"(?:data:[\w/;=+.-]{0,100},)?([A-Za-z0-9+/]{14}[A-Za-z0-9+/\n]*+={0,2})")
+_MIN_BINARY_BASE64_LENGTH = 64
+
+
+def clean_note(row: SourceNote, allows_markup: bool) -> bytes | BadRow:
+    """Return the stored form, which does not depend on the source's line endings or padding."""
+    note = row.note
+    text = get_note_text(note)
+    if len(text) > MAX_NOTE_CHARACTERS:
+        return BadRow(row.position, f"note is longer than {MAX_NOTE_CHARACTERS} characters")
+    if "\0" in text:
+        return BadRow(row.position, "note has NUL characters; check --encoding", is_uncertain=True)
+    if isinstance(note, str):
+        note = normalize_line_endings(note.removeprefix("\ufeff").strip())
+        if is_missing(note):
+            return BadRow(row.position, "note is empty, or a marker of a missing value")
+        if not allows_markup and (markup := detect_markup(note)):
+            reason = f"note is {markup}; convert it to plain text, or keep it with --allow-markup"
+            return BadRow(row.position, reason, is_uncertain=True)
+    try:
+        return encode_note(note)
+    except UnicodeEncodeError:
+        reason = "note is not valid text; name its encoding, such as --encoding cp1252"
+        return BadRow(row.position, reason, is_uncertain=True)
+
+
+def detect_markup(text: str) -> str | None:
+    if text[0] in "{%<":
+        for prefix, name in _MARKUP_PREFIXES.items():
+            if text.startswith(prefix):
+                return name
+    if "<" in text and _HTML_TAG.search(text):
+        return "HTML"
+    match = _BASE64.fullmatch(text)
+    return "base64" if match and _is_base64(match[1].replace("\n", "")) else None
+
+
+def _is_base64(text: str) -> bool:
+    """Tell encoded data from a long word, which has the same alphabet."""
+    if text.islower() or text.isupper() or text.isdigit():
+        return False
+    if len(text) >= _MIN_BINARY_BASE64_LENGTH and not text.isalpha():
+        return True
+    try:
+        return "".join(base64.b64decode(text, validate=True).decode().split()).isprintable()
+    except ValueError:
+        return False

@@ -1,0 +1,109 @@
+"""Finds the header row of a delimited file among its first lines."""
+
+import contextlib
+import csv
+import re
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from parallax_walk.notes.formats.columns import (
+    describe_note_columns,
+    has_note_column,
+    is_patient_column,
+)
+from parallax_walk.notes.formats.rows import ReadOptions, SourceFileError
+
+SEPARATORS = ",;\t|"
+# A file with one column has no separator, so commas in its unquoted notes are text.
+SINGLE_COLUMN_SEPARATOR = "\x1f"
+MAX_HEADER_LINE_NUMBER = 100
+_VALUE_PATTERN = re.compile(r"^\d|\d{3}|[.!?]$|(\S+\s+){5}")
+
+
+class Header(NamedTuple):
+    """`names` excludes the empty cells that trailing separators leave."""
+
+    line_number: int
+    names: list[str]
+    separator: str
+
+
+def find_header(lines: Sequence[str], options: ReadOptions) -> Header | None:
+    """Return the first line that names a note column, split into the most cells."""
+    for line_number, line in enumerate(lines, 1):
+        if options.header_line not in (None, line_number):
+            continue
+        headers = [
+            Header(line_number, names, separator)
+            for separator in options.separator or SINGLE_COLUMN_SEPARATOR + SEPARATORS
+            for _, names in split_records([line], separator)
+            if has_note_column(names, options)
+        ]
+        if headers:
+            return max(headers, key=lambda header: len(header.names))
+    return None
+
+
+def require_header(lines: Sequence[str], options: ReadOptions) -> Header:
+    """Raise SourceFileError unless exactly one of `lines` can be the header."""
+    header = find_header(lines, options)
+    # The messages quote no line: in a file without a header, the lines are notes.
+    if header is None:
+        searched = f"line {options.header_line}" if options.header_line else "the first lines"
+        raise SourceFileError(
+            f"no header with a column named {describe_note_columns(options)} in {searched}; "
+            "check --text-column, --separator and --encoding"
+        )
+    if options.header_line is not None:
+        return header
+    if header.line_number > 1 and not is_header_like(header.names):
+        raise SourceFileError(
+            f"line {header.line_number} may be the header or a row; name the header with "
+            "--header-line"
+        )
+    # A title such as `Format,Text` also names the text column.
+    for line_number, other in _list_later_headers(lines, header, options):
+        if other != header.names:
+            raise SourceFileError(
+                f"line {header.line_number} and line {line_number} may both be the header; "
+                "name one with --header-line"
+            )
+    return header
+
+
+def is_header_like(cells: Sequence[str]) -> bool:
+    return not any(len(cell) > 128 or _VALUE_PATTERN.search(cell.strip()) for cell in cells)
+
+
+def split_records(lines: Sequence[str], separator: str) -> Iterator[tuple[int, list[str]]]:
+    """Yield the number of each record's last line, and its cells up to the last non-empty one."""
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
+    with contextlib.suppress(csv.Error):
+        for cells in reader:
+            while cells and not cells[-1].strip():
+                cells.pop()
+            yield reader.line_num, cells
+
+
+def _list_later_headers(
+    lines: Sequence[str], header: Header, options: ReadOptions
+) -> Iterator[tuple[int, list[str]]]:
+    for line_count, record in split_records(lines[header.line_number :], header.separator):
+        line_number = header.line_number + line_count
+        candidates = [record]
+        # A line that `header.separator` does not split may have another separator.
+        if len(record) == 1 and "\n" not in record[0] and options.separator is None:
+            line = lines[line_number - 1]
+            candidates = [
+                cells for other in SEPARATORS for _, cells in split_records([line], other)
+            ]
+        for cells in candidates:
+            if len(cells) > 1 and is_header_like(cells) and _names_known_column(cells, options):
+                yield line_number, cells
+
+
+def _names_known_column(cells: Sequence[str], options: ReadOptions) -> bool:
+    # A cell "patient" is a common value, such as in a column of authors.
+    return has_note_column(cells, options) or any(
+        is_patient_column(cell, options) for cell in cells if cell.strip().lower() != "patient"
+    )

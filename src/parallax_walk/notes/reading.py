@@ -1,0 +1,160 @@
+"""Turns source files into records to store, and accounts for every row that gives none."""
+
+import contextlib
+import json
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO
+
+from parallax_walk.errors import ParallaxError
+from parallax_walk.notes.cleaning import clean_note
+from parallax_walk.notes.digests import NoteRecord, open_private_file
+from parallax_walk.notes.formats.rows import (
+    BadRow,
+    Notice,
+    ReadOptions,
+    SourceFileError,
+    SourceNote,
+)
+from parallax_walk.notes.fragments import FragmentTable, RepeatedIdDetector
+from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.sources import find_source_files, open_source_file, read_source
+
+PROBLEMS_FILE_NAME = "problems.jsonl"
+MAX_LISTED_PROBLEM_COUNT = 20
+PROGRESS_INTERVAL_ROWS = 1024
+# An estimate for English text. The model's tokenizer need not be known when notes are prepared.
+CHARACTERS_PER_TOKEN = 4
+
+
+class UnreadableSourcesError(ParallaxError):
+    """The sources cannot be read with certainty, so none of their records may be used."""
+
+
+@dataclass
+class ReadReport:
+    """`first_problems` is the start of `problems_file`, which lists every bad row and file.
+
+    A long note has more characters than a training window. `window_coverage` is the share of the
+    long notes' characters that one window of each holds.
+    """
+
+    problems_file: str
+    note_count: int = 0
+    supervised_count: int = 0
+    without_patient_count: int = 0
+    joined_row_count: int = 0
+    bad_row_count: int = 0
+    uncertain_row_count: int = 0
+    failed_file_count: int = 0
+    long_note_count: int = 0
+    window_coverage: float = 1.0
+    first_problems: list[dict[str, str]] = field(default_factory=list)
+    notices: list[str] = field(default_factory=list)
+
+
+class SourceReader:
+    _problems_file: IO[str]
+
+    def __init__(
+        self,
+        sources: Sequence[Path],
+        notes_directory: Path,
+        options: ReadOptions,
+        report_progress: Callable[[int, int], None] = lambda read_bytes, total_bytes: None,
+    ) -> None:
+        self.report = ReadReport(str(notes_directory / PROBLEMS_FILE_NAME))
+        self._paths = list(find_source_files(sources, notes_directory))
+        self._options = options
+        self._report_progress = report_progress
+        self._window_characters = options.sequence_length * CHARACTERS_PER_TOKEN
+        self._long_note_characters = 0
+        self._first_cause: str | None = None
+
+    def read_records(self) -> Iterator[NoteRecord]:
+        """Raise UnreadableSourcesError after the last file, once every problem is listed."""
+        report = self.report
+        sizes = [path.stat().st_size if path.is_file() else 0 for path in self._paths]
+        read_bytes, total_bytes = 0, sum(sizes)
+        with (
+            open(report.problems_file, "w", opener=open_private_file) as self._problems_file,
+            contextlib.closing(FragmentTable()) as fragments,
+        ):
+            for path, size in zip(self._paths, sizes, strict=True):
+                yield from self._read_file(path, fragments, read_bytes, total_bytes)
+                read_bytes += size
+            for path, row in fragments.join_notes():
+                if record := self._convert_row(path, row):
+                    yield record
+        self._report_progress(total_bytes, total_bytes)
+        if report.long_note_count:
+            covered_characters = report.long_note_count * self._window_characters
+            report.window_coverage = round(covered_characters / self._long_note_characters, 3)
+        if self._first_cause is not None:
+            raise UnreadableSourcesError(f"nothing was changed, because of {self._first_cause}")
+        if report.note_count == 0:
+            raise UnreadableSourcesError("the sources contain no valid note")
+
+    def _read_file(
+        self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
+    ) -> Iterator[NoteRecord]:
+        position = None
+        repeated_ids = RepeatedIdDetector()
+        try:
+            with open_source_file(path) as file:
+                for row_index, row in enumerate(read_source(path, file, self._options)):
+                    if row_index % PROGRESS_INTERVAL_ROWS == 0 and not file.closed:
+                        self._report_progress(read_bytes + file.tell(), total_bytes)
+                    if isinstance(row, Notice):
+                        self._add_notice(f"{str(path)!r}: {row.text}")
+                        continue
+                    position = row.position
+                    if isinstance(row, SourceNote) and row.line_number is not None:
+                        self.report.joined_row_count += 1
+                        fragments.add_row(path, row)
+                    elif record := self._convert_row(path, row):
+                        repeated_ids.add_record(record)
+                        yield record
+            repeated_ids.check_file()
+        except SourceFileError as error:
+            self.report.failed_file_count += 1
+            position = error.position or (f"after {position}" if position else "file")
+            self._record_problem(path, position, str(error), is_fatal=True)
+
+    def _convert_row(self, path: Path, row: SourceNote | BadRow) -> NoteRecord | None:
+        report = self.report
+        if isinstance(row, SourceNote):
+            text = clean_note(row, self._options.allows_markup)
+            if isinstance(text, bytes):
+                self._count_note(row)
+                return NoteRecord(text, row.patient_id, row.note_id)
+            row = text
+        report.bad_row_count += 1
+        report.uncertain_row_count += row.is_uncertain
+        is_fatal = row.is_uncertain and not self._options.skips_bad_rows
+        remedy = "; --skip-bad-rows leaves such rows out" if is_fatal else ""
+        self._record_problem(path, row.position, row.reason + remedy, is_fatal)
+        return None
+
+    def _count_note(self, row: SourceNote) -> None:
+        report = self.report
+        report.note_count += 1
+        report.supervised_count += not isinstance(row.note, str)
+        report.without_patient_count += row.patient_id is None
+        character_count = len(get_note_text(row.note))
+        if character_count > self._window_characters:
+            report.long_note_count += 1
+            self._long_note_characters += character_count
+
+    def _add_notice(self, notice: str) -> None:
+        if len(self.report.notices) < MAX_LISTED_PROBLEM_COUNT:
+            self.report.notices.append(notice)
+
+    def _record_problem(self, path: Path, position: str, reason: str, is_fatal: bool) -> None:
+        problem = {"file": str(path), "position": position, "reason": reason}
+        self._problems_file.write(json.dumps(problem) + "\n")
+        if len(self.report.first_problems) < MAX_LISTED_PROBLEM_COUNT:
+            self.report.first_problems.append(problem)
+        if is_fatal and self._first_cause is None:
+            self._first_cause = f"{str(path)!r}, {position}: {reason}"
