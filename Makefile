@@ -1,7 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
+LOWER := .venv/lower-bounds
 
-.PHONY: install demo test lint
+.PHONY: install demo test test-lower-bounds lint
 
 install: .venv/installed
 
@@ -15,6 +16,22 @@ demo: install
 
 test: install
 	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 6
+
+# Pins each dependency at the lower bound in pyproject.toml. torch stays at constraints.txt.
+$(LOWER)/installed: pyproject.toml constraints.txt
+	$(PYTHON) -m venv --clear $(LOWER)
+	sed -nE '/"torch>/d; s/^ +"([a-z0-9-]+)(\[.*\])?>=(.*)",$$/\1==\3/p' pyproject.toml >$(LOWER)/pins.txt
+	$(LOWER)/bin/pip install --quiet --constraint constraints.txt --constraint $(LOWER)/pins.txt \
+		--editable '.[nf4]' hypothesis openai pytest pytest-timeout pytest-xdist
+	touch $@
+
+# The excluded architectures need a later transformers.
+test-lower-bounds: $(LOWER)/installed
+	$(LOWER)/bin/pytest --quiet --numprocesses auto --maxprocesses 6 \
+		-k 'not (llama4 or gemma4 or qwen3_5 or multimodal)' \
+		tests/adapter tests/cli tests/config tests/inference/test_generation.py tests/model \
+		tests/notes tests/admin/test_consortium_commands.py tests/cluster/test_private_walk.py \
+		tests/serving/test_access.py tests/serving/test_completions.py
 
 lint: install
 	$(BIN)/ruff check .

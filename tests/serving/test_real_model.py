@@ -5,9 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
+from msgspec.structs import replace
 from openai import OpenAI
 from peft import PeftModel
+from typer.testing import CliRunner
 
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.cli.app import app
+from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.serving.client import Client
 from parallax_walk.training.replay import load_model
@@ -101,3 +106,14 @@ def test_logprobs_have_the_openai_format_and_the_values_of_stock_peft(start_serv
     )
     expected = compute_logprobs([256, *b"Dx"])[-1].topk(3).values.tolist()
     assert [top.logprob for top in content[0].top_logprobs] == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize(("adapter_mb", "note"), [(0.3, ""), (0.5, "--max-lora-rank 32")])
+def test_export_names_the_vllm_option_for_a_high_rank(start_server, tmp_path, adapter_mb, note):
+    backend, spec = FakeBackend(), create_tiny_model_spec(adapter_mb)
+    backend.manifest = replace(backend.manifest, model=spec)
+    backend.weights = {10: Weights([1] * spec.parameter_count)}
+    arguments = ["export", "--url", start_server(backend).url, "-o", str(tmp_path)]
+    result = CliRunner().invoke(app, arguments)
+    assert result.stdout == f"{tmp_path / 'parallax-step-000000010'}\n"
+    assert note in result.stderr and bool(note) == bool(result.stderr)

@@ -1,5 +1,6 @@
 """`parallax export`: download a version as a PEFT adapter."""
 
+import json
 from pathlib import Path
 from typing import Annotated
 
@@ -7,6 +8,10 @@ import typer
 
 from parallax_walk.cli import api_options as options
 from parallax_walk.errors import ConfigurationError
+
+_VLLM_DEFAULT_MAX_RANK = 16
+# The larger values that vLLM's --max-lora-rank accepts.
+_VLLM_MAX_RANKS = (32, 64, 128, 256, 320, 512)
 
 
 def export_version(
@@ -31,6 +36,11 @@ def export_version(
             if step is None:
                 raise ConfigurationError("--best: no stored version has a held-out loss yet")
         directory = client.export_version(output_directory, step)
+    rank = json.loads((directory / "adapter_config.json").read_text())["r"]
+    if rank > _VLLM_DEFAULT_MAX_RANK:
+        limit = next((limit for limit in _VLLM_MAX_RANKS if limit >= rank), None)
+        advice = f"start vLLM with --max-lora-rank {limit}" if limit else "vLLM cannot load it"
+        typer.echo(f"note: the adapter has rank {rank}; {advice}", err=True)
     if as_json:
         exported_step = int(directory.name.rpartition("-")[2])
         options.print_json({"directory": str(directory), "step": exported_step})

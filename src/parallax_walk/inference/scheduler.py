@@ -79,9 +79,9 @@ class Scheduler:
         return None
 
     def charge_step(self, batch: GenerationBatch, duration_s: float) -> None:
-        client_ids = _list_clients(batch)
-        for client_id in client_ids:
-            self._virtual_times[client_id] += duration_s / len(client_ids)
+        """Charge each client in full, or one that once ran alone would wait for many steps."""
+        for client_id in _list_clients(batch):
+            self._virtual_times[client_id] += duration_s
 
     def _start_batch(
         self, client_id: int, own_batches: list[GenerationBatch], client_ids: list[int]

@@ -9,6 +9,7 @@ from transformers.pytorch_utils import Conv1D
 
 from parallax_walk.config.model import ModelSpec, TensorSpec
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.hub_kernels import disable_hub_kernels
 
 _PEFT_PREFIX = "base_model.model."
 
@@ -35,6 +36,7 @@ def describe_factors(path: str, layer: Any, rank: int) -> tuple[TensorSpec, Tens
 
 def attach_lora(base_model: Any, spec: ModelSpec) -> tuple[Any, list[torch.nn.Parameter]]:
     """Return the PEFT model, and its factors in the order of `spec.tensors`."""
+    disable_hub_kernels()
     paths = _resolve_paths(base_model, spec)
     config = LoraConfig(
         task_type="CAUSAL_LM",

@@ -23,6 +23,7 @@ from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.files import find_model_directory, verify_file_hashes
+from parallax_walk.model.hub_kernels import disable_hub_kernels
 from parallax_walk.model.tokenizer import decode_continuation, join_messages
 
 _BYTE_FALLBACK_PATTERN = re.compile("<0x([0-9A-F]{2})>")
@@ -115,6 +116,7 @@ def load_checkpoint(
     spec: ModelSpec, directory: Path, device: torch.device
 ) -> tuple[Any, PretrainedTokenizer]:
     """Raise a ConfigurationError unless the files in `directory` determine every weight."""
+    disable_hub_kernels()
     config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
     model, loading_info = _select_model_class(config).from_pretrained(
         directory,
@@ -134,6 +136,11 @@ def load_checkpoint(
             f"{type(model).__name__} are missing or have another shape, such as "
             f"{', '.join(names[:3])}. Each site would fill them with different random values"
         )
+    for layer in model.modules():
+        # In evaluation mode on some CPUs, a 4-bit layer would repack its weights for a kernel
+        # that has no backward pass.
+        if hasattr(layer, "support_avx512bf16_for_cpu"):
+            layer.support_avx512bf16_for_cpu = False
     return model.eval(), PretrainedTokenizer(directory, model.generation_config.eos_token_id)
 
 
