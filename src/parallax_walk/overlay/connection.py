@@ -2,7 +2,6 @@
 
 import asyncio
 import select
-import socket
 import ssl
 from collections import Counter
 from collections.abc import Callable
@@ -13,10 +12,9 @@ import msgspec
 from parallax_walk.errors import InvalidMessageError, ParallaxError
 from parallax_walk.overlay.framing import LINK_CHANNEL, FrameDecoder, encode_fragment
 from parallax_walk.overlay.link_messages import LinkMessage, Refusal, decode_link_message
+from parallax_walk.overlay.tcp import configure_socket
 from parallax_walk.overlay.tls import LinkRefusedError, PeerIdentity, TlsSession
 
-# Limits the unsent bytes in the kernel, where priority no longer applies.
-_NOT_SENT_LOW_WATER_MARK = 32 * 1024
 _LINGER_TIMEOUT_S = 1.0
 _HEARTBEAT = encode_fragment(LINK_CHANNEL, b"")
 
@@ -159,11 +157,7 @@ class Connection(asyncio.Protocol):
 
     def _start_session(self) -> None:
         assert self._transport is not None
-        peer_socket = self._transport.get_extra_info("socket")
-        peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        peer_socket.setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _NOT_SENT_LOW_WATER_MARK
-        )
+        configure_socket(self._transport.get_extra_info("socket"))
         self._process_input()
 
     def _process_input(self) -> None:
