@@ -27,6 +27,8 @@ class Proposer:
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
+        self._planned_key: tuple[object, ...] | None = None
+        self._planned_tree: list[Branch] = []
 
     @property
     def is_busy(self) -> bool:
@@ -35,14 +37,24 @@ class Proposer:
     def plan_tree(
         self, record: Record, voters: Iterable[Voter], route: Sequence[int]
     ) -> list[Branch]:
-        """Return the multicast tree for a record like `record` whose walk has `route`."""
-        priorities = dict.fromkeys(sorted(voter.site for voter in voters), ACCEPTOR_PRIORITY)
+        """Return the multicast tree for a record like `record` whose walk has `route`.
+
+        The holder calls this during its visit, and the handoff then reuses the result.
+        """
+        voter_sites = sorted({voter.site for voter in voters})
+        # A record without a diff, as at the start of the walk, gives no estimate of the size.
+        key = (voter_sites, route, record.diff_size > 0, self._context.topology.digest)
+        if key == self._planned_key:
+            return self._planned_tree
+        priorities = dict.fromkeys(voter_sites, ACCEPTOR_PRIORITY)
         for distance, site in enumerate(route):
             if distance <= self._get_prefetch_depth(record, site):
                 priority = TOKEN_PRIORITY + distance
                 priorities[site] = min(priority, priorities.get(site, priority))
         receiver = route[0] if route else None
-        return self._context.network.plan_multicast(priorities, record.diff_size, receiver)
+        tree = self._context.network.plan_multicast(priorities, record.diff_size, receiver)
+        self._planned_key, self._planned_tree = key, tree
+        return tree
 
     def send_proposal(
         self, proposal: Proposal, route: Sequence[int], update: CachedWeights | None = None
@@ -56,6 +68,7 @@ class Proposer:
                 tree, update.diff, record.weights_hash, update.base_hash
             )
         context.network.send_on_tree(tree, Propose(proposal, is_repeat=False), chunks)
+        self._planned_key = None
         self._replica.observe(proposal)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         context.log_event(
