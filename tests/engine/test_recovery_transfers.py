@@ -18,10 +18,10 @@ from parallax_walk.testbed.simulator.simulation import Simulation
 SITE_COUNT = 24
 
 
-def start_simulation(seed, train_ms=300, slow_sites=(), **walk_settings):
+def start_simulation(seed, train_ms=300, slow_sites=(), slow_mbit_s=1, **walk_settings):
     scenario = create_scenario(SITE_COUNT, train_ms=train_ms)
     sites = tuple(
-        replace(site, uplink_mbit_s=1 if index in slow_sites else 100)
+        replace(site, uplink_mbit_s=slow_mbit_s if index in slow_sites else 100)
         for index, site in enumerate(scenario.sites)
     )
     links = tuple(replace(link, mbit_s=100, rtt_ms=10) for link in scenario.links)
@@ -188,3 +188,19 @@ def test_site_with_a_damaged_base_gets_the_next_version_in_full():
     version = simulation.checker.chosen[-1].published
     simulation.loop.run_for(2)
     assert all(version in host.engine.publisher.versions for host in simulation.hosts.values())
+
+
+def test_one_slow_site_does_not_lengthen_the_timeouts_of_the_others():
+    simulation = start_simulation(0, slow_sites=[5])
+    timeouts_s = [host.engine.weights.get_stall_timeout_s() for host in simulation.hosts.values()]
+    assert timeouts_s.pop(5) > 3.6
+    assert max(timeouts_s) < 2.2
+
+
+@pytest.mark.parametrize(("mbit_s", "is_visited"), [(0.2, True), (0.001, False)])
+def test_walk_completes_rounds_beside_a_very_slow_site(mbit_s, is_visited):
+    simulation = start_simulation(0, slow_sites=[5], slow_mbit_s=mbit_s)
+    assert simulation.loop.run_until(lambda: simulation.event_counts["saved"] > 3 * SITE_COUNT, 240)
+    authors = {record.author for record in simulation.checker.chosen if record.visit}
+    assert authors | {5} == set(range(SITE_COUNT))
+    assert (5 in authors) == is_visited

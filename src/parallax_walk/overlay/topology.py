@@ -106,7 +106,8 @@ class Topology:
             edges=edges,
             members=static.members,
             reachable=reachable,
-            trainable=frozenset(site for site in reachable if known[site].is_trainable),
+            trainable=frozenset(site for site in reachable if known[site].is_trainable)
+            & static.trainable,
             durable=frozenset(site for site in reachable if known[site].is_durable),
         )
 

@@ -1,6 +1,7 @@
 """The network as the manifest declares it, with every member and link up."""
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.walk.link_rates import find_too_slow_sites
 from parallax_walk.walk.view import Edge, NetworkView
 
 UNDECLARED_RATE_MBIT_S = 10_000.0
@@ -21,12 +22,13 @@ def create_static_view(manifest: Manifest) -> NetworkView:
             delay_s = link.rtt_ms / 2000
             edges[link.a].append(Edge(link.b, delay_s, bytes_per_s))
             edges[link.b].append(Edge(link.a, delay_s, bytes_per_s))
+    fast_members = members - find_too_slow_sites(manifest, edges)
     return NetworkView(
         regions=tuple(site.region for site in manifest.sites),
         uplink_bytes_per_s=uplinks,
         edges=tuple(tuple(site_edges) for site_edges in edges),
         members=members,
         reachable=members,
-        trainable=members,
+        trainable=fast_members,
         durable=members,
     )

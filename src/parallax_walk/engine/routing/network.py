@@ -1,5 +1,6 @@
 """Sending messages and blobs to any reachable site, and dispatching what arrives."""
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypeVar
 
@@ -12,6 +13,7 @@ from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, choose_distributor
 from parallax_walk.overlay.router import Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
+from parallax_walk.walk.link_rates import get_fastest_rate, get_slow_rate
 from parallax_walk.walk.static_view import create_static_view
 
 M = TypeVar("M", bound=Message)
@@ -34,11 +36,11 @@ class Network:
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
-        self._set_slowest_rate()
+        self._set_slow_rate()
 
     def apply_manifest(self, manifest: Manifest) -> None:
         self.topology.set_static_view(create_static_view(manifest))
-        self._set_slowest_rate()
+        self._set_slow_rate()
 
     def subscribe(self, message_type: type[M], handler: Callable[[int, M], None]) -> None:
         """Call `handler(origin, message)` for each message of `message_type`."""
@@ -135,6 +137,11 @@ class Network:
     def get_cost_s(self, destination: int, size: int) -> float:
         return self._get_tree(size, None).get_cost_s(destination)
 
+    def estimate_transfer_s(self, site: int, size: int) -> float:
+        """Return a generous time for `size` bytes between this site and `site`, for timeouts."""
+        path_s = self.get_cost_s(site, size)
+        return max(size / self.slowest_bytes_per_s, path_s if path_s < math.inf else 0.0)
+
     def _dispatch(self, origin: int, message: Message) -> None:
         for handler in self._handlers[type(message)]:
             handler(origin, message)
@@ -159,8 +166,7 @@ class Network:
             rate = min(rate, self._get_slowest_rate(branch.site, branch.children))
         return rate
 
-    def _set_slowest_rate(self) -> None:
+    def _set_slow_rate(self) -> None:
+        """Set the rate that timeouts assume when the other end of a transfer is not known."""
         edges = self.topology.static_view.edges
-        self.slowest_bytes_per_s = min(
-            (edge.bytes_per_s for site_edges in edges for edge in site_edges), default=float("inf")
-        )
+        self.slowest_bytes_per_s = min(get_slow_rate(edges), get_fastest_rate(edges[self.site]))

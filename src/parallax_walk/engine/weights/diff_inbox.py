@@ -1,6 +1,7 @@
 """The diffs that authors push after their proposals, applied as soon as their base is here."""
 
 from dataclasses import dataclass, field
+from functools import partial
 
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
@@ -13,6 +14,8 @@ STALL_TIMEOUT_S = 1.0
 # Applies once the author, or any site that may have been a relay, has become unreachable.
 LOST_SITE_TIMEOUT_S = 0.2
 UNUSED_TIMEOUT_S = 30.0
+# Weights up to this size decode in under a millisecond, to which a thread would add a half.
+MAX_INLINE_DECODE_BYTES = 1 << 20
 
 
 @dataclass(slots=True)
@@ -138,7 +141,10 @@ class DiffInbox:
         reachable = self._context.topology.get_view().reachable
         if diff.author not in reachable or not diff.reachable <= reachable:
             return True
-        return idle_s > STALL_TIMEOUT_S + 3 * diff.size / self._context.network.slowest_bytes_per_s
+        if idle_s <= STALL_TIMEOUT_S:
+            return False
+        transfer_s = self._context.network.estimate_transfer_s(diff.author, diff.size)
+        return idle_s > STALL_TIMEOUT_S + 3 * transfer_s
 
     def _apply_diff(self, weights_hash: bytes, diff: IncomingDiff, base: CachedWeights) -> None:
         def finish_decoding(result: CachedWeights | ParallaxError) -> None:
@@ -153,6 +159,13 @@ class DiffInbox:
 
         self._is_decoding = True
         blob = diff.assembly.join_chunks()
-        self._context.host.run_compute(
-            lambda: decode_and_verify(blob, base.weights, weights_hash), finish_decoding
-        )
+        decode_diff = partial(decode_and_verify, blob, base.weights, weights_hash)
+        if base.weights.nbytes > MAX_INLINE_DECODE_BYTES:
+            self._context.host.run_compute(decode_diff, finish_decoding)
+            return
+        result: CachedWeights | ParallaxError
+        try:
+            result = decode_diff()
+        except ParallaxError as error:
+            result = error
+        finish_decoding(result)

@@ -79,10 +79,13 @@ class Fetcher:
     def is_busy(self) -> bool:
         return bool(self._fetches)
 
-    def get_stall_timeout_s(self) -> float:
+    def get_stall_timeout_s(self, source: int | None = None) -> float:
         """Return how long a transfer of complete weights may wait for its first byte."""
-        size, rate = self._context.snapshot_size, self._context.network.slowest_bytes_per_s
-        return STALL_TIMEOUT_S + size / rate + size / ENCODED_BYTES_PER_S
+        context, size = self._context, self._context.snapshot_size
+        transfer_s = context.network.estimate_transfer_s(
+            context.site if source is None else source, size
+        )
+        return STALL_TIMEOUT_S + transfer_s + size / ENCODED_BYTES_PER_S
 
     def require(
         self,
@@ -158,7 +161,9 @@ class Fetcher:
             if idle_s > LOST_SITE_TIMEOUT_S and not request.path_sites <= reachable:
                 fetch.request = None
                 return False
-            if idle_s < self.get_stall_timeout_s() * 1.5 ** min(fetch.timeout_count, 5):
+            if idle_s < self.get_stall_timeout_s(request.source) * 1.5 ** min(
+                fetch.timeout_count, 5
+            ):
                 return True
             fetch.timeout_count += 1
             self._context.log_event(

@@ -1,0 +1,39 @@
+"""What the declared link rates mean for timeouts and for the route. One site cannot skew them."""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.walk.view import Edge
+
+# A site is an outlier if its fastest link is this many times slower than the median site's.
+OUTLIER_RATE_RATIO = 10
+# An outlier is left off the route if complete weights take it this many visit deadlines.
+MAX_TRANSFER_DEADLINE_COUNT = 10
+
+SiteEdges = Sequence[Sequence[Edge]]
+
+
+def get_fastest_rate(edges: Sequence[Edge]) -> float:
+    return max((edge.bytes_per_s for edge in edges), default=math.inf)
+
+
+def get_slow_rate(site_edges: SiteEdges) -> float:
+    """Return the bytes per second of the slowest link, but at least the rate of an outlier."""
+    rates = (edge.bytes_per_s for edges in site_edges for edge in edges)
+    return max(min(rates, default=math.inf), _get_outlier_rate(site_edges))
+
+
+def find_too_slow_sites(manifest: Manifest, site_edges: SiteEdges) -> frozenset[int]:
+    """Return the sites for whose weights the whole walk would wait for minutes in every round."""
+    limit_s = MAX_TRANSFER_DEADLINE_COUNT * manifest.walk.visit_deadline_s
+    min_rate = min(manifest.model.parameter_count / limit_s, _get_outlier_rate(site_edges))
+    return frozenset(
+        site for site, edges in enumerate(site_edges) if get_fastest_rate(edges) < min_rate
+    )
+
+
+def _get_outlier_rate(site_edges: SiteEdges) -> float:
+    rates = [get_fastest_rate(edges) for edges in site_edges if edges]
+    return statistics.median(rates or [0]) / OUTLIER_RATE_RATIO
