@@ -167,6 +167,14 @@ def test_quoted_line_breaks_before_other_columns_are_accepted(tmp_path):
     assert read_all_notes(tmp_path) == notes
 
 
+def test_annotations_are_not_read_as_notes(tmp_path):
+    content = encode_json_lines([{"body": "a", "entities": [{"text": SECRET}]}])
+    assert (
+        "--text-column" in run_prepare(tmp_path, "a.jsonl", content)["first_problems"][0]["reason"]
+    )
+    assert read_all_notes(tmp_path) == []
+
+
 def test_encoding_option_garbles_no_other_file(tmp_path):
     run_prepare(tmp_path, "a.parquet", encode_parquet(["Fièvre"]), "--encoding=cp1252")
     report = run_prepare(tmp_path, "a.csv", encode_csv(["Œdème"]), "--encoding=cp1252")
@@ -225,6 +233,7 @@ def test_every_format_names_the_same_patient(tmp_path):
     ]
     sources = {
         "a.csv": b"MRN,text\n0042,a\n43,other\n",
+        "width.csv": "mrn,text\n\uff14\uff12,a\n".encode(),
         "b.jsonl": b'{"patient_id": 42, "text": "b"}\n{"patient": {"id": "42"}, "text": "c"}',
         "c.json": b'{"mrn": "42", "notes": [{"text": "d"}]}',
         "d.ndjson": encode_json_lines([build_document("e", subject={"reference": "Patient/42"})]),

@@ -2,9 +2,10 @@
 
 import os
 import re
+import unicodedata
 from pathlib import Path
-from typing import NamedTuple
 
+import msgspec
 from blake3 import blake3
 
 from parallax_walk.errors import StorageError
@@ -13,15 +14,16 @@ KEY_FILE_NAME = "digest.key"
 KEY_BYTES = 32
 DIGEST_BYTES = 16
 DEFAULT_HELD_OUT_FRACTION = 0.1
-# The split's key is a constant, so every import of a unit gives the same split, in any directory
+# The split's keys are constants, so every import of a unit gives the same split, in any directory
 # and after any loss of files. Differential privacy needs a stable split, not a secret one.
-_SPLIT_KEY = b"parallax-walk held-out split v2."
+_TEXT_SPLIT_KEY = b"parallax-walk split of note text"
+_PATIENT_SPLIT_KEY = b"parallax-walk split of a patient"
 
 _FHIR_PATIENT_REFERENCE = re.compile(r"(?:.*/)?patient/([^/]+)(?:/_history/.*)?|urn:uuid:(.+)")
 _INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
 
 
-class NoteRecord(NamedTuple):
+class NoteRecord(msgspec.Struct, gc=False):
     """An encoded note with its identifiers, as the source names them."""
 
     text: bytes
@@ -29,7 +31,7 @@ class NoteRecord(NamedTuple):
     note_id: str | None = None
 
 
-class NoteDigests(NamedTuple):
+class NoteDigests(msgspec.Struct, gc=False):
     """For a note without a patient, `unit` equals `text`."""
 
     unit: bytes
@@ -40,12 +42,16 @@ class NoteDigests(NamedTuple):
 
 def normalize_identifier(identifier: str) -> bytes:
     """Remove what differs between exports: case, padding, leading zeros and a FHIR prefix."""
-    identifier = identifier.strip().casefold()
+    identifier = unicodedata.normalize("NFKC", identifier).strip().casefold()
     if match := _FHIR_PATIENT_REFERENCE.fullmatch(identifier):
         identifier = match[1] or match[2]
     if match := _INTEGER.fullmatch(identifier):
         identifier = match[1]
     return identifier.encode(errors="surrogatepass")
+
+
+def _hash_patient_id(patient_id: str) -> bytes:
+    return blake3(normalize_identifier(patient_id), key=_PATIENT_SPLIT_KEY).digest()
 
 
 class DigestKey:
@@ -56,20 +62,21 @@ class DigestKey:
         self.fingerprint = self._compute_digest(b"fingerprint")
 
     def digest_patient_id(self, patient_id: str) -> bytes:
-        return self._compute_digest(b"patient " + normalize_identifier(patient_id))
+        return self._compute_digest(_hash_patient_id(patient_id))
 
     def digest_note_id(self, note_id: str) -> bytes:
         return self._compute_digest(b"note " + normalize_identifier(note_id))
 
     def digest_record(self, record: NoteRecord, held_out_fraction: float = 0.0) -> NoteDigests:
-        unit_name = b"text " + blake3(record.text).digest()
-        unit_digest = text_digest = self._compute_digest(unit_name)
-        if record.patient_id is not None:
-            unit_name = b"patient " + normalize_identifier(record.patient_id)
-            unit_digest = self._compute_digest(unit_name)
-        id_digest = None if record.note_id is None else self.digest_note_id(record.note_id)
-        draw = int.from_bytes(blake3(unit_name, key=_SPLIT_KEY).digest(4))
-        return NoteDigests(unit_digest, text_digest, id_digest, draw < held_out_fraction * 2**32)
+        patient_id, note_id = record.patient_id, record.note_id
+        unit_hash = blake3(record.text, key=_TEXT_SPLIT_KEY).digest()
+        unit_digest = text_digest = self._compute_digest(unit_hash)
+        if patient_id is not None:
+            unit_hash = _hash_patient_id(patient_id)
+            unit_digest = self._compute_digest(unit_hash)
+        id_digest = None if note_id is None else self.digest_note_id(note_id)
+        is_held_out = int.from_bytes(unit_hash[:4]) < held_out_fraction * 2**32
+        return NoteDigests(unit_digest, text_digest, id_digest, is_held_out)
 
     def write_file(self, directory: Path) -> None:
         with open(directory / KEY_FILE_NAME, "wb", opener=open_private_file) as file:

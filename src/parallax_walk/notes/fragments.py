@@ -6,8 +6,6 @@ from array import array
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-
 from parallax_walk.notes.digests import NoteRecord
 from parallax_walk.notes.formats.rows import (
     MAX_NOTE_CHARACTERS,
@@ -83,6 +81,9 @@ class RepeatedIdDetector:
     def check_file(self) -> None:
         if not self._hashes:
             return
+        # Importing NumPy takes longer than importing a small file.
+        import numpy as np
+
         id_hashes, text_hashes = np.frombuffer(self._hashes, np.int64).reshape(-1, 2).T
         order = np.argsort(id_hashes)
         if np.any((np.diff(id_hashes[order]) == 0) & (np.diff(text_hashes[order]) != 0)):

@@ -179,4 +179,5 @@ class StoreWriter(NotesDatabase):
         for split in SPLITS:
             for (text,) in store.read_rows(f"SELECT text FROM {split} ORDER BY note_index"):
                 digests = self.key.digest_record(NoteRecord(text))
-                yield digests._replace(is_held_out=split == "held_out"), text
+                digests.is_held_out = split == "held_out"
+                yield digests, text

@@ -38,8 +38,11 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         f"{header.separator} " in first_lines[header.line_number - 1]
     )
     lines = itertools.chain(first_lines[header.line_number :], lines)
+    note_column_name = next(header.names[index] for index in layout if index is not None)
     for position, fields in _read_records(lines, header, layout, options, skips_spaces):
-        if any(map(str.strip, fields)):
+        if note_column_name in fields and _is_header(position, fields, header.names):
+            yield BadRow(position, "repeats the header")
+        elif any(map(str.strip, fields)):
             yield _read_fields(position, fields, header.names, layout)
 
 
@@ -98,12 +101,16 @@ def _read_fields(position: str, fields: list[str], names: Sequence[str], layout:
             "holds a separator or a line break"
         )
         return BadRow(position, reason, is_uncertain=True)
-    note_column_name = next(names[index] for index in layout if index is not None)
-    if note_column_name in fields and len({*names} & {*fields} - {""}) >= min(2, len(names)):
-        if fields == names:
-            return BadRow(position, "repeats the header")
-        raise SourceFileError("a second header with other columns; split the file there", position)
     return read_values(position, fields, layout)
+
+
+def _is_header(position: str, fields: list[str], names: list[str]) -> bool:
+    """Raise SourceFileError at a header that differs from the first, as in concatenated files."""
+    if fields[: len(names)] == names and not any(fields[len(names) :]):
+        return True
+    if len({*names} & {*fields} - {""}) > 1:
+        raise SourceFileError("a second header with other columns; split the file there", position)
+    return False
 
 
 def _is_decoration(fields: Sequence[str]) -> bool:

@@ -105,7 +105,7 @@ def _read_bundle(position: str, bundle: Bundle, options: ReadOptions, depth: int
             continue
         for row in read_resource(entry_position, entry.resource, options, depth + 1):
             if isinstance(row, SourceNote) and row.patient_id in patient_ids:
-                row = row._replace(patient_id=patient_ids[row.patient_id])
+                row.patient_id = patient_ids[row.patient_id]
             yield row
 
 

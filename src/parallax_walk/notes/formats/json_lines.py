@@ -19,6 +19,8 @@ from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, read_line
 from parallax_walk.notes.formats.values import read_values
 
 MAX_WRAPPER_DEPTH = 4
+# Another list, such as `entities`, may have a field `text` that is not a note.
+WRAPPER_FIELDS = ("data", "rows", "records", "items", "results", "value", "notes", "documents")
 
 
 def read_json_lines(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
@@ -68,8 +70,8 @@ class RecordParser:
         """Read the objects in `{"data": [...]}`. They inherit the wrapper's patient."""
         items = [
             item
-            for value in fields.values()
-            if isinstance(value, list) and any(isinstance(item, dict) for item in value)
+            for name, value in fields.items()
+            if name.rpartition(".")[2].lower() in WRAPPER_FIELDS and isinstance(value, list)
             for item in value
         ]
         if not items or depth == MAX_WRAPPER_DEPTH:

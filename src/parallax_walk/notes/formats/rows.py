@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import IO, NamedTuple
 
+import msgspec
+
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.note import Note
@@ -16,7 +18,17 @@ NULL_MARKERS = frozenset(("", "NULL", "\\N"))
 _MISSING_VALUES = frozenset(
     {marker.lower() for marker in NULL_MARKERS}
     | {"(null)", "<null>", "[null]", "none", "nan", "na", "<na>", "n/a", "#n/a", "undefined"}
-    | {"#name?", "#ref!", "#value!", "#null!", "(clob)", "(blob)", "[object object]"}
+    | {
+        "#name?",
+        "#ref!",
+        "#value!",
+        "#null!",
+        "#div/0!",
+        "#num!",
+        "(clob)",
+        "(blob)",
+        "[object object]",
+    }
 )
 _MAX_MISSING_VALUE_LENGTH = max(map(len, _MISSING_VALUES))
 
@@ -29,7 +41,7 @@ class SourceFileError(ParallaxError):
         self.position = position
 
 
-class SourceNote(NamedTuple):
+class SourceNote(msgspec.Struct, gc=False):
     """With a `line_number`, `note` is one line of the note `note_id`."""
 
     position: str

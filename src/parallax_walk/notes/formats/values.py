@@ -61,7 +61,7 @@ def _read_identifier(value: object) -> str | None:
 def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
     text = _get_value(values, layout.text)
     if layout.prompt is None and layout.completion is None and layout.messages is None:
-        return _read_text(text)
+        return text if isinstance(text, str) else _read_text(text)
     prompt, completion, messages = (
         _get_value(values, index) for index in (layout.prompt, layout.completion, layout.messages)
     )
@@ -89,8 +89,10 @@ def _get_value(values: Sequence[Any], index: int | None) -> Any:
     value = None if index is None else values[index]
     if isinstance(value, bytes):
         value = value.decode(errors="surrogateescape")
-    is_null = value.strip() in NULL_MARKERS if isinstance(value, str) else value == []
-    return None if is_null else value
+    if isinstance(value, str):
+        # A lookup would hash the whole of a long text.
+        return None if len(value) < 64 and value.strip() in NULL_MARKERS else value
+    return None if value == [] else value
 
 
 def _read_text(value: object) -> str:
