@@ -5,7 +5,6 @@ import json
 import shutil
 import sys
 import time
-from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import cycle
@@ -55,10 +54,7 @@ class CheckedCluster(LocalCluster):
         self.added_api_urls: dict[str, str] = {}
         # The neighbors of each added site. Its links have no proxy.
         self.added_neighbors: dict[str, list[str]] = {}
-        self.site_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.operator_lock = asyncio.Lock()
-        # Increases whenever a site's process or files are changed.
-        self.change_counts: Counter[str] = Counter()
         # The store id and slot on disk just before each database was damaged.
         self.damaged_databases: dict[str, tuple[int, int]] = {}
         # The number of state directories that the current episode may still lose or roll back.
@@ -78,24 +74,15 @@ class CheckedCluster(LocalCluster):
             return await response.json()
 
     async def restart_site(
-        self, site_id: str, downtime_s: float, edit_files: Callable[[], None] = lambda: None
+        self, site_id: str, downtime_s: float, edit_files: Callable[[], None] | None = None
     ) -> None:
-        async with self.site_locks[site_id]:
-            self.change_counts[site_id] += 1
-            await self.kill_node(site_id)
-            edit_files()
+        await self.kill_node(site_id, edit_files)
         await asyncio.sleep(downtime_s)
         await self.ensure_running(site_id)
 
-    async def ensure_running(self, site_id: str) -> None:
-        async with self.site_locks[site_id]:
-            if not self.is_node_running(site_id):
-                self.change_counts[site_id] += 1
-                await self.start_node(site_id)
-
     async def run_command(self, *arguments: object) -> Any:
         process = await asyncio.create_subprocess_exec(
-            Path(sys.executable).with_name("parallax"),
+            *(sys.executable, "-m", "parallax_walk"),
             *map(str, arguments),
             "--json",
             stdout=asyncio.subprocess.PIPE,

@@ -110,9 +110,7 @@ async def restart_in_turn(cluster: CheckedCluster, random: Random, fault: Fault)
         holder = cluster.log.holder
         site_id = holder if holder in cluster.members else random.choice(cluster.members)
         fault.sites.append(site_id)
-        async with cluster.site_locks[site_id]:
-            cluster.change_counts[site_id] += 1
-            await cluster.terminate_node(site_id)
+        await cluster.terminate_node(site_id)
 
         async def is_ready(site_id: str = site_id) -> object:
             await cluster.ensure_running(site_id)

@@ -12,6 +12,7 @@ import shutil
 import signal
 import tempfile
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -41,7 +42,8 @@ from parallax_walk.testbed.cluster.processes import (
     NodeProcess,
     ProcessGroup,
 )
-from parallax_walk.testbed.scenario import REGION_PREFIX, Scenario, validate_scenario
+from parallax_walk.testbed.cluster.targets import resolve_targets
+from parallax_walk.testbed.scenario import Scenario, validate_scenario
 from parallax_walk.waiting import wait_until
 
 SITES_PER_FORK_SERVER = 100
@@ -84,6 +86,10 @@ class LocalCluster:
         self.log = EventLog()
         self.events = self.log.events
         self.nodes: dict[str, NodeProcess] = {}
+        # Serializes the changes to one site's process and files.
+        self.site_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # Increases whenever a site's process starts or ends.
+        self.change_counts: Counter[str] = Counter()
         self._walk_settings = create_walk_settings(scenario, self.options.walk_overrides)
         self._signaled_pids: set[int] = set()
         self._full_disks: set[str] = set()
@@ -208,25 +214,7 @@ class LocalCluster:
         return self.events[index]
 
     def resolve_targets(self, targets: Iterable[str]) -> list[str]:
-        """Return the distinct site ids. A role that no site has had yet resolves to no site."""
-        roles = {
-            "@holder": self.log.holder,
-            "@receiver": self.log.receiver,
-            "@previous": self.log.previous,
-        }
-        site_ids: list[str | None] = []
-        for target in targets:
-            if target == "@all":
-                site_ids += self.site_ids
-            elif target == "@holder_region":
-                for site in self.scenario.sites:
-                    if site.id == self.log.holder:
-                        site_ids += self.scenario.get_region_sites(site.region)
-            elif target.startswith(REGION_PREFIX):
-                site_ids += self.scenario.get_region_sites(target.removeprefix(REGION_PREFIX))
-            else:
-                site_ids.append(roles.get(target, target))
-        return [site_id for site_id in dict.fromkeys(site_ids) if site_id is not None]
+        return resolve_targets(self.scenario, self.log, targets)
 
     def is_node_running(self, site_id: str) -> bool:
         return site_id in self.nodes and not self.nodes[site_id].exit_code.done()
@@ -234,6 +222,7 @@ class LocalCluster:
     async def start_node(self, site_id: str) -> None:
         if self.is_node_running(site_id):
             raise ClusterError(f"node {site_id} is already running")
+        self.change_counts[site_id] += 1
         node = self.nodes[site_id] = await self.process_group.start_node(
             self.get_config_path(site_id), partial(self.log.append_line, site_id)
         )
@@ -241,12 +230,22 @@ class LocalCluster:
         if site_id in self._full_disks:
             self.set_disk_full(site_id, True)
 
-    async def kill_node(self, site_id: str) -> None:
-        await self._end_node(site_id, signal.SIGKILL)
+    async def ensure_running(self, site_id: str) -> None:
+        async with self.site_locks[site_id]:
+            if not self.is_node_running(site_id):
+                await self.start_node(site_id)
+
+    async def kill_node(self, site_id: str, edit_files: Callable[[], None] | None = None) -> None:
+        """Send SIGKILL. `edit_files` runs in a thread before the node can be started again."""
+        async with self.site_locks[site_id]:
+            await self._end_node(site_id, signal.SIGKILL)
+            if edit_files is not None:
+                await asyncio.to_thread(edit_files)
 
     async def terminate_node(self, site_id: str) -> int:
         """Send SIGTERM and return the exit code."""
-        return await self._end_node(site_id, signal.SIGTERM)
+        async with self.site_locks[site_id]:
+            return await self._end_node(site_id, signal.SIGTERM)
 
     def pause_node(self, site_id: str) -> None:
         self.nodes[site_id].send_signal(signal.SIGSTOP)
@@ -299,6 +298,7 @@ class LocalCluster:
 
     async def _end_node(self, site_id: str, signal_number: int) -> int:
         node = self.nodes[site_id]
+        self.change_counts[site_id] += 1
         self._signaled_pids.add(node.pid)
         node.send_signal(signal_number)
         return await asyncio.shield(node.exit_code)

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections import Counter, defaultdict
+from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from parallax_walk.testbed.checks.history import FiredFault
@@ -20,8 +21,6 @@ class FaultInjector:
         self._crash_counts: Counter[str] = Counter()
         self._pause_counts: Counter[str] = Counter()
         self._disk_full_counts: Counter[str] = Counter()
-        # Serializes the changes to one site's process and state directory.
-        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def run_schedule(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -73,7 +72,7 @@ class FaultInjector:
     async def _snapshot_candidates(self, fault: Fault, snapshot_directory: Path) -> None:
         has_roles = any(target.startswith("@") for target in fault.targets)
         for site_id in self._cluster.site_ids if has_roles else set(fault.targets):
-            async with self._locks[site_id]:
+            async with self._cluster.site_locks[site_id]:
                 state_directory = self._cluster.get_state_directory(site_id)
                 await asyncio.to_thread(
                     create_snapshot, state_directory, snapshot_directory / site_id
@@ -82,21 +81,17 @@ class FaultInjector:
     async def _crash_site(self, site_id: str, fault: FiredFault, snapshot_directory: Path) -> None:
         cluster = self._cluster
         self._crash_counts[site_id] += 1
-        async with self._locks[site_id]:
-            await cluster.kill_node(site_id)
-            if fault.kind == "wipe":
-                await asyncio.to_thread(cluster.wipe_state, site_id)
-            elif fault.kind == "restore":
-                await asyncio.to_thread(
-                    cluster.restore_state, site_id, snapshot_directory / site_id
-                )
+        edits = {
+            "wipe": partial(cluster.wipe_state, site_id),
+            "restore": partial(cluster.restore_state, site_id, snapshot_directory / site_id),
+        }
+        await cluster.kill_node(site_id, edits.get(fault.kind))
         await self._wait_for_end(fault)
         self._crash_counts[site_id] -= 1
-        async with self._locks[site_id]:
-            if not self._crash_counts[site_id] and not cluster.is_node_running(site_id):
-                await cluster.start_node(site_id)
-                if self._pause_counts[site_id]:
-                    cluster.pause_node(site_id)
+        if not self._crash_counts[site_id]:
+            await cluster.ensure_running(site_id)
+            if self._pause_counts[site_id]:
+                cluster.pause_node(site_id)
 
     async def _pause_site(self, site_id: str, fault: FiredFault) -> None:
         self._pause_counts[site_id] += 1
