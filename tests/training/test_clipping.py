@@ -6,9 +6,11 @@ import torch
 
 from parallax_walk.adapter.update import count_blocks, gather_blocks
 from parallax_walk.config.worker_config import WorkerConfig
-from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 from parallax_walk.model.pinning import pin_model
+from parallax_walk.training import memory
 from parallax_walk.training.batches import create_batch
+from parallax_walk.training.privacy import loss
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, RowClipper
 from parallax_walk.training.visit import compute_loss_sum
 from tests.model.checkpoints import ARCHITECTURES, save_model
@@ -32,15 +34,20 @@ def create_spec(directory, architecture, **options):
     return pin_model(path, **options).spec
 
 
+def encode_texts(model, texts):
+    length = min(48, get_max_shared_length(model))
+    return create_batch(model, [text[:length] for text in texts], length, 0)
+
+
 def compute_clipped_sum(clipper, model, texts=TEXTS, block_indices=None):
-    return clipper.compute_clipped_sum([create_batch(model, texts, 48, 0)], block_indices)
+    return clipper.compute_clipped_sum([encode_texts(model, texts)], block_indices)
 
 
 def compute_expected_sum(model, block_indices=None):
     expected = 0
     for text in TEXTS:
-        loss = compute_loss_sum(model, create_batch(model, [text], 48, 0))
-        parts = torch.autograd.grad(loss, model.factors, materialize_grads=True)
+        loss_sum = compute_loss_sum(model, encode_texts(model, [text]))
+        parts = torch.autograd.grad(loss_sum, model.factors, materialize_grads=True)
         gradient = torch.cat([part.flatten() for part in parts])
         if block_indices is not None:
             gradient = torch.from_numpy(gather_blocks(gradient.numpy(), block_indices))
@@ -55,11 +62,14 @@ def assert_matches_peft(clipper, model, block_indices=None):
 
 
 @pytest.mark.parametrize("architecture", [*ARCHITECTURES, "opt", "phi", "granite"])
-def test_gradients_are_clipped_per_note(tmp_path, architecture):
+def test_gradients_are_clipped_per_note(tmp_path, monkeypatch, architecture):
+    monkeypatch.setitem(loss._VOCABULARY_SLICE_LENGTHS, False, 100)
     model = create_model(create_spec(tmp_path, architecture))
     clipper = RowClipper(model)
     assert clipper.is_vectorized
     assert clipper.backpropagator.is_closed_form == (architecture != "granite")
+    assert_matches_peft(clipper, model)
+    monkeypatch.setattr(memory, "get_free_size", lambda _: 0)
     assert_matches_peft(clipper, model)
 
 

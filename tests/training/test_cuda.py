@@ -14,7 +14,8 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.training.privacy.gradients import PrivateGradients
+from parallax_walk.training.batches import create_batch
+from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.replay import replay_visit
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.inference_client import InferenceClient
@@ -55,8 +56,8 @@ def test_clipped_gradients_match_the_cpu(trained_weights):
     for device in DEVICES:
         model = AdapterModel(MODEL, WorkerConfig(device=device))
         model.load_values(trained_weights.values, trained_weights.grid_step)
-        PrivateGradients(model).compute_clipped_sum(texts, SETTINGS)
-        sums.append(torch.cat([factor.grad.flatten().cpu() for factor in model.factors]))
+        batch = create_batch(model, texts, SETTINGS.sequence_length, 0)
+        sums.append(RowClipper(model).compute_clipped_sum([batch], np.arange(1, 90, 3)).cpu())
     torch.testing.assert_close(*sums, atol=1e-4, rtol=1e-3)
 
 

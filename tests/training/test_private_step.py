@@ -26,6 +26,7 @@ from parallax_walk.training.privacy.layout import (
 )
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
 from parallax_walk.training.privacy.step import PrivateSteps
+from tests.model.checkpoints import LONG_ROPE_THRESHOLD
 from tests.training.test_clipping import create_model, create_spec
 
 # Secret randomness cannot be seeded, so each statistical check fails with at most this probability.
@@ -169,6 +170,16 @@ def test_mixture_of_experts_is_released_at_a_time_that_padding_sets(clock, tmp_p
     assert len(durations) == 1
 
 
+def test_rows_stay_within_the_threshold_of_long_rope(tmp_path):
+    model, widths = create_model(create_spec(tmp_path, "phi3")), []
+    steps = create_steps(ListCorpus([LONG_NOTE] * 3), model)
+    model.module.get_input_embeddings().register_forward_pre_hook(
+        lambda _, inputs: widths.append(inputs[0].shape[1])
+    )
+    steps.compute_noisy_sum(PLAN._replace(sample_rate=1))
+    assert widths == [LONG_ROPE_THRESHOLD]
+
+
 def test_prepared_sample_and_noise_are_used_once():
     corpus = ListCorpus(["cough"] * 5)
     steps, plan = create_steps(corpus), PLAN._replace(sample_rate=1)
@@ -254,9 +265,9 @@ def test_most_of_the_compute_goes_to_notes(distribution):
     widths = list_widths(256)
     shares = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths)) / len(lengths)
     rate, noise = sampling.plan_survey(plan)
-    layout = plan_layout(plan, 20_000, LengthHistogram(shares, noise / 2048, rate), 768)
+    layout = plan_layout(plan, 20_000, LengthHistogram(shares, noise / 2048, rate), 64)
     samples = [lengths[generator.random(20_000) < plan.sample_rate] for _ in range(300)]
     useful = [
         sample.sum() * (1 - layout.compute_overflow_probability(sample)) for sample in samples
     ]
-    assert np.mean(useful) > 0.55 * layout.token_count
+    assert np.mean(useful) > 0.6 * layout.token_count

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 
 # Parameters times tokens that one CPU thread computes in a few tenths of a second.
 _STEP_WORK_PER_THREAD = 10**10
@@ -108,17 +108,5 @@ def probe_batching_limits(model: AdapterModel) -> BatchingLimits:
         work = _STEP_WORK_PER_THREAD * torch.get_num_threads() // model.module.num_parameters()
         step_token_count = min(max(work, _MIN_STEP_TOKENS), _MAX_STEP_TOKENS)
     return BatchingLimits(
-        allows_padding, allows_chunks, _get_max_shared_length(model), step_token_count
+        allows_padding, allows_chunks, get_max_shared_length(model), step_token_count
     )
-
-
-def _get_max_shared_length(model: AdapterModel) -> int:
-    config = model.module.config.get_text_config()
-    rope = getattr(config, "rope_parameters", None) or {}
-    if rope.get("rope_type") == "longrope":
-        # LongRoPE selects its frequencies by the longest row, for all positions of all rows.
-        return rope["original_max_position_embeddings"]
-    if getattr(config, "attn_temperature_tuning", False):
-        # Llama 4 scales its queries by the column index, which includes the padding.
-        return config.floor_scale - 1
-    return model.context_length

@@ -67,6 +67,19 @@ class AdapterModel:
             factor.grad = None
 
 
+def get_max_shared_length(model: AdapterModel) -> int:
+    """Return the batch width up to which a row's results are independent of the padding."""
+    config = model.module.config.get_text_config()
+    rope = getattr(config, "rope_parameters", None) or {}
+    if rope.get("rope_type") == "longrope":
+        # LongRoPE selects its frequencies by the longest row, for all positions of all rows.
+        return rope["original_max_position_embeddings"]
+    if getattr(config, "attn_temperature_tuning", False):
+        # Llama 4 scales its queries by the column index, which includes the padding.
+        return config.floor_scale - 1
+    return model.context_length
+
+
 def select_device(name: str) -> torch.device:
     if name == "auto":
         name = "cuda" if torch.cuda.is_available() else "cpu"

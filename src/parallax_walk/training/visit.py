@@ -1,5 +1,6 @@
 """One visit: optimizer steps from the parent's weights, then rounding to the grid."""
 
+import functools
 import math
 import time
 from collections.abc import Sequence
@@ -12,8 +13,12 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
+from parallax_walk.training.memory import MemoryFit
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.rounding import round_update
+
+# A batch with more tokens is split by rows. Another value would change the bits of a replay.
+_MAX_TOKEN_COUNT = 4096
 
 
 def compute_loss_sum(model: AdapterModel, batch: Batch) -> torch.Tensor:
@@ -31,11 +36,27 @@ def compute_gradients(model: AdapterModel, batches: Sequence[Batch]) -> float:
     model.clear_gradients()
     token_count = max(1, sum(batch.token_count for batch in batches))
     total = torch.zeros((), device=model.device)
-    for batch in batches:
-        loss = compute_loss_sum(model, batch) / token_count
-        loss.backward()
-        total += loss.detach()
+    # Only a visit on a CPU replays.
+    is_replayed = model.device.type == "cpu"
+    with _create_memory_fit(model).split_batches(batches, _MAX_TOKEN_COUNT, is_replayed) as parts:
+        for tokens, labels in parts:
+            loss = compute_loss_sum(model, Batch(tokens, labels, 0)) / token_count
+            loss.backward()
+            total += loss.detach()
     return total.item()
+
+
+def get_logit_size(model: AdapterModel) -> int:
+    """Return the peak bytes per token of `compute_loss_sum`: four float32 copies of the logits."""
+    return 16 * len(model.module.get_input_embeddings().weight)
+
+
+@functools.lru_cache(maxsize=1)
+def _create_memory_fit(model: AdapterModel) -> MemoryFit:
+    def run_forward(tokens: torch.Tensor) -> None:
+        model.module(input_ids=tokens, use_cache=False)
+
+    return MemoryFit(model, run_forward, get_logit_size(model))
 
 
 @torch.no_grad()

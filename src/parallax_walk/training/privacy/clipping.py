@@ -1,7 +1,7 @@
 """Sums the clipped gradients of a batch's rows. No shape or branch depends on a row's content."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import numpy as np
 import torch
@@ -10,6 +10,7 @@ from parallax_walk.adapter.update import BLOCK_LENGTH, count_block_values, count
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
+from parallax_walk.training.memory import MemoryFit
 from parallax_walk.training.privacy.layers import (
     RowShapeError,
     list_adapted_layers,
@@ -21,6 +22,8 @@ from parallax_walk.training.privacy.loss import LossBackpropagator
 # optimizer is invariant to the gradient's scale, so the value needs no tuning.
 CLIPPING_NORM = 1.0
 _PROBE_SHAPE = (3, 7)
+# Larger micro-batches are no faster. By `Tensor.is_cuda`.
+_MAX_TOKEN_COUNTS = {False: 1536, True: 16384}
 # Bounds the float32 copy of bfloat16 row gradients, in elements.
 _SUM_SLICE_SIZE = 1 << 26
 
@@ -37,6 +40,17 @@ class RowClipper:
         tokens = torch.arange(math.prod(_PROBE_SHAPE), device=model.device).view(_PROBE_SHAPE)
         self.backpropagator = LossBackpropagator(model, tokens)
         self.is_vectorized = self._probe_row_isolation(tokens)
+        # A limit of 1 gives micro-batches of one row.
+        self.max_token_count = _MAX_TOKEN_COUNTS[tokens.is_cuda] if self.is_vectorized else 1
+        with replace_forward(self._layers):
+            self._load_factors(model.flat_weights)
+            gradients = self._create_row_gradients(1, [True] * len(self._sizes))
+            self._memory_fit = MemoryFit(
+                model,
+                self.backpropagator.run_forward,
+                self.backpropagator.logit_size,
+                row_size=2 * gradients.nbytes,
+            )
 
     def count_weights(self, block_indices: BlockIndices) -> int:
         weight_count = self._model.spec.parameter_count
@@ -45,7 +59,7 @@ class RowClipper:
         return count_block_values(block_indices, weight_count)
 
     def compute_clipped_sum(
-        self, batches: Iterable[Batch], block_indices: BlockIndices = None
+        self, batches: Sequence[Batch], block_indices: BlockIndices = None
     ) -> torch.Tensor:
         """Return the sum on the selected blocks, with each row clipped on those blocks alone."""
         device = self._model.device
@@ -53,17 +67,17 @@ class RowClipper:
         block_count = self._block_count if blocks is None else len(blocks)
         clipped_sum = torch.zeros(block_count * BLOCK_LENGTH, device=device)
         is_selected = self._find_selected_factors(block_indices)
-        with replace_forward(self._layers):
+        with (
+            replace_forward(self._layers),
+            self._memory_fit.split_batches(batches, self.max_token_count) as micro_batches,
+        ):
             self._load_factors(self._model.flat_weights)
-            for batch in batches:
-                row_count = len(batch.labels) if self.is_vectorized else 1
-                for tokens, labels in zip(
-                    batch.input_ids.split(row_count), batch.labels.split(row_count), strict=True
-                ):
-                    gradients = self._compute_row_gradients(tokens, labels, is_selected)
-                    if blocks is not None:
-                        gradients = gradients.index_select(1, blocks)
-                    _add_clipped_rows(clipped_sum, gradients)
+            for tokens, labels in micro_batches:
+                gradients = self._create_row_gradients(len(tokens), is_selected)
+                self.backpropagator.backpropagate_loss(tokens, labels)
+                if blocks is not None:
+                    gradients = gradients.index_select(1, blocks)
+                _add_clipped_rows(clipped_sum, gradients)
         return clipped_sum[: self.count_weights(block_indices)]
 
     def _find_selected_factors(self, block_indices: BlockIndices) -> list[bool]:
@@ -78,11 +92,9 @@ class RowClipper:
         for layer in self._layers:
             layer.factors = [parts[i].view(tensors[i].shape) for i in layer.factor_indices]
 
-    def _compute_row_gradients(
-        self, tokens: torch.Tensor, labels: torch.Tensor, is_selected: list[bool]
-    ) -> torch.Tensor:
-        """Return the gradients by row, block and weight. Those of other factors are zero."""
-        shape = (len(tokens), self._block_count, BLOCK_LENGTH)
+    def _create_row_gradients(self, row_count: int, is_selected: list[bool]) -> torch.Tensor:
+        """Return zeros by row, block and weight, to which the next backward pass adds."""
+        shape = (row_count, self._block_count, BLOCK_LENGTH)
         gradients = torch.zeros(shape, dtype=self._dtype, device=self._model.device)
         parts = gradients.flatten(1)[:, : self._model.spec.parameter_count].split(self._sizes, 1)
         tensors = self._model.spec.tensors
@@ -91,7 +103,6 @@ class RowClipper:
                 parts[i].unflatten(1, tensors[i].shape) if is_selected[i] else None
                 for i in layer.factor_indices
             ]
-        self.backpropagator.backpropagate_loss(tokens, labels)
         return gradients
 
     def _probe_row_isolation(self, tokens: torch.Tensor) -> bool:
@@ -106,10 +117,9 @@ class RowClipper:
             self._load_factors(weights)
             for is_labelled in torch.eye(len(tokens), dtype=torch.bool, device=tokens.device):
                 labels = tokens.where(is_labelled[:, None], IGNORED_LABEL)
+                gradients = self._create_row_gradients(len(tokens), [True] * len(self._sizes))
                 try:
-                    gradients = self._compute_row_gradients(
-                        tokens, labels, self._find_selected_factors(None)
-                    )
+                    self.backpropagator.backpropagate_loss(tokens, labels)
                 except RowShapeError:
                     return False
                 if gradients[~is_labelled].any():

@@ -36,8 +36,12 @@ class PrivateGradients:
     ) -> torch.Tensor:
         position, size = SECRET_RANDOM.getrandbits(62), settings.batch_size
         clipped_sum = self._clipper.compute_clipped_sum(
-            create_batch(self._model, texts[i : i + size], settings.sequence_length, position + i)
-            for i in range(0, len(texts), size)
+            [
+                create_batch(
+                    self._model, texts[i : i + size], settings.sequence_length, position + i
+                )
+                for i in range(0, len(texts), size)
+            ]
         )
         views = split_tensors(clipped_sum, self._model.spec)
         for factor, (_, view) in zip(self._model.factors, views, strict=True):

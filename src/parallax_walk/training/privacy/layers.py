@@ -10,6 +10,7 @@ from peft.tuners.lora import LoraLayer
 from transformers.pytorch_utils import Conv1D
 
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.training.privacy.products import add_row_products, apply_linear
 
 
 class RowShapeError(Exception):
@@ -24,17 +25,17 @@ class AdaptedLayer:
         self.factor_indices = factor_indices
         self.scaling: float = module.scaling["default"]
         base = module.base_layer
-        # The (input, output) matrix of a base layer that is not quantized.
-        self.base_matrix: torch.Tensor | None = None
+        # The (output, input) matrix of a base layer that is not quantized.
+        self.base_weight: torch.Tensor | None = None
         if type(base) in (torch.nn.Linear, Conv1D):
-            self.base_matrix = base.weight if isinstance(base, Conv1D) else base.weight.T
+            self.base_weight = base.weight.T if isinstance(base, Conv1D) else base.weight
         self.factors: list[torch.Tensor] = []
         # For each factor, the (row, *factor.shape) destination, or None if it needs no gradient.
         self.row_gradients: list[torch.Tensor | None] = []
 
     def compute_output(self, anchor: torch.Tensor, inputs: torch.Tensor) -> torch.Tensor:
         """`anchor` requires a gradient, so that autograd reaches the first layer that has one."""
-        base_output = None if self.base_matrix is not None else self.module.base_layer(inputs)
+        base_output = None if self.base_weight is not None else self.module.base_layer(inputs)
         is_selected = any(gradient is not None for gradient in self.row_gradients)
         return _AdaptedProduct.apply(inputs, base_output, anchor if is_selected else None, self)
 
@@ -49,21 +50,19 @@ class _AdaptedProduct(torch.autograd.Function):
         layer: AdaptedLayer,
     ) -> torch.Tensor:
         down, up = layer.factors
-        flat = inputs.reshape(-1, inputs.shape[-1]).to(down.dtype)
-        projected = torch.nn.functional.linear(flat, down)
-        # A result that is not a view can be modified in place by the model.
-        result = flat.new_empty(*inputs.shape[:-1], len(up))
-        output = result.view(-1, len(up))
-        if layer.base_matrix is None:
-            output.copy_(base_output.reshape(output.shape))  # type: ignore[union-attr]
-        elif (bias := layer.module.base_layer.bias) is None:
-            torch.mm(flat, layer.base_matrix, out=output)
+        inputs = inputs.to(down.dtype)
+        flat = inputs.reshape(-1, inputs.shape[-1])
+        projected = apply_linear(flat, down)
+        if layer.base_weight is not None:
+            result = apply_linear(inputs, layer.base_weight, layer.module.base_layer.bias)
         else:
-            torch.addmm(bias, flat, layer.base_matrix, out=output)
-        output.addmm_(projected, up.T, alpha=layer.scaling)
+            assert base_output is not None
+            result = base_output.clone(memory_format=torch.contiguous_format)
+        result.view(-1, len(up)).addmm_(projected, up.T, alpha=layer.scaling)
         context.save_for_backward(None if layer.row_gradients[0] is None else flat, projected)
         context.layer = layer
-        return result
+        # Unlike a view, this can be modified in place by the model.
+        return result.detach()
 
     @staticmethod
     def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
@@ -71,18 +70,18 @@ class _AdaptedProduct(torch.autograd.Function):
         flat, projected = context.saved_tensors
         down, up = layer.factors
         gradient = result_gradient.reshape(-1, len(up))
-        projected_gradient = gradient @ up
+        projected_gradient = apply_linear(gradient, up.T)
         operands = ((projected_gradient, flat), (gradient, projected))
         for destination, (left, right) in zip(layer.row_gradients, operands, strict=True):
             if destination is not None:
                 left, right = (_split_rows(operand, len(destination)) for operand in (left, right))
-                destination.baddbmm_(left.mT, right, alpha=layer.scaling)
+                add_row_products(destination, left, right, layer.scaling)
         input_gradient = None
         if context.needs_input_grad[0]:
-            if layer.base_matrix is None:
+            if layer.base_weight is None:
                 input_gradient = (projected_gradient * layer.scaling) @ down
             else:
-                input_gradient = gradient @ layer.base_matrix.T
+                input_gradient = apply_linear(gradient, layer.base_weight.T)
                 input_gradient.addmm_(projected_gradient, down, alpha=layer.scaling)
             input_gradient = input_gradient.view(*result_gradient.shape[:-1], down.shape[1])
         return input_gradient, result_gradient if context.needs_input_grad[1] else None, None, None

@@ -16,7 +16,7 @@ from scipy.optimize import brentq
 from scipy.special import logsumexp
 
 # The spare rows of each width, in standard deviations: see journal/fixed-shapes.md.
-_MARGIN_DEVIATIONS = 2.3
+_MARGIN_DEVIATIONS = 2.5
 _MIN_OVERFLOW_RATIO = 1 + 1e-9
 _MAX_OVERFLOW_RATIO = 1000.0
 
@@ -46,7 +46,7 @@ class Shape(NamedTuple):
 
 
 class Layout(NamedTuple):
-    """`shapes` are in descending order of width. Rows fill them in descending order of length."""
+    """`shapes` have strictly descending widths. Rows fill them in descending order of length."""
 
     shapes: tuple[Shape, ...]
     # The factor by which one more unit may raise the probability of overflow. None if `shapes`
@@ -66,7 +66,7 @@ class Layout(NamedTuple):
         if self.overflow_ratio is None:
             return 0.0
         row_counts, widths = np.array(self.shapes).T
-        # The rows that are too long for the next shape must fit this one and the earlier ones.
+        # The rows that are too long for the next width must fit this shape and the earlier ones.
         longer_counts = (np.array(lengths)[:, None] > np.append(widths[1:], -1)).sum(0)
         spare_count = int((row_counts.cumsum() - longer_counts).min())
         return self.overflow_ratio ** -max(0, spare_count + 1)
@@ -81,9 +81,9 @@ def list_widths(sequence_length: int) -> list[int]:
 
 
 def plan_layout(
-    plan: StepPlan, unit_count: int, histogram: LengthHistogram, max_token_count: int
+    plan: StepPlan, unit_count: int, histogram: LengthHistogram, pass_cost: int
 ) -> Layout:
-    """Return shapes of up to `max_token_count` tokens that hold about 97% of the samples."""
+    """Return shapes that hold about 98% of the samples. `group_rows` defines `pass_cost`."""
     widths = list_widths(plan.sequence_length)[::-1]
     ratio = compute_overflow_ratio(plan)
     batch_size = plan.sample_rate * unit_count
@@ -96,24 +96,30 @@ def plan_layout(
     means[-1], survey_variances[-1] = batch_size, 0
     # The overflow rule removes an exponentially distributed number of rows with this mean.
     scale = 1 / math.log(ratio)
-    deviations = np.sqrt(means * (1 - plan.sample_rate) + survey_variances + scale**2)
+    deviations = np.sqrt(means * (1 - plan.sample_rate) + survey_variances + 2 * scale**2)
     capacities = np.ceil(means + scale + _MARGIN_DEVIATIONS * deviations)
     capacities = np.maximum.accumulate(capacities.clip(max=capacities[-1]))
     added_counts = np.diff(capacities, prepend=0)
     if added_counts @ widths >= unit_count * plan.sequence_length:
-        return Layout(group_rows([plan.sequence_length] * unit_count, max_token_count), None)
+        return Layout(group_rows([plan.sequence_length] * unit_count, pass_cost), None)
     row_widths = np.repeat(widths, added_counts.astype(int)).tolist()
-    return Layout(group_rows(row_widths, max_token_count), ratio)
+    return Layout(group_rows(row_widths, pass_cost), ratio)
 
 
-def group_rows(row_widths: Sequence[int], max_token_count: int) -> tuple[Shape, ...]:
-    """Return shapes for rows in descending order of width."""
-    shapes, start = [], 0
-    while start < len(row_widths):
-        row_count = min(max(1, max_token_count // row_widths[start]), len(row_widths) - start)
-        shapes.append(Shape(row_count, row_widths[start]))
-        start += row_count
-    return tuple(shapes)
+def group_rows(row_widths: Sequence[int], pass_cost: int) -> tuple[Shape, ...]:
+    """Return the shapes with the fewest tokens, if each shape counts as `pass_cost` more."""
+    ascending_widths, counts = np.unique(np.array(row_widths, int), return_counts=True)
+    widths, starts = ascending_widths[::-1].tolist(), [0, *counts[::-1].cumsum().tolist()]
+    # Entry i has the lowest cost of the rows before starts[i], and its shapes.
+    solutions: list[tuple[int, tuple[Shape, ...]]] = [(0, ())]
+    for end in starts[1:]:
+        solutions.append(
+            min(
+                (cost + pass_cost + (end - start) * width, (*shapes, Shape(end - start, width)))
+                for (cost, shapes), start, width in zip(solutions, starts, widths, strict=False)
+            )
+        )
+    return solutions[-1][1]
 
 
 @functools.lru_cache(maxsize=1024)

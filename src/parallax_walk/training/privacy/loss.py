@@ -4,15 +4,24 @@ A private step reports no loss, and its numerics need not replay. With a large v
 autograd's cross-entropy spends more time on temporary logits than on the output layer itself.
 """
 
+import math
+
 import torch
 
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
-from parallax_walk.training.visit import compute_loss_sum
+from parallax_walk.training.privacy.products import apply_linear
+from parallax_walk.training.visit import compute_loss_sum, get_logit_size
+
+# By `Tensor.is_cuda`.
+_VOCABULARY_SLICE_LENGTHS = {False: 2048, True: 32768}
+# Excludes subnormal numbers, on which the time of some processors depends.
+_MIN_EXPONENT = -70.0
+_LOG2_E = math.log2(math.e)
 
 
 class LossBackpropagator:
-    """Applies the closed-form gradient of the output layer, in one buffer and without padding.
+    """Applies the closed-form gradient of the output layer, without storing the logits.
 
     Falls back to autograd if that layer is adapted, or the model scales or caps its logits.
     """
@@ -21,6 +30,13 @@ class LossBackpropagator:
         self._model = model
         self._head = model.module.get_output_embeddings()
         self.is_closed_form = type(self._head) is torch.nn.Linear and self._probe_head(probe_tokens)
+        # The bytes of logits per token.
+        self.logit_size = get_logit_size(model)
+        if self.is_closed_form:
+            self.logit_size = 4 * _VOCABULARY_SLICE_LENGTHS[probe_tokens.is_cuda]
+
+    def run_forward(self, tokens: torch.Tensor) -> None:
+        self._run_model(tokens, logit_position_count=0)
 
     def backpropagate_loss(self, tokens: torch.Tensor, labels: torch.Tensor) -> None:
         """Do the same work for every position, whether or not it has a label."""
@@ -33,15 +49,36 @@ class LossBackpropagator:
         hidden.backward(gradient.view(hidden.shape))
 
     def _compute_hidden_gradient(self, hidden: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
+        """Return the sum of p[j] * (weight[j] - weight[label]) over the tokens j.
+
+        The softmax p is normalized online, over slices of the vocabulary that fit the cache. The
+        label's own term is left out, so a confident prediction has no cancellation error.
+        """
         weight, bias = self._head.weight, self._head.bias
-        logits = torch.nn.functional.linear(hidden, weight, bias)
-        torch.softmax(logits, 1, out=logits)
-        label_entries = (torch.arange(len(hidden), device=hidden.device), labels.clamp(min=0))
-        # The label's entry is p - 1. As minus the sum of the others, it has no cancellation
-        # error in bfloat16.
-        logits[label_entries] = 0
-        logits[label_entries] = -logits.sum(1)
-        return (logits @ weight).mul_((labels != IGNORED_LABEL)[:, None])
+        has_label, labels = labels != IGNORED_LABEL, labels.clamp(min=0)
+        label_weights = weight[labels].float()
+        label_logits = (hidden * label_weights).sum(1, keepdim=True)
+        if bias is not None:
+            label_logits += bias[labels, None]
+        # Exponents have base 2, because exp2 is four times faster than exp on some processors.
+        shifts = label_logits.mul_(_LOG2_E).to(hidden.dtype)
+        sums, weighted_sums = torch.zeros_like(label_logits), torch.zeros_like(label_weights)
+        rows = torch.arange(len(hidden), device=hidden.device)
+        length = _VOCABULARY_SLICE_LENGTHS[hidden.is_cuda]
+        for start in range(0, len(weight), length):
+            part = slice(start, start + length)
+            logits = apply_linear(hidden, weight[part], None if bias is None else bias[part])
+            columns = (labels - start).clamp_(0, logits.shape[1] - 1)
+            is_label = columns == labels - start
+            logits[rows, columns] = logits[rows, columns].masked_fill_(is_label, -torch.inf)
+            previous, shifts = shifts, shifts.maximum(logits.amax(1, keepdim=True) * _LOG2_E)
+            torch.add(-shifts, logits, alpha=_LOG2_E, out=logits)
+            (logits.clamp_(min=_MIN_EXPONENT) if logits.is_cpu else logits).exp2_()
+            factors = torch.exp2(previous.float() - shifts)
+            sums.mul_(factors).add_(logits.sum(1, keepdim=True))
+            weighted_sums.mul_(factors).add_(apply_linear(logits, weight[part].T))
+        scales = has_label[:, None] / (sums + torch.exp2(label_logits - shifts))
+        return weighted_sums.addcmul_(sums, label_weights, value=-1).mul_(scales).to(hidden.dtype)
 
     @torch.no_grad()
     def _probe_head(self, tokens: torch.Tensor) -> bool:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import torch
 
-from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.batches import Batch, check_sequence_length
 from parallax_walk.training.padding import sleep_until
@@ -28,7 +28,8 @@ _SURVEY_UNIT_CHANGE = 0.02
 # The time of a mixture-of-experts model depends on its tokens, so its step is extended to this
 # multiple of the time that padding takes.
 _ROUTED_TIME_MARGIN = 1.25
-_MAX_TOKEN_COUNTS = {"cpu": 768, "cuda": 8192}
+# The fixed time of a forward and backward pass, in tokens. By device type.
+_PASS_COSTS = {"cpu": 64, "cuda": 1024}
 
 
 class _Survey(NamedTuple):
@@ -62,7 +63,7 @@ class PrivateSteps:
         self._wait_until = wait_until
         self._clipper = create_clipper(model)
         self._is_routed = any("experts" in name for name, _ in model.module.named_modules())
-        self._max_token_count = _MAX_TOKEN_COUNTS[model.device.type]
+        self._pass_cost = _PASS_COSTS[model.device.type]
         self._sequence_length = 0
         self._step_number = 0
         self._survey: _Survey | None = None
@@ -78,6 +79,7 @@ class PrivateSteps:
     def prepare_step(self, plan: StepPlan, block_indices: BlockIndices = None) -> None:
         """Do the work that needs no weights. Only the size of `block_indices` matters."""
         self._set_sequence_length(plan.sequence_length)
+        plan = plan._replace(sequence_length=self._sequence_length)
         key = (plan, self._notes.training_unit_count, self._notes.training_note_count)
         if key != self._sample_key:
             batches = self._sample_batches(plan)
@@ -107,8 +109,10 @@ class PrivateSteps:
         return noisy_sum
 
     def _set_sequence_length(self, sequence_length: int) -> None:
+        check_sequence_length(self._model, sequence_length)
+        # In a wider shape, a unit could change other units' gradients by displacing their rows.
+        sequence_length = min(sequence_length, get_max_shared_length(self._model))
         if sequence_length != self._sequence_length:
-            check_sequence_length(self._model, sequence_length)
             self._sampler = UnitSampler(
                 self._model.tokenizer, self._notes, sequence_length, self._wait_until
             )
@@ -120,8 +124,8 @@ class PrivateSteps:
         if not self._hides_timing:
             rows = self._sampler.read_rows(sample_poisson_indices(unit_count, plan.sample_rate))
             widths = sorted((max(1, len(row.labels)) for row in rows), reverse=True)
-            return self._sampler.fill_shapes(rows, group_rows(widths, self._max_token_count))
-        layout = plan_layout(plan, unit_count, self._get_histogram(plan), self._max_token_count)
+            return self._sampler.fill_shapes(rows, group_rows(widths, self._pass_cost))
+        layout = plan_layout(plan, unit_count, self._get_histogram(plan), self._pass_cost)
         self._tokens_per_unit = layout.token_count / max(1.0, plan.sample_rate * unit_count)
         return self._sampler.sample_batches(plan.sample_rate, layout)
 
@@ -140,7 +144,7 @@ class PrivateSteps:
 
     def _measure_token_s(self) -> float:
         width = self._sequence_length
-        shape = Shape(max(1, self._max_token_count // width), width)
+        shape = Shape(max(1, 8 * self._pass_cost // width), width)
         batch = self._sampler.create_padded_batch([], shape).move_to(self._model.device)
         start = time.monotonic()
         # Reading a value waits for the device.
