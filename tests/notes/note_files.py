@@ -79,14 +79,15 @@ def encode_rows(*rows):
 def read_units(tmp_path, output="out"):
     """Return the units of each split, each as the set of its notes."""
     dataset = open_prepared(tmp_path, output)
-    counts = {"training": dataset.training_unit_count, "held_out": dataset.held_out_unit_count}
-    return {
-        split: [
-            frozenset(dataset.read_unit_notes(split, index, 1000, random.Random(0)))
-            for index in range(count)
-        ]
-        for split, count in counts.items()
-    }
+    with dataset.hold_snapshot():
+        counts = {"training": dataset.training_unit_count, "held_out": dataset.held_out_unit_count}
+        return {
+            split: [
+                frozenset(dataset.read_unit_notes(split, index, 1000, random.Random(0)))
+                for index in range(count)
+            ]
+            for split, count in counts.items()
+        }
 
 
 def read_splits(tmp_path, output="out"):
