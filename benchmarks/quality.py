@@ -22,7 +22,8 @@ import torch
 from walk_routes import generate_view
 
 from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.weights import Weights, create_initial_weights
+from parallax_walk.adapter.update import apply_update
+from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
@@ -95,7 +96,7 @@ class Learner:
             state = VisitState(self.model, parent.values, parent.grid_step, self.settings, step)
             for batches in step_batches:
                 state.run_step(batches)
-            self.weights = Weights(state.round_weights(), state.grid_step)
+            self.weights = apply_update(parent, state.create_update())
             self.diff_bits.append(
                 8 * len(encode_weights(self.weights, parent)) / parent.values.size
             )

@@ -80,6 +80,9 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
     assert "data prepare" in get_problems(enrolled_site, 1)["notes"]["fix"]
     (tmp_path / "notes.csv").write_text("text\n" + "".join(f"note {i}\n" for i in range(50)))
     run_command("data", "prepare", "notes.csv", "--output", "a/notes")
+    assert "few notes" in get_problems(enrolled_site, 0)["training"]["detail"]
+    (tmp_path / "notes.csv").write_text("text\n" + "".join(f"note {i}\n" for i in range(1000)))
+    run_command("data", "prepare", "notes.csv", "--output", "a/notes")
     assert get_problems(enrolled_site, 0) == {}
 
     config_file = enrolled_site / "node.toml"
@@ -115,11 +118,11 @@ def test_doctor_reports_the_privacy_budget(enrolled_site):
     (enrolled_site / "notes.csv").write_text("text\na\nb\nc\n")
     run_command("data", "prepare", "a/notes.csv", "--output", "a/notes")
     budget_file = enrolled_site / "privacy-budget.sqlite"
-    assert get_privacy_check()["detail"] == "epsilon 0.00 of 8 is spent"
+    assert get_privacy_check()["detail"] == "0.0% of the budget is spent: epsilon 0.00 of 8"
     assert not budget_file.exists()
-    mechanism = Mechanism("training", 0.8, 0.01)
-    PrivacyBudget(budget_file).charge_releases(mechanism, PrivacySettings(), 4)
-    assert get_privacy_check()["detail"] == "epsilon 2.53 of 8 is spent"
+    mechanism = Mechanism("training", 1.0, 1.0)
+    PrivacyBudget(budget_file).charge_release(mechanism, PrivacySettings())
+    assert get_privacy_check()["detail"] == "59.2% of the budget is spent: epsilon 6.62 of 8"
     run_command("consortium", "set", "training.privacy.epsilon=2.5")
     shutil.copy("authority/manifest.json", "a")
     assert "covers no full step" in get_privacy_check()["detail"]

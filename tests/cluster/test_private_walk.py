@@ -16,18 +16,21 @@ def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):
     async def run():
         async with OperatedCluster(tmp_path) as cluster:
             await cluster.wait_for_update()
-            # One step costs more than this epsilon.
+            # The steps that were taken without privacy are charged, and exceed this plan.
             await cluster.apply_change(
                 "set",
                 "training.privacy.enabled=true",
                 "training.privacy.expected_batch_size=2",
-                "training.privacy.epsilon=0.5",
+                "training.privacy.epsilon=2",
+                "training.privacy.planned_visit_count=1",
             )
             status = await cluster.wait_for_status(
                 "s000", lambda status: "ready to train" in (status.pause_reason or "")
             )
             assert "budget is spent" in status.trainer_error
-            await cluster.apply_change("set", "training.privacy.epsilon=8")
+            await cluster.apply_change(
+                "set", "training.privacy.epsilon=8", "training.privacy.planned_visit_count=1000"
+            )
             epsilon = await wait_for_charge(cluster, "s003")
             await cluster.kill_node("s003")
             cluster.wipe_state("s003")

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.storage import layout
 from parallax_walk.storage.ledger_reader import read_ledger, read_manifests
@@ -20,6 +21,7 @@ from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import Scenario
+from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from tests.admin.consortia import run_command
 from tests.admin.test_live_operations import OperatedCluster
@@ -75,7 +77,13 @@ def test_state_directories_keep_their_store_ids_ledgers_and_versions(expected, t
     assert {"UPDATE", "ROLLBACK", "RECOVER"} <= kinds
 
 
+def get_spent_epsilon(budget, split, limit):
+    spent = budget.get_spent_cost(split, PrivacySettings(epsilon=limit, delta=1e-7))
+    return create_filter(limit, 1e-7).convert_to_epsilon(spent)
+
+
 def test_notes_keep_their_splits_and_budgets_their_charges(expected, tmp_path):
+    limits = [0.5 * 1.1**power for power in range(40)]
     for site_id, site in expected["sites"].items():
         site_directory = tmp_path / "sites" / site_id
         budget = PrivacyBudget(site_directory / "privacy-budget.sqlite")
@@ -84,7 +92,9 @@ def test_notes_keep_their_splits_and_budgets_their_charges(expected, tmp_path):
             for split, texts in site["notes"].items():
                 indexes = range(notes.count_notes(split))
                 assert sorted(notes.read_note(split, index) for index in indexes) == sorted(texts)
-                assert budget.get_epsilon(split, 1e-7) == pytest.approx(site["epsilon"][split])
+                # The releases reported the epsilon of the best order, and the filter fixes one.
+                epsilons = [get_spent_epsilon(budget, split, limit) for limit in limits]
+                assert min(epsilons) == pytest.approx(site["epsilon"][split], rel=0.01)
 
 
 def test_authority_verifies_every_manifest_and_signs_a_successor(expected, tmp_path):

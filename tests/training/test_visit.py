@@ -52,14 +52,14 @@ def test_rounding_keeps_the_length_of_small_and_large_updates(deviation):
     torch.manual_seed(0)
     parent = torch.randint(-500, 500, (300_000,), dtype=torch.int16)
     update = torch.randn(len(parent)) * deviation
-    rounded = (torch.from_numpy(round_update(parent + update, parent, 10)) - parent).float()
+    rounded = torch.from_numpy(round_update(parent + update, parent, 10)).float()
     assert rounded.dot(update) / update.dot(update) == pytest.approx(1, abs=0.15)
     assert (rounded - update).abs().quantile(0.999) < 1
 
 
 def test_rounding_leaves_unchanged_weights_alone():
     parent = torch.arange(-5000, 5000, dtype=torch.int16)
-    assert round_update(parent * 0.003 / 0.003, parent, 1).tolist() == parent.tolist()
+    assert not round_update(parent * 0.003 / 0.003, parent, 1).any()
 
 
 def test_gradient_accumulation_equals_a_larger_batch():
@@ -103,7 +103,7 @@ def test_oversized_or_non_finite_update_is_refused(change):
     state.run_step(create_step_batches(model, open_notes(NOTES), SETTINGS, 0))
     model.flat_weights[:100] += change
     with pytest.raises(WorkerError, match="refused"):
-        state.round_weights()
+        state.create_update()
 
 
 def test_library_errors_are_reported_without_their_text():

@@ -1,36 +1,62 @@
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
+from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.errors import WorkerError
 from parallax_walk.waiting import wait_until
-from tests.workers.worker_setup import (
-    INITIAL_WEIGHTS,
-    NOTES,
-    SETTINGS,
-    TIMEOUT_S,
-    start_trainer,
-)
+from parallax_walk.workers import trainer_client
+from tests.workers.worker_setup import INITIAL_WEIGHTS, NOTES, SETTINGS, TIMEOUT_S, start_trainer
 
-PRIVATE_SETTINGS = replace(SETTINGS, privacy=PrivacySettings(enabled=True, epsilon=100))
+PRIVACY = PrivacySettings(epsilon=4, planned_visit_count=2, expected_batch_size=8)
+PRIVATE_SETTINGS = replace(SETTINGS, steps_per_visit=1, privacy=PRIVACY)
 
 
-def test_preparing_the_next_visit_does_not_cancel_the_loss_report(fork_server, tmp_path):
-    budget_file = tmp_path / "budget"
-    notes = replace(NOTES, privacy_budget_file=str(budget_file))
+def test_worker_is_not_ready_from_a_spent_budget_until_the_limit_is_raised(fork_server, tmp_path):
+    notes = replace(NOTES, privacy_budget_file=str(tmp_path / "budget"))
     config = replace(fork_server.create_config(), notes=notes)
+
+    async def train_once(trainer, settings=PRIVATE_SETTINGS):
+        # The position stays 0, as if no visit were committed.
+        trainer.prepare(settings, 0)
+        return await trainer.train(INITIAL_WEIGHTS, settings, 0, 0, TIMEOUT_S)
 
     async def run():
         async with start_trainer(config) as trainer:
-            await trainer.train(INITIAL_WEIGHTS, PRIVATE_SETTINGS, 0, 0, TIMEOUT_S)
+            first, second = await train_once(trainer), await train_once(trainer)
+            assert 0.4 < trainer.contribution.spent_share <= 1
+        assert first.weights != second.weights
+        assert (first.visit.loss, first.visit.held_out_loss) == (None, None)
+        async with start_trainer(config) as trainer:
+            with pytest.raises(WorkerError, match="budget is spent"):
+                for _ in range(3):
+                    await train_once(trainer)
+            trainer.update_settings(replace(PRIVATE_SETTINGS, learning_rate=0.1))
+            assert not trainer.is_ready
+            assert "budget is spent" in trainer.error
+            raised = replace(PRIVATE_SETTINGS, privacy=replace(PRIVACY, epsilon=8))
+            trainer.update_settings(raised)
+            assert (trainer.is_ready, trainer.error) == (True, None)
+            with pytest.raises(WorkerError, match="budget is spent"):
+                await train_once(trainer)
+            assert trainer.is_ready
+            await train_once(trainer, raised)
+            assert 4 < trainer.contribution.epsilon <= 8
 
-            def is_report_charged():
-                # Repeating the call also keeps the forked worker from being released.
-                trainer.prepare(PRIVATE_SETTINGS, 4)
-                return PrivacyBudget(budget_file).get_epsilon("held_out", 1e-7) > 0
+    asyncio.run(run())
 
-            await wait_until(is_report_charged)
-            return await trainer.train(INITIAL_WEIGHTS, PRIVATE_SETTINGS, 1, 4, TIMEOUT_S)
 
-    assert asyncio.run(run()).visit.held_out_loss is not None
+def test_site_with_one_note_and_no_privacy_leaves_the_route_for_a_while(fork_server, monkeypatch):
+    monkeypatch.setattr(trainer_client, "NOTE_RETRY_S", 0.5)
+    notes = replace(NOTES, synthetic=SyntheticNotesConfig(1, 1))
+
+    async def run():
+        async with start_trainer(replace(fork_server.create_config(), notes=notes)) as trainer:
+            with pytest.raises(WorkerError, match="skips its visits, because the site has few"):
+                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
+            assert not trainer.is_ready and trainer.contribution.step_scale == 0
+            await wait_until(lambda: trainer.is_ready)
+
+    asyncio.run(run())

@@ -45,7 +45,7 @@ class Weights:
     ) -> None:
         if not 0 < grid_step < math.inf:
             raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
-        array = _convert_to_canonical_type(np.asarray(values))
+        array = convert_to_canonical_type(np.asarray(values))
         array.flags.writeable = False
         object.__setattr__(self, "values", array)
         object.__setattr__(self, "origin", origin)
@@ -73,7 +73,7 @@ def compute_weights_hash(blocks: Iterable[IntegerArray], grid_step: float) -> by
     return hasher.digest()
 
 
-def _convert_to_canonical_type(array: NDArray[Any]) -> IntegerArray:
+def convert_to_canonical_type(array: NDArray[Any]) -> IntegerArray:
     if array.ndim != 1 or array.size == 0 or array.dtype.kind not in "iu":
         raise CorruptDataError(
             f"weights must be a non-empty flat integer array, got {array.dtype}{list(array.shape)}"

@@ -13,12 +13,7 @@ from parallax_walk.config.manifest import Link, Manifest, Rollback, Site, WalkSe
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Version
-
-# Noise accumulates in the weights, so a private walk plateaus at a constant learning rate, and a
-# coarse grid adds to that noise. See journal/differential-privacy.md.
-_PRIVATE_TRAINING_DEFAULTS = TrainingSettings(
-    grid_ratio=1.0, decay_steps=1000, final_learning_rate_ratio=0.05
-)
+from parallax_walk.training.defaults import change_privacy_mode, create_default_training
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -28,12 +23,15 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     walk: WalkSettings = msgspec.field(default_factory=WalkSettings)
 
 
-def create_initial_settings(assignments: Sequence[str]) -> Settings:
+def create_initial_settings(
+    assignments: Sequence[str], noise_tolerance: float | None = None
+) -> Settings:
     """Return a new consortium's settings. The defaults depend on `training.privacy.enabled`."""
-    settings = apply_assignments(Settings(), assignments)
-    if not settings.training.privacy.enabled:
-        return settings
-    return apply_assignments(Settings(training=_PRIVATE_TRAINING_DEFAULTS), assignments)
+    given = apply_assignments(Settings(), assignments).training
+    training = create_default_training(
+        given.privacy.enabled, given.noise_tolerance or noise_tolerance
+    )
+    return apply_assignments(Settings(training=training), assignments)
 
 
 def get_member_index(manifest: Manifest, site_id: str) -> int:
@@ -109,7 +107,10 @@ def remove_link(manifest: Manifest, site_a: str, site_b: str) -> Manifest:
 
 
 def set_settings(manifest: Manifest, assignments: Sequence[str]) -> Manifest:
-    settings = apply_assignments(Settings(manifest.training, manifest.walk), assignments)
+    current = Settings(manifest.training, manifest.walk)
+    is_private = apply_assignments(current, assignments).training.privacy.enabled
+    training = change_privacy_mode(manifest.training, is_private)
+    settings = apply_assignments(replace(current, training=training), assignments)
     return replace(manifest, training=settings.training, walk=settings.walk)
 
 

@@ -1,7 +1,6 @@
 """Checks one site's files, disk, model, notes and neighbors. It can run while the node runs."""
 
 import asyncio
-import contextlib
 import os
 import shutil
 import stat
@@ -13,6 +12,7 @@ from typing import Literal
 import msgspec
 from cryptography.exceptions import InvalidSignature
 
+from parallax_walk.admin.training_check import predict_contribution, read_spent_cost
 from parallax_walk.config.keys import (
     get_certificate_serial,
     get_common_name,
@@ -24,13 +24,16 @@ from parallax_walk.config.loading import load_node_config, read_text_file
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
-from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.serving.server import create_tls_context, parse_listen_address
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
+from parallax_walk.training.contribution import WEAK_STEP_SCALE
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.plan import plan_step
 
 CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 MAX_CLOCK_SKEW_S = 30.0
@@ -67,7 +70,8 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield Check("configuration", "ok", f"site {config.site_id}")
     yield _run_check("api", "correct the [api] table", _check_api, config)
     notes_fix = "run `parallax data prepare SOURCES --output` with the [notes] directory"
-    yield _run_check("notes", notes_fix, _check_notes, config)
+    notes_check = _run_check("notes", notes_fix, _check_notes, config)
+    yield notes_check
     try:
         manifest = load_site_manifest(config)
         site = _get_site_index(config, manifest)
@@ -83,7 +87,11 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     device_fix = "correct worker.device, or install the GPU driver and a CUDA build of torch"
     yield _run_check("device", device_fix, _check_device, config)
     privacy_fix = "make notes.privacy_budget_file writable by the node's user, or restore it"
-    yield _run_check("privacy", privacy_fix, _check_privacy, config, manifest)
+    privacy_check = _run_check("privacy", privacy_fix, _check_privacy, config, manifest)
+    yield privacy_check
+    is_blocked = manifest.training.privacy.enabled and privacy_check.status != "ok"
+    if notes_check.status != "failed" and not is_blocked:
+        yield _run_check("training", notes_fix, _check_training, config, manifest)
     certificate_fix = "restore key_file with mode 600, and certificate_file from the authority"
     certificate_check = _run_check(
         "certificate", certificate_fix, _check_certificate, config, manifest, site
@@ -183,23 +191,29 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     # SQLite creates its journal next to the file.
     if not os.access(budget_file.parent, os.W_OK | os.X_OK):
         raise ConfigurationError(f"{budget_file.parent} is not a writable directory")
-    epsilon, is_spent = 0.0, False
-    # Reading a missing file would create it, possibly with another owner than the node's user.
-    if budget_file.exists():
-        from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
-
-        budget = PrivacyBudget(budget_file)
-        epsilon = budget.get_epsilon("training", privacy.delta)
-        # A missing corpus is the failure of the notes check.
-        with contextlib.suppress(ConfigurationError):
-            sample_rate = privacy.get_sample_rate(open_notes(config.notes).training_note_count)
-            mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
-            is_spent = budget.count_affordable_releases(mechanism, privacy, 1) == 0
-    detail = f"epsilon {epsilon:.2f} of {privacy.epsilon:g} is spent"
-    if is_spent:
+    spent = read_spent_cost(config, manifest)
+    accountant = create_filter(privacy.epsilon, privacy.delta)
+    detail = (
+        f"{spent / accountant.limit:.1%} of the budget is spent: epsilon "
+        f"{accountant.convert_to_epsilon(spent):.2f} of {privacy.epsilon:g}"
+    )
+    try:
+        plan_step(manifest.training, 1, spent)
+    except PrivacyBudgetError:
         fix = "the site still votes and serves; it trains again if training.privacy.epsilon rises"
         return Check("privacy", "warning", f"{detail}, and the rest covers no full step", fix)
     return detail
+
+
+def _check_training(config: NodeConfig, manifest: Manifest) -> Check | str:
+    contribution = predict_contribution(config, manifest)
+    if contribution.is_limited_by_speed:
+        fix = "use a faster worker.device, or ask the authority to raise walk.visit_deadline_s"
+    elif contribution.step_scale < WEAK_STEP_SCALE:
+        fix = "add notes with `parallax data prepare`; repeated notes count once"
+    else:
+        return contribution.describe_steps()
+    return Check("training", "warning", contribution.describe_steps(), fix)
 
 
 def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Check | str:

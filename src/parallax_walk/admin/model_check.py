@@ -61,4 +61,4 @@ def _run_steps(model: AdapterModel, settings: TrainingSettings) -> None:
     state.run_step(batches)
     if not RowClipper(model).compute_clipped_sum(batches).any():
         raise ConfigurationError(f"a private step of {model.spec.name} has no finite gradient")
-    state.round_weights()
+    state.create_update()

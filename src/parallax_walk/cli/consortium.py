@@ -94,7 +94,7 @@ def initialize_consortium(
     as_json: JsonOption = False,
 ) -> None:
     """Create the CA, the sites' certificates and the first manifest. Never replaces a root."""
-    from parallax_walk.admin import inventory, topology
+    from parallax_walk.admin import inventory, topology, training_plan
     from parallax_walk.admin.authority import Authority
     from parallax_walk.admin.certificates import load_signing_requests
     from parallax_walk.admin.changes import create_initial_settings
@@ -110,10 +110,13 @@ def initialize_consortium(
     authority.check_genesis_unsigned()
     # Imports torch, which takes seconds, so the other inputs are checked first.
     from parallax_walk.admin.model_check import load_checked_model
+    from parallax_walk.training.calibration import measure_noise_tolerance
 
     loaded = load_checked_model(
         model_name, settings.training, rank, alpha, target_modules, dtype, revision
     )
+    settings = create_initial_settings(assignments or [], measure_noise_tolerance(loaded))
+    warnings = training_plan.check_training(settings.training, loaded.spec)
     manifest = create_first_manifest(
         name, sites, requests, links, loaded.spec, settings.training, settings.walk
     )
@@ -129,8 +132,13 @@ def initialize_consortium(
             "manifest_file": str(authority.manifest_file),
             "genesis_hash": manifest.genesis.hash.hex(),
             "topology": report,
+            "learning_rate": settings.training.learning_rate,
+            "sites": training_plan.forecast_sites(settings.training, loaded.spec),
+            "warnings": warnings,
         },
         *_format_topology(report),
+        *training_plan.format_forecasts(settings.training, loaded.spec),
+        *(f"warning: {warning}" for warning in warnings),
         f"Signed genesis {manifest.genesis.hash.hex()[:12]}. Send each site {authority.ca_file}, "
         f"{authority.manifest_file} and {authority.get_certificate_file('SITE_ID')}.",
     )
@@ -145,6 +153,7 @@ def show_manifest(
     from parallax_walk.admin.changes import Settings, format_assignments
     from parallax_walk.admin.members import list_members
     from parallax_walk.admin.topology import check_topology
+    from parallax_walk.admin.training_plan import format_forecasts
 
     authority = open_authority(authority_directory)
     manifest = authority.load_manifest()
@@ -166,6 +175,7 @@ def show_manifest(
         {**fields, **settings, "members": members, "topology": report},
         *(f"{name}: {value}" for name, value in fields.items() if value is not None),
         *format_assignments(settings),
+        *format_forecasts(manifest.training, manifest.model),
         *(
             f"{member.site_id}: region {member.region}, {member.address or 'outbound-only'}, "
             f"key {member.key_fingerprint}, certificate {member.certificate_expiry or 'revoked'}, "

@@ -265,11 +265,14 @@ def _sign_change(
     from parallax_walk.admin.changes import describe_weakened_privacy, get_member_index
     from parallax_walk.admin.members import get_newest_key
     from parallax_walk.admin.topology import check_topology
+    from parallax_walk.admin.training_plan import check_training
     from parallax_walk.config.manifest_validation import validate_manifest
 
     current = authority.load_manifest()
     validate_manifest(manifest)
     warnings = describe_weakened_privacy(current, manifest)
+    if manifest.training != current.training:
+        warnings += check_training(manifest.training, manifest.model)
     if (manifest.sites, manifest.links) != (current.sites, current.links):
         report = check_topology(manifest.sites, manifest.links)
         report.raise_for_errors()

@@ -48,6 +48,8 @@ def format_status(status: NodeStatus) -> str:
         "neighbors down": format_sites(status.down_neighbors),
         "hint": "" if status.live_neighbors else ISOLATION_HINT,
         "trainer": status.trainer_error or trainer_state,
+        "last visit": status.contribution and status.contribution.describe_steps(),
+        "privacy": status.contribution and status.contribution.describe_budget(),
         "storage": status.storage_error or "ok",
         "manifest": f"serial {status.manifest_serial}",
     }

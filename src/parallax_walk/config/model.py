@@ -74,14 +74,17 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     batch_size: int = 4
     sequence_length: int = 256
     gradient_accumulation_steps: int = 1
-    # The root mean square change of a weight in one optimizer step.
+    # The root mean square change of a weight in one full optimizer step.
     learning_rate: float = 1e-3
+    # The noise in the adapter's weights that damages the model, as `consortium init` measured it.
+    # The default learning rate follows from it.
+    noise_tolerance: float | None = None
     # The grid step, in units of learning_rate * sqrt(steps_per_visit). A higher value gives
     # smaller diffs and more rounding error: see journal/update-rounding.md.
     grid_ratio: float = 3.0
     warmup_steps: int = 0
-    # Cosine decay to final_learning_rate_ratio over this many steps after the warmup. 0 keeps
-    # the rate constant, which suits a walk with no planned end.
+    # Cosine decay to final_learning_rate_ratio over this many steps after the warmup. 0 suits a
+    # walk with no planned end: the rate is constant, or with privacy falls as 1 / sqrt(step).
     decay_steps: int = 0
     final_learning_rate_ratio: float = 0.1
     # Scales a site's steps by note_count / reference_note_count, within a factor of
@@ -98,6 +101,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "sequence_length": 2,
             "gradient_accumulation_steps": 1,
             "learning_rate": 1e-8,
+            "noise_tolerance": 1e-8,
             "grid_ratio": 0.01,
             "warmup_steps": 0,
             "decay_steps": 0,

@@ -14,6 +14,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.evaluation.types import EvaluationTask
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.store import Store
+from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.update import TrainedUpdate
 
 T = TypeVar("T")
@@ -49,6 +50,9 @@ class Trainer(Protocol):
     def is_ready(self) -> bool: ...
 
     def get_error(self) -> str | None: ...
+
+    def get_contribution(self) -> Contribution | None:
+        """Describe the newest visit of this process, if there was one."""
 
     def create_initial_weights(self, manifest: Manifest) -> Weights: ...
 

@@ -25,6 +25,7 @@ def get_node_status(site: Site) -> NodeStatus:
         is_caught_up=replica.is_caught_up,
         is_trainer_ready=context.host.trainer.is_ready(),
         trainer_error=context.host.trainer.get_error(),
+        contribution=context.host.trainer.get_contribution(),
         storage_error=site.storage_error,
         generation=anchor.generation,
         slot=anchor.slot,

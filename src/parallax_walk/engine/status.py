@@ -2,6 +2,8 @@
 
 import msgspec
 
+from parallax_walk.training.contribution import Contribution
+
 
 class SiteStatus(msgspec.Struct, frozen=True):
     site_id: str
@@ -53,3 +55,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # Counters since this process started.
     counters: dict[str, int]
     has_manifest_conflict: bool = False
+    # None before the first visit of this process.
+    contribution: Contribution | None = None

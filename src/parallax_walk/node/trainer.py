@@ -7,6 +7,7 @@ from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.scheduler import Scheduler, convert_error
+from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient
 
@@ -33,11 +34,14 @@ class WorkerTrainer:
     def get_error(self) -> str | None:
         return self._client.error
 
+    def get_contribution(self) -> Contribution | None:
+        return self._client.contribution
+
     def create_initial_weights(self, manifest: Manifest) -> Weights:
         return create_initial_weights(manifest.model, manifest.training)
 
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
-        self._client.prepare(manifest.training, data_position)
+        self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
     def start_visit(
         self,

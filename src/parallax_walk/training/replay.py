@@ -1,5 +1,6 @@
 """Runs visits and evaluation in the calling process, on the CPU. This module imports torch."""
 
+from parallax_walk.adapter.update import apply_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
@@ -8,6 +9,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
+from parallax_walk.training.contribution import describe_plain_visit
 from parallax_walk.training.visit import VisitState, compute_mean_loss
 
 _loaded_model: AdapterModel | None = None
@@ -38,10 +40,11 @@ def replay_visit(
     if settings.privacy.enabled:
         raise WorkerError("a visit with training.privacy.enabled has secret noise and no replay")
     loaded, notes = load_model(model), open_notes(notes_config)
-    state = VisitState(loaded, weights.values, weights.grid_step, settings, step)
+    scale = describe_plain_visit(settings, notes.training_note_count).step_scale
+    state = VisitState(loaded, weights.values, weights.grid_step, settings, step, scale)
     for position in range(data_position, data_position + step_count):
         state.run_step(create_step_batches(loaded, notes, settings, position))
-    return Weights(state.round_weights(), state.grid_step)
+    return apply_update(weights, state.create_update())
 
 
 def evaluate_loss(

@@ -14,13 +14,12 @@ _GPU_SLICE_LENGTH = 1 << 24
 _SAMPLE_SIZE = 4096
 # Below this fraction of a grid step, an update cannot be told from float32 rounding error.
 _MIN_THRESHOLD = 0.05
-_INT16_LIMIT = 2**15 - 1
 # float32 represents every grid point below this value.
 _VALUE_LIMIT = 2**24
 
 
 def round_update(points: torch.Tensor, parent: torch.Tensor, max_size: float) -> IntegerArray:
-    """Return `parent` plus the rounded update, and overwrite `points`. All are in grid steps.
+    """Return the rounded difference from `parent`, and overwrite `points`. All are in grid steps.
 
     Raises WorkerError if the update is not finite, or its root mean square exceeds `max_size`.
     """
@@ -34,24 +33,29 @@ def round_update(points: torch.Tensor, parent: torch.Tensor, max_size: float) ->
     length = _CPU_SLICE_LENGTH if points.device.type == "cpu" else _GPU_SLICE_LENGTH
     squared_norm = torch.zeros((), device=points.device)
     for update, origin in zip(points.split(length), parent.split(length), strict=True):
-        origin = origin.float()
         update.sub_(origin)
         squared_norm += update.dot(update)
         update.add_(update.sign(), alpha=1 - threshold).trunc_()
-        update.clamp_(-limit, limit).add_(origin)
+        update.clamp_(-limit, limit)
     size = math.sqrt(squared_norm.item() / len(points))
     if not size <= max_size:
         raise WorkerError(
             f"the update is refused: its root mean square is {size:.3g} grid steps, "
             f"and the limit is {max_size:.3g}"
         )
-    magnitude = max(bound.abs().item() for bound in points.aminmax())
+    magnitude = max(abs(bound.item()) for bound in parent.aminmax()) + limit
     if magnitude >= _VALUE_LIMIT:
         raise WorkerError(
             f"a weight is {magnitude:.3g} grid steps from zero, and the limit is "
             f"{_VALUE_LIMIT}; raise training.learning_rate"
         )
-    return points.to(torch.int16 if magnitude <= _INT16_LIMIT else torch.int32).cpu().numpy()
+    return convert_to_integers(points, limit)
+
+
+def convert_to_integers(deltas: torch.Tensor, magnitude: float) -> IntegerArray:
+    """Return whole-numbered `deltas` in the narrowest type that holds `magnitude`."""
+    dtype = torch.int8 if magnitude < 2**7 else torch.int16 if magnitude < 2**15 else torch.int32
+    return deltas.to(dtype).cpu().numpy()
 
 
 def _select_threshold(magnitudes: torch.Tensor) -> float:

@@ -1,13 +1,13 @@
-"""One visit: optimizer steps from the parent's weights, then rounding to the grid."""
+"""One visit without privacy: optimizer steps from the parent's weights, then rounding."""
 
 import functools
 import math
-import time
 from collections.abc import Sequence
 
 import numpy as np
 import torch
 
+from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, change_grid
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import WorkerError
@@ -77,12 +77,13 @@ class VisitState:
         grid_step: float,
         settings: TrainingSettings,
         step: int,
+        step_scale: float = 1.0,
     ) -> None:
         factor = settings.get_schedule_factor(step)
         self.grid_step = settings.peak_grid_step * factor
         self.step_count = 0
         self._model = model
-        self._learning_rate = settings.learning_rate * factor
+        self._learning_rate = settings.learning_rate * factor * step_scale
         self._optimizer = GramOptimizer(model, self._learning_rate)
         self._losses: list[float] = []
         values = change_grid(values, grid_step, self.grid_step)
@@ -97,29 +98,23 @@ class VisitState:
         if not math.isfinite(loss):
             raise WorkerError(f"the loss of step {self.step_count + 1} is {loss}")
         self._losses.append(loss)
-        self.apply_gradients()
-
-    def apply_gradients(self) -> None:
-        """Take one optimizer step from the factors' `grad`."""
         self.step_count += 1
         self._optimizer.apply_gradients()
 
-    def round_weights(self) -> IntegerArray:
-        """Return the new grid values. Raise WorkerError for a non-finite or oversized update."""
+    def create_update(self) -> Update:
+        """Raise WorkerError for a non-finite or oversized update."""
         self._model.clear_gradients()
         # Step t of the optimizer has a root mean square of at most sqrt(t) * learning_rate.
         max_size = 2 * self._learning_rate * self.step_count**1.5 / self.grid_step
-        return round_update(self._model.flat_weights.div_(self.grid_step), self._parent, max_size)
+        points = self._model.flat_weights.div_(self.grid_step)
+        return Update(round_update(points, self._parent, max_size), self.grid_step)
 
 
-def warm_up_training(model: AdapterModel, settings: TrainingSettings) -> float:
-    """Run a one-step visit without notes, to initialize kernels and memory. Return its seconds."""
+def warm_up_training(model: AdapterModel, settings: TrainingSettings) -> None:
+    """Run a one-step visit without notes, to initialize kernels and memory."""
     text = "warm up " * settings.sequence_length
     batch = create_batch(model, [text] * settings.batch_size, settings.sequence_length, 0)
     values = np.zeros(model.spec.parameter_count, np.int16)
     state = VisitState(model, values, settings.peak_grid_step, settings, settings.warmup_steps)
-    start = time.monotonic()
     state.run_step([batch])
-    duration_s = time.monotonic() - start
-    state.round_weights()
-    return duration_s * settings.gradient_accumulation_steps
+    state.create_update()

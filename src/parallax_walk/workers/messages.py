@@ -20,6 +20,7 @@ from parallax_walk.evaluation.types import MeasurementRequest
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.records import Visit
 from parallax_walk.protocol.versions import Measurement
+from parallax_walk.training.contribution import Contribution
 
 Role = Literal["trainer", "inference"]
 
@@ -58,6 +59,7 @@ class SharedWeights(msgspec.Struct, frozen=True, array_like=True):
 class Prepare(Message, frozen=True):
     settings: TrainingSettings
     data_position: int
+    limit_s: float
 
 
 class Train(Message, frozen=True):
@@ -68,18 +70,10 @@ class Train(Message, frozen=True):
     deadline: float
 
 
-class PrivacyCharge(msgspec.Struct, frozen=True):
-    # The site's total, including this visit.
-    epsilon: float
-    # Below the setting at a site with few notes, or one that is too slow for the deadline.
-    expected_batch_size: float
-
-
 class Trained(Message, frozen=True):
     weights: SharedWeights
     visit: Visit
-    # None if differential privacy is off.
-    privacy_charge: PrivacyCharge | None = None
+    contribution: Contribution
 
 
 class HeldOutLoss(Message, frozen=True):
@@ -129,6 +123,8 @@ class Failed(Message, frozen=True):
     is_invalid_request: bool = False
     is_context_overflow: bool = False
     is_budget_spent: bool = False
+    # Set if the site has too few notes for a visit.
+    contribution: Contribution | None = None
 
 
 _decoder = msgspec.msgpack.Decoder(

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 
@@ -14,6 +15,7 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
+from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.workers.connection import (
     WorkerConnection,
@@ -35,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 MIN_RESTART_DELAY_S = 0.25
 MAX_RESTART_DELAY_S = 60.0
+# A site with too few notes stays off the route this long, and then counts them again.
+NOTE_RETRY_S = 60.0
 # A worker that is still in a step this long after the deadline is killed.
 DEADLINE_GRACE_S = 2.0
 # A forked worker is released this long after the last prepare or train call.
@@ -53,6 +57,7 @@ class TrainerClient:
     def __init__(self, config: NodeConfig, model: ModelSpec, on_change: Callable[[], None]) -> None:
         self.is_ready = False
         self.error: str | None = None
+        self.contribution: Contribution | None = None
         self._config = config
         self._model = model
         self._on_change = on_change
@@ -72,7 +77,7 @@ class TrainerClient:
         self._worker_state: tuple[bool, str | None] = (False, None)
         self._privacy: PrivacySettings | None = None
         self._visit_privacy: PrivacySettings | None = None
-        self._budget_error: str | None = None
+        self._refusal: str | None = None
 
     async def start(self) -> None:
         """Start loading the worker, and return at once."""
@@ -81,16 +86,17 @@ class TrainerClient:
     def update_settings(self, settings: TrainingSettings) -> None:
         """Call with each new manifest. Other privacy settings can make a spent budget usable."""
         self._privacy = settings.privacy
-        if self._budget_error is not None and self._privacy != self._visit_privacy:
-            self._budget_error = None
-            self._set_state(*self._worker_state)
+        if self._privacy != self._visit_privacy:
+            self._set_refusal(None)
 
-    def prepare(self, settings: TrainingSettings, data_position: int) -> None:
+    def prepare(
+        self, settings: TrainingSettings, data_position: int, deadline_s: float = math.inf
+    ) -> None:
         """Get a worker, its memory and its batches ready for a visit. Idempotent."""
         if not self.is_ready or (connection := self._start_worker()) is None:
             return
         self._schedule_release(self._prepared_timeout_s)
-        message = Prepare(settings, data_position)
+        message = Prepare(settings, data_position, deadline_s)
         if message != self._prepared:
             self._prepared = message
             connection.send(message)
@@ -135,7 +141,7 @@ class TrainerClient:
     async def close(self) -> None:
         self._is_closed = True
         self.is_ready = False
-        self._budget_error = None
+        self._refusal = None
         for timer in (self._restart_timer, self._release_timer):
             if timer is not None:
                 timer.cancel()
@@ -195,8 +201,10 @@ class TrainerClient:
         else:
             output = np.empty_like(source)
         visit = trained.visit
-        if (charge := trained.privacy_charge) is not None:
-            logger.info("privacy_charged", extra={"fields": msgspec.structs.asdict(charge)})
+        self.contribution = trained.contribution
+        if trained.contribution.epsilon is not None:
+            fields = msgspec.structs.asdict(trained.contribution)
+            logger.info("privacy_charged", extra={"fields": fields})
         if visit.held_out_loss is None:
             visit = msgspec.structs.replace(visit, held_out_loss=self._held_out_loss)
         self._held_out_loss = None
@@ -237,8 +245,17 @@ class TrainerClient:
                 self._reply.set_exception(WorkerError(message.error))
                 # A refusal under settings that a new manifest has replaced is obsolete.
                 if message.is_budget_spent and self._privacy in (None, self._visit_privacy):
-                    self._budget_error = message.error
-                    self._set_state(*self._worker_state)
+                    self._set_refusal(message.error)
+                elif message.contribution is not None:
+                    self.contribution = message.contribution
+                    self._set_refusal(message.error)
+                    asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._set_refusal, None)
+
+    def _set_refusal(self, refusal: str | None) -> None:
+        """Set why the site takes no visits although its worker runs."""
+        if refusal != self._refusal and not self._is_closed:
+            self._refusal = refusal
+            self._set_state(*self._worker_state)
 
     def _handle_failure(self, error: str) -> None:
         self._drop_worker(error)
@@ -253,8 +270,8 @@ class TrainerClient:
 
     def _set_state(self, is_ready: bool, error: str | None) -> None:
         self._worker_state = (is_ready, error)
-        if self._budget_error is not None:
-            is_ready, error = False, self._budget_error
+        if self._refusal is not None:
+            is_ready, error = False, self._refusal
         if (is_ready, error) != (self.is_ready, self.error):
             self.is_ready, self.error = is_ready, error
             self._on_change()
@@ -262,7 +279,7 @@ class TrainerClient:
     def _schedule_release(self, delay_s: float) -> None:
         if self._release_timer is not None:
             self._release_timer.cancel()
-        if self.is_ready or self._budget_error is not None:
+        if self.is_ready or self._refusal is not None:
             loop = asyncio.get_running_loop()
             self._release_timer = loop.call_later(delay_s, self._release_worker)
 

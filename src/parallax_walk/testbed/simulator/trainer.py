@@ -45,6 +45,9 @@ class SimulatedTrainer:
     def is_ready(self) -> bool:
         return self._loop.now >= self._ready_at
 
+    def get_contribution(self) -> None:
+        return None
+
     def get_error(self) -> str | None:
         return None if self.is_ready() else "the trainer is starting"
 

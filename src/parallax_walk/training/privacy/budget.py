@@ -1,22 +1,20 @@
-"""A site's durable record of the privacy that it has spent, accounted with Renyi DP."""
+"""A site's durable record of the privacy that it has spent. This module does not import torch."""
 
 import contextlib
 import functools
 import sqlite3
-import warnings
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
-import numpy as np
-from opacus.accountants import RDPAccountant
-from opacus.accountants.analysis import rdp
-
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import PrivacyBudgetError, StorageError
+from parallax_walk.errors import StorageError
+from parallax_walk.notes.corpus import Split
+from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
+from parallax_walk.training.privacy.plan import create_budget_error, plan_runs
 
 BUDGET_FORMAT_VERSION = 1
-_ORDERS = RDPAccountant.DEFAULT_ALPHAS
 
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
@@ -31,83 +29,69 @@ COMMIT;
 
 
 class Mechanism(NamedTuple):
-    """A subsampled Gaussian mechanism. The splits share no note, so each has its own budget."""
+    """A subsampled Gaussian mechanism. The splits share no unit, so each has its own budget."""
 
-    split: Literal["training", "held_out"]
+    split: Split
     noise_multiplier: float
     sample_rate: float
 
 
-@functools.cache
-def compute_release_rdp(mechanism: Mechanism) -> np.ndarray:
-    return rdp.compute_rdp(
-        q=mechanism.sample_rate,
-        noise_multiplier=mechanism.noise_multiplier,
-        steps=1,
-        orders=_ORDERS,
-    )
-
-
-def compute_epsilon(charges: list[tuple[Mechanism, int]], delta: float) -> float:
-    """Return the epsilon of `charges`, which pair each mechanism with its release count."""
-    if not any(count for _, count in charges):
-        return 0.0
-    total = sum(count * compute_release_rdp(mechanism) for mechanism, count in charges)
-    # Opacus warns if the best order is the first or the last. The bound is valid all the same.
-    with warnings.catch_warnings(action="ignore", category=UserWarning):
-        return float(rdp.get_privacy_spent(orders=_ORDERS, rdp=total, delta=delta)[0])
-
-
 class PrivacyBudget:
-    """Charges are never refunded. A file that cannot be read or written stops training."""
+    """Charges are never refunded. A file that cannot be read or written stops training.
+
+    The file lists mechanisms rather than costs, so it serves any later (epsilon, delta). Several
+    threads and processes may use it at once.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
 
-    def get_epsilon(self, split: str, delta: float) -> float:
+    def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
+        """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""
         with self._open_transaction() as connection:
-            return compute_epsilon(_read_charges(connection, split), delta)
+            return _sum_costs(connection, split, create_filter(settings.epsilon, settings.delta))
 
-    def count_affordable_releases(
-        self, mechanism: Mechanism, settings: PrivacySettings, max_count: int
-    ) -> int:
-        with self._open_transaction() as connection:
-            charges = _read_charges(connection, mechanism.split)
-        for count in range(max_count, 0, -1):
-            if compute_epsilon([*charges, (mechanism, count)], settings.delta) <= settings.epsilon:
-                return count
-        return 0
+    def charge_release(
+        self, mechanism: Mechanism, settings: PrivacySettings, end_position: int | None = None
+    ) -> float:
+        """Record a release durably and return the split's total cost, or raise PrivacyBudgetError.
 
-    def charge_releases(
-        self,
-        mechanism: Mechanism,
-        settings: PrivacySettings,
-        count: int,
-        end_position: int | None = None,
-    ) -> None:
-        """Record `count` releases durably, or raise PrivacyBudgetError and record nothing.
-
-        `end_position` is the site's data position once these releases are committed.
+        `end_position` is the site's data position once this release is committed.
         """
+        accountant = create_filter(settings.epsilon, settings.delta)
         with self._open_transaction() as connection:
-            _add_charge(connection, mechanism, count)
-            epsilon = compute_epsilon(_read_charges(connection, mechanism.split), settings.delta)
-            if not epsilon <= settings.epsilon:
-                raise create_budget_error(settings)
+            _add_charge(connection, mechanism, 1)
+            spent = _sum_costs(connection, mechanism.split, accountant)
+            if not spent <= accountant.limit:
+                raise create_budget_error(accountant)
             if end_position is not None:
                 connection.execute("UPDATE progress SET data_position = ?", (end_position,))
+        return spent
 
-    def charge_unrecorded_steps(self, mechanisms: list[Mechanism], data_position: int) -> None:
-        """Charge each mechanism once for every committed step that this file does not know of.
+    def charge_unrecorded_steps(
+        self, settings: TrainingSettings, unit_count: int, data_position: int
+    ) -> None:
+        """Charge every committed step that this file does not know of, as `settings` plan it.
 
-        The token's `data_position` is ahead of the file if the file was lost or restored.
+        The token's `data_position` is ahead of the file if the file was lost or restored. Nothing
+        counts the lost releases of the held-out split, so its whole budget is charged.
         """
+        accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
         with self._open_transaction() as connection:
-            [recorded] = connection.execute("SELECT data_position FROM progress").fetchone()
-            if data_position > recorded:
-                for mechanism in mechanisms:
-                    _add_charge(connection, mechanism, data_position - recorded)
-                connection.execute("UPDATE progress SET data_position = ?", (data_position,))
+            [position] = connection.execute("SELECT data_position FROM progress").fetchone()
+            if data_position <= position:
+                return
+            connection.execute("UPDATE progress SET data_position = ?", (data_position,))
+            held_out_noise = accountant.find_noise_multiplier(1.0, accountant.limit)
+            if _sum_costs(connection, "held_out", accountant) < accountant.limit:
+                _add_charge(connection, Mechanism("held_out", held_out_noise, 1.0), 1)
+            spent = _sum_costs(connection, "training", accountant)
+            for plan, run_length in plan_runs(settings, unit_count, spent):
+                count = min(run_length, data_position - position)
+                mechanism = Mechanism("training", plan.noise_multiplier, plan.sample_rate)
+                _add_charge(connection, mechanism, count)
+                if (position := position + count) == data_position:
+                    break
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -131,16 +115,13 @@ class PrivacyBudget:
             ) from None
 
 
-def create_budget_error(settings: PrivacySettings) -> PrivacyBudgetError:
-    return PrivacyBudgetError(
-        "the privacy budget is spent: another step would exceed "
-        f"training.privacy.epsilon = {settings.epsilon}"
-    )
+_compute_cost = functools.lru_cache(maxsize=1 << 14)(RenyiFilter.compute_cost)
 
 
-def _read_charges(connection: sqlite3.Connection, split: str) -> list[tuple[Mechanism, int]]:
-    rows = connection.execute("SELECT * FROM charges WHERE split = ?", (split,))
-    return [(Mechanism(*row[:3]), row[3]) for row in rows]
+def _sum_costs(connection: sqlite3.Connection, split: Split, accountant: RenyiFilter) -> float:
+    query = "SELECT sample_rate, noise_multiplier, release_count FROM charges WHERE split = ?"
+    rows = connection.execute(query, (split,))
+    return sum((count * _compute_cost(accountant, rate, noise) for rate, noise, count in rows), 0.0)
 
 
 def _add_charge(connection: sqlite3.Connection, mechanism: Mechanism, count: int) -> None:

@@ -29,7 +29,9 @@ class PrivateGradients:
         indices = sample_poisson_indices(notes.training_note_count, sample_rate)
         total = self.compute_clipped_sum([notes.get_training_note(i) for i in indices], settings)
         noise = sample_gaussian_noise(len(total), total.device)
-        total.copy_(noise.mul_(settings.privacy.noise_multiplier * CLIPPING_NORM).add_(total))
+        total.copy_(
+            noise.mul_((settings.privacy.noise_multiplier or 1) * CLIPPING_NORM).add_(total)
+        )
 
     def compute_clipped_sum(
         self, texts: Sequence[Note], settings: TrainingSettings

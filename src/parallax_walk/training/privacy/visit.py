@@ -1,124 +1,175 @@
-"""One visit under differential privacy: its budget, its steps and its held-out loss report."""
+"""A site's visits under differential privacy: plan, charge, noisy gradient and rounded step."""
 
-import functools
 import math
-from collections.abc import Callable
-from pathlib import Path
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import torch
-from opacus.accountants.utils import get_noise_multiplier
 
+from parallax_walk.adapter.update import BLOCK_LENGTH, Update
+from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.errors import PrivacyBudgetError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.training.batches import create_batch
-from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget, create_budget_error
-from parallax_walk.training.privacy.gradients import PrivateGradients
-from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
-from parallax_walk.training.visit import VisitState, compute_mean_loss
+from parallax_walk.protocol.records import Visit
+from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.privacy import step_size
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from parallax_walk.training.privacy.clipping import CLIPPING_NORM
+from parallax_walk.training.privacy.layout import StepPlan
+from parallax_walk.training.privacy.plan import SitePlan, describe_plan, plan_step
+from parallax_walk.training.privacy.step import PrivateSteps
+from parallax_walk.training.rounding import convert_to_integers
+from parallax_walk.training.trainer import VisitRequest, VisitResult
 
-# The held-out budget is divided into this many reports. A site reports at each of its first
-# _EARLY_VISIT_COUNT visits, and at visit n with probability _EARLY_VISIT_COUNT / n, so the
-# budget lasts for about 160,000 visits.
-LOSS_REPORT_COUNT = 200
-_EARLY_VISIT_COUNT = 20
-_MAX_REPORT_NOTE_COUNT = 256
-_MAX_NOTE_LOSS = 6.0
-# A site whose report would be noisier than this, in nats, sends none.
-_MAX_REPORT_DEVIATION = 0.5
-
-
-@functools.cache
-def create_report_mechanism(privacy: PrivacySettings) -> Mechanism:
-    noise_multiplier = get_noise_multiplier(
-        target_epsilon=privacy.epsilon,
-        target_delta=privacy.delta,
-        sample_rate=1.0,
-        steps=LOSS_REPORT_COUNT,
-        accountant="rdp",
-    )
-    return Mechanism("held_out", noise_multiplier, 1.0)
+# A step is planned to fill at most this share of the time to the deadline.
+_DEADLINE_UTILIZATION = 0.6
+# Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
+# belong to the few weights to which the model is most sensitive, and made steps overshoot.
+_MAX_ENTRY_DEVIATIONS = 2.0
 
 
-class PrivateVisit:
-    """Nothing computed from the steps may leave the worker before `charge_steps` returns."""
+class VisitPlan(NamedTuple):
+    """All that is decided before the weights arrive. Nothing in it depends on a sample."""
 
+    settings: TrainingSettings
+    data_position: int
+    unit_count: int
+    site: SitePlan
+    size: step_size.StepSize
+    block_indices: IntegerArray | None
+    is_limited_by_speed: bool
+    step_s: float
+
+    @property
+    def step(self) -> StepPlan:
+        privacy, site = self.settings.privacy, self.site
+        order = create_filter(privacy.epsilon, privacy.delta).order
+        length = self.settings.sequence_length
+        return StepPlan(site.sample_rate, site.noise_multiplier, length, order)
+
+
+class PrivateTrainer:
     def __init__(
         self,
         model: AdapterModel,
         notes: NoteDataset,
-        settings: TrainingSettings,
-        budget_path: Path,
-        data_position: int,
-        max_batch_size: float,
+        budget: PrivacyBudget,
+        hides_timing: bool = True,
     ) -> None:
-        """Raise PrivacyBudgetError if the budget covers no further step.
-
-        The sample rate is halved until the expected batch is within `max_batch_size`, which must
-        not depend on the notes.
-        """
+        """`hides_timing` is that of PrivateSteps. Only experiments turn it off."""
         self._model = model
         self._notes = notes
-        self._settings = settings
-        self._data_position = data_position
-        self._budget = PrivacyBudget(budget_path)
-        privacy, note_count = settings.privacy, notes.training_note_count
-        sample_rate = privacy.get_sample_rate(note_count)
-        self._report_mechanism = create_report_mechanism(privacy)
-        self._budget.charge_unrecorded_steps(
-            [Mechanism("training", privacy.noise_multiplier, sample_rate), self._report_mechanism],
-            data_position,
+        self._budget = budget
+        self._steps = PrivateSteps(model, notes, self._charge_survey, hides_timing)
+        self._settings = TrainingSettings()
+        self._plan: VisitPlan | None = None
+
+    def prepare_visit(self, settings: TrainingSettings, data_position: int, limit_s: float) -> None:
+        """Raise PrivacyBudgetError if the budget is spent."""
+        self._plan, self._settings = None, settings
+        unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
+        self._budget.charge_unrecorded_steps(settings, unit_count, data_position)
+        spent = self._budget.get_spent_cost("training", settings.privacy)
+        site = plan_step(settings, unit_count, spent)
+        # The estimate reads no note, so a batch size derived from it reveals nothing.
+        unit_s = self._steps.estimate_unit_s(settings.sequence_length) if limit_s < math.inf else 0
+        is_slow = site.expected_batch_size * unit_s > limit_s * _DEADLINE_UTILIZATION
+        if is_slow:
+            site = plan_step(settings, unit_count, spent, limit_s * _DEADLINE_UTILIZATION / unit_s)
+        size = step_size.select_step_size(settings, parameter_count, site.signal)
+        indices = step_size.draw_block_indices(parameter_count, size.block_count)
+        step_s = site.expected_batch_size * unit_s
+        plan = VisitPlan(settings, data_position, unit_count, site, size, indices, is_slow, step_s)
+        self._steps.prepare_step(plan.step, indices)
+        self._plan = plan
+
+    def run_visit(self, request: VisitRequest, timer: PassTimer) -> VisitResult:
+        plan = self._take_plan(request)
+        settings = plan.settings
+        self._model.load_values(request.values, request.grid_step)
+        rate = plan.size.rate * step_size.get_rate_factor(
+            settings, self._count_parameters(), request.step, plan.site.signal
         )
-        while sample_rate * note_count > max(1.0, max_batch_size):
-            sample_rate /= 2
-        self.expected_batch_size = sample_rate * note_count
-        self._step_mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
-        self.max_step_count = self._budget.count_affordable_releases(
-            self._step_mechanism, privacy, settings.get_planned_step_count(note_count)
+        planned_count = settings.get_planned_step_count(self._notes.training_note_count)
+        changes: list[torch.Tensor] = []
+        while len(changes) < planned_count:
+            start = time.monotonic()
+            if changes:
+                self._add_to_weights(changes[-1], plan.block_indices)
+            try:
+                direction, spent = self.compute_direction(plan, len(changes), timer)
+            except PrivacyBudgetError:
+                if not changes:
+                    raise
+                break
+            changes.append(direction.mul_(rate))
+            if not request.has_time_for_step(start):
+                break
+        grid_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
+        update = create_update(sum(changes[1:], changes[0]), grid_step, plan.block_indices)
+        visit = Visit(request.data_position, len(changes), planned_count, timer.train_s, None, None)
+        contribution = describe_plan(
+            settings, plan.site, plan.size.scale, spent, plan.is_limited_by_speed
         )
-        if self.max_step_count == 0:
-            raise create_budget_error(privacy)
+        return VisitResult(update, visit, contribution)
 
-    def run_step(self, state: VisitState) -> None:
-        create_gradients(self._model).compute_noisy_gradients(
-            self._notes, self._settings, self._step_mechanism.sample_rate
-        )
-        state.apply_gradients()
+    def compute_direction(
+        self, plan: VisitPlan, step_index: int, timer: PassTimer
+    ) -> tuple[torch.Tensor, float]:
+        """Return a step at the model's weights with a root mean square of 1, and the total cost.
 
-    def charge_steps(self, step_count: int) -> float:
-        """Record the steps durably, and return the epsilon that training has spent in total."""
-        privacy = self._settings.privacy
-        end_position = self._data_position + step_count
-        self._budget.charge_releases(self._step_mechanism, privacy, step_count, end_position)
-        return self._budget.get_epsilon("training", privacy.delta)
+        The step is charged durably, during the passes, before this returns.
+        """
+        mechanism = Mechanism("training", plan.site.noise_multiplier, plan.site.sample_rate)
+        end_position = plan.data_position + step_index + 1
+        self._steps.prepare_step(plan.step, plan.block_indices)
+        with ThreadPoolExecutor(1) as executor:
+            charge = executor.submit(
+                self._budget.charge_release, mechanism, plan.settings.privacy, end_position
+            )
+            with timer.measure_pass():
+                noisy_sum = self._steps.compute_noisy_sum(plan.step, plan.block_indices)
+                limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
+                norm = noisy_sum.clamp_(-limit, limit).norm().item()
+            timer.finish_step()
+            return noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm), charge.result()
 
-    def release_held_out_loss(self, is_interrupted: Callable[[], bool]) -> float | None:
-        """Return a noisy, charged mean of the held-out notes' losses, or None for no report."""
-        privacy, mechanism = self._settings.privacy, self._report_mechanism
-        note_count = min(self._notes.held_out_note_count, _MAX_REPORT_NOTE_COUNT)
-        deviation = mechanism.noise_multiplier * _MAX_NOTE_LOSS / (note_count or math.nan)
-        visit_number = 1 + self._data_position // self._settings.steps_per_visit
-        if (
-            not deviation <= _MAX_REPORT_DEVIATION
-            or SECRET_RANDOM.random() * visit_number > _EARLY_VISIT_COUNT
-            or not self._budget.count_affordable_releases(mechanism, privacy, 1)
-        ):
-            return None
-        loss_sum = 0.0
-        for position in range(note_count):
-            if is_interrupted():
-                return None
-            text = self._notes.get_held_out_note(position)
-            batch = create_batch(self._model, [text], self._settings.sequence_length, position)
-            loss = compute_mean_loss(self._model, [batch])
-            loss_sum += _MAX_NOTE_LOSS if loss is None else min(loss, _MAX_NOTE_LOSS)
-        self._budget.charge_releases(mechanism, privacy, 1)
-        noise = sample_gaussian_noise(1, torch.device("cpu")).item()
-        # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
-        return round(loss_sum / note_count + deviation * noise, 3)
+    def _take_plan(self, request: VisitRequest) -> VisitPlan:
+        plan, limit_s = self._plan, request.deadline - time.monotonic()
+        key = (request.settings, request.data_position, self._notes.training_unit_count)
+        if plan is None or plan[: len(key)] != key or plan.step_s > limit_s:
+            self.prepare_visit(request.settings, request.data_position, limit_s)
+        plan, self._plan = self._plan, None
+        assert plan is not None
+        return plan
+
+    def _add_to_weights(self, change: torch.Tensor, block_indices: IntegerArray | None) -> None:
+        weights = self._model.flat_weights
+        if block_indices is None:
+            weights.add_(change)
+            return
+        starts = torch.from_numpy(block_indices).to(weights.device)[:, None] * BLOCK_LENGTH
+        indices = starts + torch.arange(BLOCK_LENGTH, device=weights.device)
+        weights.index_add_(0, indices.flatten()[: len(change)], change)
+
+    def _charge_survey(self, sample_rate: float, noise_multiplier: float) -> None:
+        mechanism = Mechanism("training", noise_multiplier, sample_rate)
+        self._budget.charge_release(mechanism, self._settings.privacy)
+
+    def _count_parameters(self) -> int:
+        return self._model.spec.parameter_count
 
 
-@functools.lru_cache(maxsize=1)
-def create_gradients(model: AdapterModel) -> PrivateGradients:
-    return PrivateGradients(model)
+def create_update(
+    change: torch.Tensor, grid_step: float, block_indices: IntegerArray | None
+) -> Update:
+    """Round `change` to the grid, and overwrite it. Its noise makes the rounding unbiased."""
+    deltas = change.div_(grid_step).round_()
+    magnitude = max(bound.abs().item() for bound in deltas.aminmax())
+    if not magnitude < 2**31:
+        raise WorkerError(f"the update is refused: a weight changes by {magnitude} grid steps")
+    return Update(convert_to_integers(deltas, magnitude), grid_step, block_indices)

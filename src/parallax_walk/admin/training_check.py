@@ -1,0 +1,35 @@
+"""Predicts what a site's next visit contributes, from its files and without its node."""
+
+from pathlib import Path
+
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.notes.dataset import open_notes
+from parallax_walk.training.contribution import (
+    Contribution,
+    describe_plain_visit,
+    load_slow_contribution,
+)
+from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.plan import describe_plan, plan_step
+from parallax_walk.training.privacy.step_size import select_step_size
+
+
+def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
+    path = Path(config.notes.privacy_budget_file)
+    # Reading a missing file would create it, possibly with another owner than the node's user.
+    if not path.exists():
+        return 0.0
+    return PrivacyBudget(path).get_spent_cost("training", manifest.training.privacy)
+
+
+def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution:
+    """Raise PrivacyBudgetError if the budget is spent."""
+    settings, notes = manifest.training, open_notes(config.notes)
+    if not settings.privacy.enabled:
+        return describe_plain_visit(settings, notes.training_note_count)
+    spent = read_spent_cost(config, manifest)
+    plan = plan_step(settings, max(1, notes.training_unit_count), spent)
+    size = select_step_size(settings, manifest.model.parameter_count, plan.signal)
+    slow = load_slow_contribution(Path(config.notes.privacy_budget_file))
+    return slow or describe_plan(settings, plan, size.scale, spent)

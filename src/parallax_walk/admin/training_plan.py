@@ -1,0 +1,113 @@
+"""What the training settings give each size of site, and whether they can train at all."""
+
+import msgspec
+
+from parallax_walk.config.model import ModelSpec, TrainingSettings
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.training.contribution import WEAK_STEP_SCALE
+from parallax_walk.training.privacy import step_size
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.plan import (
+    SitePlan,
+    count_affordable_visits,
+    get_spent_share,
+    plan_step,
+)
+
+_UNIT_COUNTS = (200, 2_000, 20_000, 200_000, 2_000_000)
+# The smallest hospital that a consortium is expected to have.
+_TYPICAL_UNIT_COUNT = 20_000
+# Settings under which no site's step reaches this scale cannot train.
+_MIN_STEP_SCALE = 0.005
+# One step of this share of the noise tolerance damaged the models that were measured.
+_DAMAGING_RATE_SHARE = 0.2
+
+
+class SiteForecast(msgspec.Struct, frozen=True):
+    """Each pair is for the first visit and the last planned one, if the site is fast enough."""
+
+    unit_count: int
+    expected_batch_size: tuple[float, float]
+    noise_multiplier: tuple[float, float]
+    step_scale: tuple[float, float]
+    visit_count: int
+
+
+def forecast_sites(settings: TrainingSettings, model: ModelSpec) -> list[SiteForecast]:
+    if not settings.privacy.enabled:
+        return []
+    return [_forecast_site(settings, model, unit_count) for unit_count in _UNIT_COUNTS]
+
+
+def check_training(settings: TrainingSettings, model: ModelSpec) -> list[str]:
+    """Return warnings, or raise ConfigurationError if no site could train with `settings`."""
+    warnings = []
+    tolerance = settings.noise_tolerance
+    if tolerance is not None and settings.learning_rate > _DAMAGING_RATE_SHARE * tolerance:
+        warnings.append(
+            f"training.learning_rate is {settings.learning_rate:g}, and a rate above "
+            f"{_DAMAGING_RATE_SHARE * tolerance:.2g} is likely to damage this model"
+        )
+    if not settings.privacy.enabled:
+        return warnings
+    advice = (
+        "in training.privacy, raise epsilon, expected_batch_size or max_sample_rate, or lower "
+        "planned_visit_count, noise_multiplier or sparsity"
+    )
+    largest = _forecast_site(settings, model, _UNIT_COUNTS[-1])
+    if largest.step_scale[0] < _MIN_STEP_SCALE:
+        raise ConfigurationError(
+            f"these settings cannot train: even a site of {largest.unit_count:,} notes gets a "
+            f"batch of {largest.expected_batch_size[0]:.3g} with noise "
+            f"{largest.noise_multiplier[0]:g}; {advice}"
+        )
+    scale = _forecast_site(settings, model, _TYPICAL_UNIT_COUNT).step_scale[0]
+    if scale < WEAK_STEP_SCALE:
+        warnings.append(
+            f"a site of {_TYPICAL_UNIT_COUNT:,} notes or patients takes steps of {scale:.0%} size, "
+            f"so learning will be slow; {advice}"
+        )
+    return warnings
+
+
+def format_forecasts(settings: TrainingSettings, model: ModelSpec) -> list[str]:
+    lines = [f"Learning rate {settings.learning_rate:g}."]
+    if not (forecasts := forecast_sites(settings, model)):
+        return lines
+    sparsity = step_size.get_sparsity(settings, model.parameter_count)
+    share = "all" if sparsity == 1 else f"1/{sparsity}"
+    lines[0] += (
+        f" A visit changes up to {share} of the {model.parameter_count:,} weights. At epsilon "
+        f"{settings.privacy.epsilon:g}, from a site's first visit to its last:"
+    )
+    row = "{:>19}  {:>12}  {:>12}  {:>12}  {:>22}".format
+    lines.append(row("patients or notes", "batch", "noise", "step size", "budget lasts (visits)"))
+    for forecast in forecasts:
+        lines.append(
+            row(
+                f"{forecast.unit_count:,}",
+                "{:.0f} to {:.0f}".format(*forecast.expected_batch_size),
+                "{:.2f} to {:.2f}".format(*forecast.noise_multiplier),
+                "{:.0%} to {:.0%}".format(*forecast.step_scale),
+                f"{forecast.visit_count:,}",
+            )
+        )
+    return lines
+
+
+def _forecast_site(settings: TrainingSettings, model: ModelSpec, unit_count: int) -> SiteForecast:
+    privacy = settings.privacy
+    last_share = get_spent_share(privacy.planned_visit_count, privacy.planned_visit_count - 1)
+    limit = create_filter(privacy.epsilon, privacy.delta).limit
+    first, last = (plan_step(settings, unit_count, share * limit) for share in (0, last_share))
+
+    def get_scale(plan: SitePlan) -> float:
+        return step_size.select_step_size(settings, model.parameter_count, plan.signal).scale
+
+    return SiteForecast(
+        unit_count,
+        (first.expected_batch_size, last.expected_batch_size),
+        (first.noise_multiplier, last.noise_multiplier),
+        (get_scale(first), get_scale(last)),
+        count_affordable_visits(settings, unit_count),
+    )

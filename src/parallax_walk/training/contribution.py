@@ -1,0 +1,76 @@
+"""What a site's visits add to the training, as `status`, `doctor` and `/metrics` report it."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+
+from parallax_walk.config.model import TrainingSettings
+
+# Without privacy, a site with fewer training notes than this takes smaller steps,
+# because it repeats them so often that the model would recite them.
+FULL_STEP_NOTE_COUNT = 256
+MIN_NOTE_COUNT = 8
+# Steps below this scale are reported as a warning.
+WEAK_STEP_SCALE = 0.3
+_SLOW_VISIT_SUFFIX = ".slow-visit.json"
+
+
+class Contribution(msgspec.Struct, frozen=True):
+    """Describes a site's newest visit. The optional fields are None without privacy."""
+
+    # The size of a step, relative to a full one. With 0, the site skips its visits.
+    step_scale: float
+    # Privacy units in one step on average, or notes without privacy.
+    expected_batch_size: float
+    noise_multiplier: float | None = None
+    # The site's total, and the share of its budget that this is.
+    epsilon: float | None = None
+    spent_share: float | None = None
+    # True if the batch or the steps were cut to fit `walk.visit_deadline_s`.
+    is_limited_by_speed: bool = False
+
+    def describe_steps(self) -> str:
+        cause = "this machine is too slow for a full visit within walk.visit_deadline_s"
+        if not self.is_limited_by_speed:
+            cause = "the site has few notes or patients"
+            if self.noise_multiplier is not None:
+                cause += " for the privacy settings"
+        if self.step_scale == 0:
+            return f"skips its visits, because {cause}"
+        text = f"steps of {self.step_scale:.0%} size, batch {self.expected_batch_size:.3g}"
+        if self.noise_multiplier is not None:
+            text += f", noise {self.noise_multiplier:.2f}"
+        if self.step_scale < WEAK_STEP_SCALE:
+            return f"{text}; it helps little, because {cause}"
+        return f"{text}; {cause}" if self.is_limited_by_speed else text
+
+    def describe_budget(self) -> str | None:
+        if self.epsilon is None:
+            return None
+        return f"{self.spent_share:.1%} of the budget is spent: epsilon {self.epsilon:.2f}"
+
+
+def describe_plain_visit(settings: TrainingSettings, note_count: int) -> Contribution:
+    scale = (
+        min(1.0, note_count / FULL_STEP_NOTE_COUNT) ** 0.5 if note_count >= MIN_NOTE_COUNT else 0.0
+    )
+    return Contribution(scale, settings.batch_size * settings.gradient_accumulation_steps)
+
+
+def store_slow_contribution(budget_path: Path, contribution: Contribution) -> None:
+    """Keep a private visit that was limited by speed for `doctor`, until one is not."""
+    path = budget_path.with_suffix(_SLOW_VISIT_SUFFIX)
+    # The file is only a diagnosis, so a full disk must not fail the visit here.
+    with contextlib.suppress(OSError):
+        if contribution.is_limited_by_speed:
+            path.write_bytes(msgspec.json.encode(contribution))
+        else:
+            path.unlink(missing_ok=True)
+
+
+def load_slow_contribution(budget_path: Path) -> Contribution | None:
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        text = budget_path.with_suffix(_SLOW_VISIT_SUFFIX).read_bytes()
+        return msgspec.json.decode(text, type=Contribution)
+    return None

@@ -1,0 +1,32 @@
+"""The training settings that a consortium gets unless it gives others. No torch."""
+
+from msgspec.structs import asdict, replace
+
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.privacy import PrivacySettings
+
+# The learning rate of private steps, as a share of the model's noise tolerance.
+_PRIVATE_RATE_SHARE = 1 / 10
+
+
+def create_default_training(is_private: bool, noise_tolerance: float | None) -> TrainingSettings:
+    """Return the defaults for a model. See journal/private-steps.md for the measurements."""
+    settings = TrainingSettings(
+        noise_tolerance=noise_tolerance, privacy=PrivacySettings(enabled=is_private)
+    )
+    if not is_private:
+        return settings
+    settings = replace(settings, steps_per_visit=1, grid_ratio=1.0)
+    if noise_tolerance is None:
+        return settings
+    return replace(settings, learning_rate=float(f"{noise_tolerance * _PRIVATE_RATE_SHARE:.2g}"))
+
+
+def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> TrainingSettings:
+    """Return `settings` with the defaults of the new mode in place of those of the old one."""
+    old, new = (
+        create_default_training(mode, settings.noise_tolerance)
+        for mode in (settings.privacy.enabled, is_private)
+    )
+    names = [name for name, value in asdict(settings).items() if value == getattr(old, name)]
+    return replace(settings, **{name: getattr(new, name) for name in names})

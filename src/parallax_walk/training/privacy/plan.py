@@ -1,0 +1,142 @@
+"""Derives a site's batch and noise from its size, its speed and what is left of its budget.
+
+Every input is treated as public: see docs/privacy.md. This module does not import torch.
+"""
+
+import contextlib
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.errors import PrivacyBudgetError
+from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.privacy.accountant import (
+    RenyiFilter,
+    create_filter,
+    find_threshold,
+    round_significant,
+)
+
+# Visit n may spend in proportion to 1 / sqrt(n + this), so that a short run is not held to the
+# noise of a long one. See journal/private-steps.md.
+_SPENDING_OFFSET = 10
+# Beyond some sample rate the noise must grow with the batch, and further notes add no signal.
+# The batch stops where the signal has this share of its limit.
+_SIGNAL_SHARE = 0.8
+# A reserve, in visits, for the surveys of note lengths.
+_SURVEY_SHARE = 0.01
+_SURVEY_COUNT = 2
+_RUN_GROWTH = 0.1
+_MIN_SAMPLE_RATE = 1e-9
+
+
+class SitePlan(NamedTuple):
+    """The parameters of one step. Batches count privacy units."""
+
+    sample_rate: float
+    noise_multiplier: float
+    expected_batch_size: float
+
+    @property
+    def signal(self) -> float:
+        """The ratio of batch to noise, which governs how much a step can learn."""
+        return self.expected_batch_size / self.noise_multiplier
+
+
+def plan_step(
+    settings: TrainingSettings, unit_count: int, spent: float, max_batch_size: float = math.inf
+) -> SitePlan:
+    """Return the next step of a site whose training has cost `spent` so far.
+
+    Raises PrivacyBudgetError if the budget is spent.
+    """
+    privacy = settings.privacy
+    accountant = create_filter(privacy.epsilon, privacy.delta)
+    allowance = _compute_step_allowance(settings, accountant, spent)
+    # The plan reveals no more of the count than its first two digits.
+    public_count = round_significant(unit_count, 2, math.floor)
+    batch_size = min(privacy.expected_batch_size, max(1.0, max_batch_size))
+    max_rate = min(privacy.max_sample_rate, batch_size / public_count)
+    min_noise = privacy.noise_multiplier or 0.0
+    # Without sampling, a release of this cost has 1 / noise = sqrt(2 * cost / order).
+    target = _SIGNAL_SHARE * math.sqrt(2 * allowance / accountant.order)
+    useful_rate = find_threshold(
+        lambda rate: (
+            rate / target >= min_noise and accountant.compute_cost(rate, rate / target) <= allowance
+        ),
+        _MIN_SAMPLE_RATE,
+        max_rate,
+    )
+    sample_rate = round_significant(useful_rate, 3, math.floor)
+    noise = max(min_noise, accountant.find_noise_multiplier(sample_rate, allowance))
+    return SitePlan(sample_rate, noise, sample_rate * public_count)
+
+
+def plan_runs(
+    settings: TrainingSettings, unit_count: int, spent: float
+) -> Iterator[tuple[SitePlan, int]]:
+    """Yield plans with their step counts until the budget is spent, in few runs.
+
+    A run repeats the plan of its first step, so it costs slightly more than single steps would.
+    """
+    accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
+    step_count = 0
+    with contextlib.suppress(PrivacyBudgetError):
+        while True:
+            plan = plan_step(settings, unit_count, spent)
+            cost = accountant.compute_cost(plan.sample_rate, plan.noise_multiplier)
+            count = min(1 + int(step_count * _RUN_GROWTH), int((accountant.limit - spent) / cost))
+            yield plan, max(1, count)
+            step_count, spent = step_count + max(1, count), spent + max(1, count) * cost
+
+
+def count_affordable_visits(settings: TrainingSettings, unit_count: int) -> int:
+    """Return about how many visits a new budget covers, to two significant digits."""
+    step_count = sum(count for _, count in plan_runs(settings, unit_count, 0.0))
+    visit_count = round_significant(max(1, step_count / settings.steps_per_visit), 2, round)
+    return max(settings.privacy.planned_visit_count, int(visit_count))
+
+
+def describe_plan(
+    settings: TrainingSettings, plan: SitePlan, scale: float, spent: float, is_slow: bool = False
+) -> Contribution:
+    accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
+    return Contribution(
+        step_scale=scale,
+        expected_batch_size=plan.expected_batch_size,
+        noise_multiplier=plan.noise_multiplier,
+        epsilon=accountant.convert_to_epsilon(spent),
+        spent_share=spent / accountant.limit,
+        is_limited_by_speed=is_slow,
+    )
+
+
+def get_spent_share(planned_visit_count: int, visit_count: float) -> float:
+    """Return the share of the budget that a site may have spent after `visit_count` visits."""
+    charged_count = planned_visit_count * (1 + _SURVEY_SHARE) + _SURVEY_COUNT
+    return _sum_visit_weights(visit_count) / _sum_visit_weights(charged_count)
+
+
+def _sum_visit_weights(visit_count: float) -> float:
+    return math.sqrt(_SPENDING_OFFSET + visit_count) - math.sqrt(_SPENDING_OFFSET)
+
+
+def _compute_step_allowance(
+    settings: TrainingSettings, accountant: RenyiFilter, spent: float
+) -> float:
+    """The allowance depends on `spent` alone, so what a visit leaves is used later."""
+    planned_count, share = settings.privacy.planned_visit_count, spent / accountant.limit
+    weight = share / get_spent_share(planned_count, 1) * _sum_visit_weights(1)
+    visit_count = (weight + math.sqrt(_SPENDING_OFFSET)) ** 2 - _SPENDING_OFFSET
+    increment = get_spent_share(planned_count, visit_count + 1 / settings.steps_per_visit) - share
+    if 1 - share < increment / 2:
+        raise create_budget_error(accountant)
+    return min(increment, 1 - share) * accountant.limit
+
+
+def create_budget_error(accountant: RenyiFilter) -> PrivacyBudgetError:
+    return PrivacyBudgetError(
+        "the privacy budget is spent: another step would exceed "
+        f"training.privacy.epsilon = {accountant.epsilon}"
+    )

@@ -1,0 +1,89 @@
+"""How many weights a private visit changes, by how much, and on which grid. No torch.
+
+A visit that changes one in k weights, by sqrt(k) times as much, has on average the signal and the
+noise of one that changes all. A weak signal therefore shrinks the step down to the grid, and below
+that the share of the weights, where rounding would add noise. See journal/private-steps.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from parallax_walk.adapter.update import count_blocks
+from parallax_walk.adapter.weights import IntegerArray
+from parallax_walk.config.model import TrainingSettings
+
+# The ratio of batch to noise from which a step has the full learning rate.
+FULL_SIGNAL = 256
+# From this signal up a step grows with the square root. Below it a step is proportional to the
+# signal, so that its noise never outweighs what it learns.
+_WEAK_SIGNAL = 64
+# Without `training.decay_steps`, the rate is 1 / sqrt(1 + step / this) of the learning rate.
+_DECAY_STEP_COUNT = 40
+# The default sparsity changes at most this many weights, unless that exceeds _MAX_SPARSITY.
+_MAX_CHANGED_WEIGHT_COUNT = 600_000
+_MAX_SPARSITY = 16
+# A sparse step changes a weight by at most this multiple of the learning rate.
+_MAX_SPARSE_GAIN = 2.0
+
+
+class StepSize(NamedTuple):
+    # The step's effect, relative to that of a site with FULL_SIGNAL.
+    scale: float
+    # The number of blocks that change.
+    block_count: int
+    # The root mean square change of a weight in those blocks, before the schedule.
+    rate: float
+
+
+def get_sparsity(settings: TrainingSettings, parameter_count: int) -> int:
+    default = min(_MAX_SPARSITY, math.ceil(parameter_count / _MAX_CHANGED_WEIGHT_COUNT))
+    return settings.privacy.sparsity or default
+
+
+def get_step_scale(settings: TrainingSettings, signal: float) -> float:
+    """The signal counts up to `expected_batch_size`, so that setting fixes the largest step."""
+    signal = min(signal, settings.privacy.expected_batch_size, FULL_SIGNAL)
+    return math.sqrt(signal / FULL_SIGNAL * min(1.0, signal / _WEAK_SIGNAL))
+
+
+def select_step_size(settings: TrainingSettings, parameter_count: int, signal: float) -> StepSize:
+    scale, max_scale = get_step_scale(settings, signal), get_step_scale(settings, math.inf)
+    weight_scale = max(scale, max_scale * min(1.0, settings.grid_ratio))
+    sparsity = get_sparsity(settings, parameter_count)
+    block_count = round(count_blocks(parameter_count) * (scale / weight_scale) ** 2 / sparsity)
+    rate = settings.learning_rate * weight_scale * sparsity**0.5
+    return StepSize(scale, max(1, block_count), rate)
+
+
+def get_schedule_factor(settings: TrainingSettings, parameter_count: int, step: int) -> float:
+    """Return the factor that all sites share. The default decay needs no planned end."""
+    factor = settings.get_schedule_factor(step)
+    if not settings.decay_steps:
+        factor /= math.sqrt(1 + max(0, step - settings.warmup_steps) / _DECAY_STEP_COUNT)
+    return min(factor, _MAX_SPARSE_GAIN / math.sqrt(get_sparsity(settings, parameter_count)))
+
+
+def get_rate_factor(
+    settings: TrainingSettings, parameter_count: int, step: int, signal: float
+) -> float:
+    """Return a site's factor on the rate. A strong signal overshoots while the rate is high."""
+    factor = get_schedule_factor(settings, parameter_count, step)
+    return max(factor / 2, min(factor, FULL_SIGNAL / signal))
+
+
+def get_grid_step(settings: TrainingSettings, parameter_count: int, step: int) -> float:
+    """Return the grid of all sites. The schedule only ever halves it, which loses nothing."""
+    level = 2.0 ** round(math.log2(get_schedule_factor(settings, parameter_count, step)))
+    max_scale = get_step_scale(settings, math.inf)
+    sparsity = get_sparsity(settings, parameter_count)
+    return settings.peak_grid_step * max_scale * sparsity**0.5 * level
+
+
+def draw_block_indices(parameter_count: int, block_count: int) -> IntegerArray | None:
+    """Return a uniform sample of blocks, or None for all. No note affects it."""
+    total_count = count_blocks(parameter_count)
+    if block_count >= total_count:
+        return None
+    return np.sort(np.random.default_rng().choice(total_count, block_count, replace=False))

@@ -1,0 +1,137 @@
+"""What a private visit does to the weights, and what it charges."""
+
+import math
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.update import apply_update, count_blocks, gather_blocks
+from parallax_walk.adapter.weights import change_grid, create_initial_weights
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.errors import StorageError
+from parallax_walk.notes.dataset import open_notes
+from parallax_walk.training.calibration import measure_noise_tolerance
+from parallax_walk.training.defaults import create_default_training
+from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.privacy import step_size
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.step import PrivateSteps
+from parallax_walk.training.privacy.visit import PrivateTrainer
+from parallax_walk.training.replay import evaluate_loss, load_model
+from parallax_walk.training.trainer import VisitRequest
+from tests.workers.worker_setup import MODEL
+
+NOTES = NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=20_000))
+SETTINGS = replace(create_default_training(True, 0.05), sequence_length=8)
+WEIGHTS = create_initial_weights(MODEL, SETTINGS)
+# The private defaults that release 0.2.0 signed into its manifests.
+RELEASED_SETTINGS = TrainingSettings(
+    sequence_length=8,
+    grid_ratio=1.0,
+    decay_steps=1000,
+    final_learning_rate_ratio=0.05,
+    privacy=PrivacySettings(noise_multiplier=0.8, expected_batch_size=64, max_sample_rate=0.01),
+)
+
+
+@pytest.fixture
+def budget(tmp_path):
+    return PrivacyBudget(tmp_path / "budget")
+
+
+@pytest.fixture
+def trainer(budget):
+    return PrivateTrainer(load_model(MODEL), open_notes(NOTES), budget, hides_timing=False)
+
+
+def run_visit(trainer, settings=SETTINGS, weights=WEIGHTS, step=0, limit_s=math.inf):
+    deadline = time.monotonic() + limit_s
+    request = VisitRequest(weights.values, weights.grid_step, settings, step, 0, deadline)
+    return trainer.run_visit(request, PassTimer())
+
+
+def get_change_size(update):
+    """Return the root mean square over all weights of the adapter."""
+    return np.linalg.norm(update.deltas) * update.grid_step / math.sqrt(MODEL.parameter_count)
+
+
+def with_privacy(settings, **fields):
+    return replace(settings, privacy=replace(settings.privacy, **fields))
+
+
+@pytest.mark.parametrize("sparsity", [1, 4])
+def test_calibrated_defaults_lower_the_loss(trainer, sparsity):
+    tolerance = measure_noise_tolerance(load_model(MODEL))
+    settings = replace(create_default_training(True, tolerance), sequence_length=8)
+    settings = with_privacy(settings, sparsity=sparsity)
+    weights = initial = create_initial_weights(MODEL, settings)
+    for step in range(8):
+        weights = apply_update(weights, run_visit(trainer, settings, weights, step).update)
+    initial_loss, loss = (evaluate_loss(w, MODEL, settings, NOTES, 64) for w in (initial, weights))
+    assert loss < 0.95 * initial_loss
+
+
+@pytest.mark.parametrize("steps_per_visit", [1, 3])
+def test_sparse_visit_changes_only_its_blocks_by_the_learning_rate(trainer, steps_per_visit):
+    settings = with_privacy(replace(SETTINGS, steps_per_visit=steps_per_visit), sparsity=8)
+    update = run_visit(trainer, settings, step=600).update
+    assert len(update.block_indices) == round(count_blocks(MODEL.parameter_count) / 8)
+    parent = change_grid(WEIGHTS.values, WEIGHTS.grid_step, update.grid_step)
+    difference = apply_update(WEIGHTS, update).values - parent
+    changed_count = np.count_nonzero(gather_blocks(difference, update.block_indices))
+    assert np.count_nonzero(difference) == changed_count
+    size = get_change_size(update) / (settings.learning_rate / 4)
+    assert 0.75 * steps_per_visit**0.5 < size < 1.25 * steps_per_visit
+
+
+def test_slow_site_takes_a_smaller_batch_and_step(trainer, monkeypatch):
+    monkeypatch.setattr(PrivateSteps, "estimate_unit_s", lambda *_: 100.0)
+    update, _, contribution = run_visit(trainer, limit_s=1500)
+    assert contribution.is_limited_by_speed and "too slow" in contribution.describe_steps()
+    assert 8 < contribution.expected_batch_size <= 9
+    assert contribution.step_scale < 0.2
+    expected = contribution.step_scale * SETTINGS.learning_rate
+    assert get_change_size(update) == pytest.approx(expected, rel=0.2)
+
+
+def test_released_settings_take_smaller_steps_with_their_own_noise(trainer):
+    update, visit, contribution = run_visit(trainer, RELEASED_SETTINGS)
+    assert (visit.step_count, contribution.noise_multiplier) == (4, 0.8)
+    assert contribution.step_scale <= 0.5
+    assert get_change_size(update) < 2 * RELEASED_SETTINGS.learning_rate
+
+
+def test_every_step_is_charged_before_the_visit_returns(trainer, budget):
+    settings = replace(SETTINGS, steps_per_visit=3)
+    contribution = run_visit(trainer, settings).contribution
+    accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
+    sample_rate = contribution.expected_batch_size / NOTES.synthetic.note_count
+    expected = 3 * accountant.compute_cost(sample_rate, contribution.noise_multiplier)
+    assert budget.get_spent_cost("training", settings.privacy) == pytest.approx(expected)
+    assert contribution.spent_share == pytest.approx(expected / accountant.limit)
+
+
+def test_failed_charge_releases_no_update(trainer, tmp_path):
+    trainer.prepare_visit(SETTINGS, 0, math.inf)
+    (tmp_path / "budget").write_text("not a database")
+    with pytest.raises(StorageError):
+        run_visit(trainer)
+
+
+def test_grid_changes_rarely_and_only_by_halving():
+    grids = [step_size.get_grid_step(SETTINGS, 10**5, int(1.1**power)) for power in range(146)]
+    distinct = sorted(set(grids), reverse=True)
+    assert grids == sorted(grids, reverse=True)
+    assert distinct == [distinct[0] / 2**index for index in range(8)]
+
+
+@pytest.mark.parametrize(
+    ("parameter_count", "expected"), [(98_304, 1), (4 * 10**6, 7), (10**9, 16)]
+)
+def test_sparsity_follows_the_adapter_size(parameter_count, expected):
+    assert step_size.get_sparsity(SETTINGS, parameter_count) == expected
