@@ -1,6 +1,7 @@
 """Measure the time and peak memory of `parallax data prepare`, and the cost of reading notes.
 
 Usage: python benchmarks/prepare_notes.py [--note-count 2000000] [--note-bytes 1500]
+       [--patient-count 0] [--format jsonl csv parquet]
 """
 
 import argparse
@@ -21,23 +22,27 @@ from parallax_walk.notes.dataset import open_notes
 READ_COUNT = 10_000
 
 
-def write_source(path: Path, note_count: int, note_bytes: int) -> None:
+def write_source(path: Path, note_count: int, note_bytes: int, patient_count: int) -> None:
     dataset = open_notes(NotesConfig(synthetic=SyntheticNotesConfig(1, 1000)))
     bodies = [(dataset.get_training_note(index) * 100)[:note_bytes] for index in range(1000)]
     notes = (f"Encounter {index}\n{bodies[index % 1000]}" for index in range(note_count))
+    id_column = "mrn" if patient_count else "id"
+    ids = (index % (patient_count or note_count) for index in range(note_count))
     if path.suffix == ".parquet":
         import pyarrow.parquet
 
-        table = pyarrow.table({"text": pyarrow.array(notes, pyarrow.large_string())})
+        texts = pyarrow.array(notes, pyarrow.large_string())
+        table = pyarrow.table({id_column: list(ids), "text": texts})
         pyarrow.parquet.write_table(table, path, row_group_size=note_count)
         return
     with path.open("w", newline="") as file:
         if path.suffix == ".csv":
             writer = csv.writer(file)
-            writer.writerow(("id", "text"))
-            writer.writerows(enumerate(notes))
+            writer.writerow((id_column, "text"))
+            writer.writerows(zip(ids, notes, strict=True))
         else:
-            file.writelines(json.dumps({"text": note}) + "\n" for note in notes)
+            rows = zip(ids, notes, strict=True)
+            file.writelines(json.dumps({id_column: key, "text": note}) + "\n" for key, note in rows)
 
 
 def measure_source(source: Path, output_directory: Path) -> dict[str, float]:
@@ -62,21 +67,33 @@ def measure_source(source: Path, output_directory: Path) -> dict[str, float]:
     }
 
 
+def measure_removal(directory: Path) -> float:
+    start = time.perf_counter()
+    command = [Path(sys.executable).with_name("parallax"), "data", "remove", directory]
+    subprocess.run([*command, "--patient", "0"], stdout=subprocess.DEVNULL, check=True)
+    return round(time.perf_counter() - start, 1)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--note-count", type=int, default=2_000_000)
     parser.add_argument("--note-bytes", type=int, default=1500)
+    parser.add_argument("--patient-count", type=int, default=0, help="0: no patient column")
+    parser.add_argument("--format", nargs="+", default=["jsonl", "csv", "parquet"])
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        for suffix in ("jsonl", "csv", "parquet"):
+        for suffix in arguments.format:
             source, output_directory = Path(directory, f"notes.{suffix}"), Path(directory, "out")
             # A child inherits its parent's peak memory, so a separate process writes the source.
             writer = multiprocessing.Process(
-                target=write_source, args=(source, arguments.note_count, arguments.note_bytes)
+                target=write_source,
+                args=(source, arguments.note_count, arguments.note_bytes, arguments.patient_count),
             )
             writer.start()
             writer.join()
             result = measure_source(source, output_directory)
+            if arguments.patient_count:
+                result["remove_s"] = measure_removal(output_directory)
             print(json.dumps({"format": suffix, **result}), flush=True)
             source.unlink()
             shutil.rmtree(output_directory)

@@ -1,5 +1,8 @@
 # The notes store and the data order
 
+This entry describes store version 1. [stable-split.md](stable-split.md) and
+[certain-imports.md](certain-imports.md) replace its split, its duplicates and its batches.
+
 ## Problem
 
 A site has up to 2,000,000 notes, in whatever format its records system exports. A visit must start

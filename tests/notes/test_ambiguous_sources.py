@@ -95,6 +95,8 @@ def test_ambiguous_source_stores_nothing_and_names_the_option_that_settles_it(tm
         ("other-column.csv", f"Format,Text,Plain\nmrn,name,note\n1,{SECRET},a\n"),
         ("concatenated.csv", "name,text\n" + "x1,a\n" * 200 + f"text,name\nb,{SECRET}\n"),
         ("other-column.txt", f"mrn\tname\tnote\n1\t{SECRET}\ta\n"),
+        ("padded.txt", f"mrn | name | note\n1 | {SECRET} | a\n"),
+        ("title.json", '{"text": "Export", "data": [{"text": "a"}]}'),
         ("headerless.txt", f"1,{SECRET},a\n2,{SECRET},b\n"),
     ],
 )

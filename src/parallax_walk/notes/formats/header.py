@@ -98,11 +98,14 @@ def _list_later_headers(
                 cells for other in SEPARATORS for _, cells in split_records([line], other)
             ]
         for cells in candidates:
-            if len(cells) > 1 and is_header_like(cells) and _names_known_column(cells, options):
+            if is_possible_header(cells, options):
                 yield line_number, cells
 
 
-def _names_known_column(cells: Sequence[str], options: ReadOptions) -> bool:
+def is_possible_header(cells: Sequence[str], options: ReadOptions) -> bool:
+    """Whether `cells` are several names, of which one is a note's or a patient's column."""
+    if len(cells) < 2 or not is_header_like(cells):
+        return False
     # A cell "patient" is a common value, such as in a column of authors.
     return has_note_column(cells, options) or any(
         is_patient_column(cell, options) for cell in cells if cell.strip().lower() != "patient"

@@ -15,7 +15,7 @@ from parallax_walk.notes.formats.columns import (
     is_patient_column,
 )
 from parallax_walk.notes.formats.fhir import read_resource
-from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, read_lines
+from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceFileError, read_lines
 from parallax_walk.notes.formats.values import read_values
 
 MAX_WRAPPER_DEPTH = 4
@@ -62,18 +62,15 @@ class RecordParser:
         else:
             fields = _flatten_objects(record)
             if layout := self._get_layout(tuple(fields)):
+                if list in map(type, fields.values()):
+                    self._check_not_wrapper(position, fields)
                 yield read_values(position, list(fields.values()), layout)
             else:
                 yield from self._parse_wrapper(position, fields, depth)
 
     def _parse_wrapper(self, position: str, fields: dict[str, Any], depth: int) -> Iterator[Row]:
         """Read the objects in `{"data": [...]}`. They inherit the wrapper's patient."""
-        items = [
-            item
-            for name, value in fields.items()
-            if name.rpartition(".")[2].lower() in WRAPPER_FIELDS and isinstance(value, list)
-            for item in value
-        ]
+        items = _list_wrapped_items(fields)
         if not items or depth == MAX_WRAPPER_DEPTH:
             names = describe_note_columns(self._options)
             yield BadRow(position, f"no field named {names}; check --text-column")
@@ -87,8 +84,26 @@ class RecordParser:
             record = patient | item if isinstance(item, dict) else item
             yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
 
+    def _check_not_wrapper(self, position: str, fields: dict[str, Any]) -> None:
+        items = (item for item in _list_wrapped_items(fields) if isinstance(item, dict))
+        if any(has_note_column(list(item), self._options) for item in items):
+            raise SourceFileError(
+                "an object has both a note and a list of notes; extract one of them, for example "
+                "with `jq -c '.data[]'`",
+                position,
+            )
+
     def _find_layout(self, names: tuple[str, ...]) -> Layout | None:
         return find_layout(names, self._options) if has_note_column(names, self._options) else None
+
+
+def _list_wrapped_items(fields: dict[str, Any]) -> list[Any]:
+    return [
+        item
+        for name, value in fields.items()
+        if isinstance(value, list) and name.rpartition(".")[2].lower() in WRAPPER_FIELDS
+        for item in value
+    ]
 
 
 def _flatten_objects(record: dict[str, Any]) -> dict[str, Any]:

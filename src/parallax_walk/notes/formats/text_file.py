@@ -9,7 +9,7 @@ from parallax_walk.notes.formats.header import (
     MAX_HEADER_LINE_NUMBER,
     SEPARATORS,
     find_header,
-    is_header_like,
+    is_possible_header,
     split_records,
 )
 from parallax_walk.notes.formats.rows import (
@@ -44,23 +44,21 @@ def read_text_file(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
 def _is_table(lines: Sequence[str], options: ReadOptions) -> bool:
     mentions_text = (options.text_column or "text").lower() in "".join(lines).lower()
     header = find_header(lines, options) if mentions_text else None
-    has_header = header is not None and len(header.names) > 1 and is_header_like(header.names)
-    return has_header or any(_has_regular_columns(lines, other) for other in SEPARATORS)
+    if header is not None and is_possible_header(header.names, options):
+        return True
+    return any(_has_regular_columns(lines, separator, options) for separator in SEPARATORS)
 
 
-def _has_regular_columns(lines: Sequence[str], separator: str) -> bool:
+def _has_regular_columns(lines: Sequence[str], separator: str, options: ReadOptions) -> bool:
     """Whether most records have as many cells as a first one that is not prose."""
-    # Prose has a space after its punctuation, and a form has a colon before its tab.
-    first_cell = re.compile(rf"[^\s{separator}][^{separator}]{{0,64}}(?<!:)[{separator}]\S")
-    if not any(separator in line and first_cell.match(line) for line in lines):
+    if sum(separator in line for line in lines) < 2:
         return False
     records = [(number, cells) for number, cells in split_records(lines, separator) if cells]
     widths = collections.Counter(len(cells) for _, cells in records if len(cells) > 1)
-    if not widths:
+    [(width, row_count)] = widths.most_common(1) or [(0, 0)]
+    if row_count < max(2, _MIN_TABLE_ROW_SHARE * len(records)):
         return False
-    [(width, row_count)] = widths.most_common(1)
-    line_number = next(number for number, cells in records if len(cells) == width)
-    return (
-        row_count >= max(2, _MIN_TABLE_ROW_SHARE * len(records))
-        and first_cell.match(lines[line_number - 1]) is not None
-    )
+    line_number, cells = next(record for record in records if len(record[1]) == width)
+    # Prose has a space after its punctuation, and a form has a colon before its tab.
+    first_cell = rf"[^\s{separator}][^{separator}]{{0,64}}(?<!:)[{separator}]\S"
+    return bool(re.match(first_cell, lines[line_number - 1])) or is_possible_header(cells, options)
