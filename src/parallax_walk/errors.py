@@ -17,6 +17,10 @@ class InvalidMessageError(ParallaxError):
     """A peer sent bytes that are malformed or fail verification."""
 
 
+class UnknownSiteError(InvalidMessageError):
+    """A record names a site that only a newer manifest can list."""
+
+
 class CorruptDataError(ParallaxError):
     """Stored or received data does not decode, or does not match its hash."""
 

@@ -99,9 +99,9 @@ def test_term_must_close_with_a_certificate(ledger):
 
 
 def test_certificate_below_the_quorum_fails(ledger):
-    ledger.append_row(Kind.UPDATE, vote_count=4)
+    ledger.append_row(Kind.UPDATE, vote_count=3)
     report = audit_rows(ledger.rows, [ledger.manifest])
-    assert report.errors == ["slot 11: the certificate has 4 valid votes and needs 5"]
+    assert report.errors == ["slot 11: the certificate has 3 valid votes and needs 4"]
     assert report.unverified_tail_count == 3
 
 

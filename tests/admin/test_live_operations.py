@@ -69,17 +69,17 @@ class OperatedCluster(LocalCluster):
         return status
 
     async def wipe_acceptors(self):
-        """Restart four acceptors of the running walk with empty disks. Return a survivor's id."""
+        """Restart a quorum of acceptors with empty disks. Return a survivor's id."""
         await self.wait_for_update()
-        # With 8 sites, a committee of 7 always includes at least 3 of any 4.
-        wiped_ids, survivor_id = self.site_ids[-4:], self.site_ids[0]
+        # With 8 sites, a committee of 7 always includes at least 4 of any 5.
+        wiped_ids, survivor_id = self.site_ids[-5:], self.site_ids[0]
         await asyncio.gather(*map(self.kill_node, wiped_ids))
         for site_id in wiped_ids:
             self.wipe_state(site_id)
             await self.start_node(site_id)
         await self.wait_for_status(
             survivor_id,
-            lambda s: s.reachable_count == 8 and "lost their state" in (s.pause_reason or ""),
+            lambda s: s.reachable_count == 8 and s.pause_cause == "needs_recovery",
         )
         return survivor_id
 
@@ -233,7 +233,7 @@ def test_recover_refuses_a_running_walk_and_resumes_a_lost_one(tmp_path):
             assert Authority(cluster.authority_directory).load_manifest().serial == 1
 
             result = await cluster.run_recover(await cluster.wipe_acceptors())
-            assert (result["generation"], result["may_have_lost_saved_updates"]) == (1, False)
+            assert (result["generation"], result["may_have_lost_saved_updates"]) == (1, True)
             await recover_with_offline_ca(cluster, await cluster.wipe_acceptors())
             for site_id in cluster.site_ids:
                 await cluster.wait_for_update(site_id)

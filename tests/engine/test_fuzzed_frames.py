@@ -9,9 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine import messages
-from parallax_walk.engine.consensus.replica import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
+from parallax_walk.engine.status import PauseCause
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
+from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.liveness import check_liveness
@@ -23,7 +25,7 @@ INTEGERS = (-(2**63), -1, 0, 1, SITE_COUNT, 1000, 2**31, 2**63 - 1, 2**64 - 1)
 FLOATS = (float("nan"), float("inf"), -1.0, 0.0)
 MUTATION_COUNT = 40
 # An array of three: format version 2, then the array of header fields.
-RECORD_PREFIX = b"\x93\x02\x9f"
+RECORD_PREFIX = b"\x93\x02\xdc"
 
 
 class FuzzedNetwork:
@@ -64,6 +66,10 @@ class FuzzedNetwork:
         simulation.install_newest_manifest()
         simulation.send_read(0, None)
         simulation.hosts[0].engine.recovery_planner.plan_recovery(lambda result: None)
+        engine = simulation.hosts[0].engine
+        engine.notices.announce(PauseCause.NO_EVIDENCE, [1], [2])
+        row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)
+        engine.context.network.send(1, messages.ForkProof(Fork(row, row)))
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):
@@ -166,8 +172,8 @@ def test_rows_that_await_a_failing_disk_are_bounded(monkeypatch):
     replica = simulation.hosts[0].engine.replica
     simulation.machines[0].disk.is_full = True
     for _ in range(4):
-        replica.call_when_stored(lambda: None)
-        replica.add_rows([LedgerRow(replica.anchor, None)] * MAX_UNWRITTEN_ROW_COUNT)
+        replica.writer.call_when_stored(lambda: None)
+        replica.writer.add_rows([LedgerRow(replica.anchor, None)] * MAX_UNWRITTEN_ROW_COUNT)
         simulation.loop.run_for(0.1)
-    assert replica.storage_error is not None
-    assert len(replica._rows) <= MAX_UNWRITTEN_ROW_COUNT
+    assert replica.writer.storage_error is not None
+    assert len(replica.writer._rows) <= MAX_UNWRITTEN_ROW_COUNT

@@ -1,7 +1,7 @@
 """Builders for small chains with seven acceptors, sites 0 to 6."""
 
 from parallax_walk.protocol.chain import Chain, create_root_chain
-from parallax_walk.protocol.handoff import create_child
+from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import (
     Ballot,
     Certificate,

@@ -2,15 +2,16 @@ from itertools import combinations
 
 import pytest
 
+from parallax_walk.protocol import replica
 from parallax_walk.protocol.acceptor import (
     AcceptorState,
     accept_proposal,
     learn_commit,
     promise_ballot,
 )
-from parallax_walk.protocol.candidate import create_ballot, has_quorum, select_chain
+from parallax_walk.protocol.candidate import has_quorum, open_ballot, select_promised_chain
 from parallax_walk.protocol.chain import Proposal
-from parallax_walk.protocol.read_index import is_published_step_confirmed
+from parallax_walk.protocol.reads import is_published_step_confirmed
 from parallax_walk.protocol.records import (
     INITIAL_BALLOT,
     Holder,
@@ -19,6 +20,7 @@ from parallax_walk.protocol.records import (
     Voter,
     get_quorum_size,
 )
+from parallax_walk.protocol.rejoin import Identity
 from tests.protocol.chains import (
     FIRST_BALLOT,
     NEXT_VOTERS,
@@ -34,16 +36,17 @@ def create_state(chain, ballot=FIRST_BALLOT):
     return AcceptorState(chain, ballot, ballot)
 
 
-@pytest.mark.parametrize("acceptor_count", range(3, 12))
-def test_two_quorums_share_three_acceptors(acceptor_count):
+@pytest.mark.parametrize("acceptor_count", range(1, 12))
+def test_quorums_intersect_and_outnumber_three_restores(acceptor_count):
     quorum_size = get_quorum_size(acceptor_count)
-    assert 2 * quorum_size - acceptor_count in (3, 4)
+    assert acceptor_count < 2 * quorum_size <= 2 * acceptor_count
+    assert quorum_size > 3 or quorum_size == acceptor_count
 
 
 def test_wiped_store_does_not_count_toward_a_quorum():
     anchor = create_started_chain().anchor
-    assert has_quorum(anchor, VOTERS[:5])
-    assert not has_quorum(anchor, [*VOTERS[:4], Voter(4, 999)])
+    assert has_quorum(anchor, VOTERS[:4])
+    assert not has_quorum(anchor, [*VOTERS[:3], Voter(3, 999)])
 
 
 def test_promise_fences_the_holder():
@@ -57,6 +60,13 @@ def test_delayed_proposal_does_not_shorten_the_accepted_chain():
     chain = create_started_chain(3)
     state = create_state(chain)
     assert accept_proposal(state, Proposal(FIRST_BALLOT, chain.get_prefix(2)), 1) is state
+
+
+def test_longer_conflicting_chain_of_the_same_ballot_is_refused():
+    base = create_started_chain()
+    conflicting = append_record(append_record(base, Kind.SKIP))
+    state = create_state(append_record(base))
+    assert accept_proposal(state, Proposal(FIRST_BALLOT, conflicting), 2) is None
 
 
 def test_new_ballot_is_accepted_only_with_its_regenerate_record():
@@ -90,27 +100,27 @@ def test_commit_discards_a_conflicting_accepted_chain():
     assert state == create_state(committed, SECOND_BALLOT)
 
 
-def test_every_quorum_finds_a_committed_record_despite_two_rollbacks():
+def test_every_quorum_finds_a_committed_record():
     chain = create_started_chain(2)
     empty = create_state(chain.get_prefix(1))
-    # Five acceptors voted, and two of them were then restored from a backup.
-    states = {voter: create_state(chain) if voter.site < 3 else empty for voter in VOTERS}
-    for quorum in combinations(VOTERS, 5):
-        assert select_chain(empty.chain, {voter: states[voter] for voter in quorum}) == chain
+    states = {voter: create_state(chain) if voter.site < 4 else empty for voter in VOTERS}
+    for quorum in combinations(VOTERS, 4):
+        promises = {voter: states[voter] for voter in quorum}
+        assert select_promised_chain(empty.chain, promises, {quorum[0]}) == chain
 
 
 def test_higher_ballot_outranks_a_longer_chain():
     base = create_started_chain()
     regenerated = append_record(base, Kind.REGENERATE, ballot=SECOND_BALLOT)
-    promises = {
-        VOTERS[0]: create_state(create_started_chain(5)),
-        VOTERS[1]: create_state(regenerated, SECOND_BALLOT),
-    }
-    assert select_chain(base, promises) == regenerated
+    promises = dict.fromkeys(VOTERS[:3], create_state(create_started_chain(5)))
+    promises[VOTERS[3]] = create_state(regenerated, SECOND_BALLOT)
+    assert select_promised_chain(base, promises, set()) == regenerated
 
 
 def test_restored_candidate_never_reuses_a_ballot():
-    before, after = (create_ballot(Holder(3, boot_id), [FIRST_BALLOT]) for boot_id in (1, 2))
+    acceptor = create_state(create_started_chain())
+    states = [replica.create_state(Holder(3, boot), acceptor, Identity(103)) for boot in (1, 2)]
+    before, after = (open_ballot(state, ()).state.own_ballot for state in states)
     assert before != after
     assert min(before, after) > FIRST_BALLOT
 
@@ -120,7 +130,7 @@ def test_restored_candidate_never_reuses_a_ballot():
 )
 def test_read_is_not_confirmed_by_acceptors_that_may_know_a_newer_version(changes):
     committed = create_started_chain()
-    replies = dict.fromkeys(VOTERS[:5], append_record(committed))
+    replies = dict.fromkeys(VOTERS[:4], append_record(committed))
     assert is_published_step_confirmed(committed, replies)
     replies[VOTERS[0]] = append_record(committed, **changes)
     assert not is_published_step_confirmed(committed, replies)

@@ -5,14 +5,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from parallax_walk.engine.consensus import acceptor_role, holder_role, regenerator
+from parallax_walk.engine.consensus import turn
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.watchdog import Watchdog
-from parallax_walk.engine.versions import reads
+from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.protocol import candidate, handoff, verification
+from parallax_walk.protocol import candidate, reads, records, voting
 from parallax_walk.protocol.acceptor import accept_proposal
 from parallax_walk.protocol.records import INITIAL_BALLOT
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
@@ -32,8 +31,8 @@ def skip_fsync(monkeypatch):
 
 
 def shrink_quorum(monkeypatch):
-    for module in (candidate, handoff, verification):
-        monkeypatch.setattr(module, "get_quorum_size", lambda count: count // 2 + 1)
+    for module in (candidate, records):
+        monkeypatch.setattr(module, "get_quorum_size", lambda count: count // 2)
 
 
 def disable_fencing(monkeypatch):
@@ -46,7 +45,7 @@ def disable_fencing(monkeypatch):
             accepted, promised_ballot=max(state.promised_ballot, proposal.ballot)
         )
 
-    monkeypatch.setattr(acceptor_role, "accept_proposal", accept_any_ballot)
+    monkeypatch.setattr(voting, "accept_proposal", accept_any_ballot)
 
 
 def acknowledge_before_commit(monkeypatch):
@@ -61,29 +60,25 @@ def acknowledge_before_commit(monkeypatch):
 
 
 def ignore_accepted_records(monkeypatch):
-    monkeypatch.setattr(regenerator, "select_chain", lambda committed, _: committed.get_prefix(1))
+    monkeypatch.setattr(candidate, "select_chain", lambda committed, _: committed.get_prefix(1))
 
 
 def let_wiped_site_vote(monkeypatch):
-    initialize = Replica.__init__
+    monkeypatch.setattr(voting, "may_vote", lambda state, ballot: is_acceptor_site(state))
 
-    def claim_genesis_store(replica, context):
-        initialize(replica, context)
-        for voter in context.manifest.genesis.child_acceptors:
-            if voter.site == context.site:
-                context.voter = voter
 
-    monkeypatch.setattr(Replica, "__init__", claim_genesis_store)
+def is_acceptor_site(state):
+    return state.holder.site in dict(state.anchor.child_acceptors)
 
 
 def vote_before_write(monkeypatch):
-    call_when_stored = Replica.call_when_stored
+    call_when_stored = DurableWriter.call_when_stored
 
-    def call_at_once(replica, callback):
-        call_when_stored(replica, lambda: None)
+    def call_at_once(writer, callback):
+        call_when_stored(writer, lambda: None)
         callback()
 
-    monkeypatch.setattr(Replica, "call_when_stored", call_at_once)
+    monkeypatch.setattr(DurableWriter, "call_when_stored", call_at_once)
 
 
 def vote_without_weights(monkeypatch):
@@ -104,7 +99,7 @@ def skip_read_index(monkeypatch):
 
 
 def repeat_training_data(monkeypatch):
-    monkeypatch.setattr(holder_role, "add_steps", lambda state, site, step_count: state)
+    monkeypatch.setattr(turn, "add_steps", lambda state, site, step_count: state)
 
 
 def starve_last_site(monkeypatch):
@@ -115,7 +110,7 @@ def starve_last_site(monkeypatch):
 
 
 def never_suspect_holder(monkeypatch):
-    monkeypatch.setattr(Watchdog, "is_suspicious", lambda watchdog: not watchdog.get_watched())
+    monkeypatch.setattr(Watchdog, "update_suspicion", lambda watchdog: not watchdog.get_watched())
 
 
 PLANTED_BUGS = [

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from parallax_walk.overlay.topology import Advertisement, Topology
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.handoff import create_child
+from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Kind, Version
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule

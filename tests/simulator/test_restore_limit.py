@@ -1,12 +1,12 @@
-"""The fault model's limit on restored acceptors also applies to a term that has ended."""
+"""Restored acceptors never revive a term that has ended, even in a majority."""
 
 from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.engine.pauses import get_pause
 from parallax_walk.testbed.scenario import ScenarioLink
-from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 
@@ -20,7 +20,7 @@ def create_meshed_simulation(site_count):
     return Simulation(replace(schedule, scenario=scenario, walk=walk, faults=()))
 
 
-def restore_into_partition(site_count, restore_count, reaches_walk_first):
+def restore_into_partition(site_count, restore_count, reaches_walk_first, is_majority=False):
     """Cut off two acceptors, then restore others of their term to that side, one at a time."""
     simulation = create_meshed_simulation(site_count)
     simulation.start()
@@ -51,15 +51,20 @@ def restore_into_partition(site_count, restore_count, reaches_walk_first):
             commit_new_record()
         isolate_sites(committee[: index + 1])
         simulation.start_site(site)
-        commit_new_record()
+        if not is_majority or index < 1 + restore_count:
+            commit_new_record()
+    if is_majority:
+        simulation.loop.run_for(30)
+        assert get_pause(simulation.hosts[committee[0]].engine).cause == "no_evidence"
+        simulation.links.set_cut(cut_directions, False)
+        simulation.loop.run_for(10)
     commit_new_record()
 
 
 @pytest.mark.parametrize(("restore_count", "reaches_walk_first"), [(2, False), (3, True)])
-def test_restores_within_the_limit_are_safe(restore_count, reaches_walk_first):
+def test_restores_into_a_minority_are_safe(restore_count, reaches_walk_first):
     restore_into_partition(16, restore_count, reaches_walk_first)
 
 
-def test_majority_with_three_stale_restores_is_outside_the_fault_model():
-    with pytest.raises(ViolationError, match=r"^P[34]"):
-        restore_into_partition(9, 3, reaches_walk_first=False)
+def test_majority_with_three_stale_restores_pauses_until_the_partition_heals():
+    restore_into_partition(9, 3, reaches_walk_first=False, is_majority=True)

@@ -1,9 +1,7 @@
 """A restored site counts the majority in its own manifest, which may be as old as its backup."""
 
-import pytest
 from msgspec.structs import replace
 
-from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.test_restore_limit import create_meshed_simulation
 
 
@@ -49,6 +47,5 @@ def test_minority_with_the_current_manifest_does_not_rejoin():
     assert restore_beside_removed_sites(has_current_manifest=True) == [False] * 3
 
 
-def test_majority_of_an_old_manifest_is_outside_the_fault_model():
-    with pytest.raises(ViolationError, match=r"^P[34]"):
-        restore_beside_removed_sites(has_current_manifest=False)
+def test_majority_of_an_old_manifest_does_not_rejoin():
+    assert restore_beside_removed_sites(has_current_manifest=False) == [False] * 3

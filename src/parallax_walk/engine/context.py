@@ -23,7 +23,8 @@ class Context:
         self.request_poll = request_poll
         self.get_time = host.clock.get_time
         self.holder = Holder(site, host.boot_id)
-        self.voter = Voter(site, host.disk.store.store_id)
+        # The replica keeps this equal to the voter of its state.
+        self.voter = Voter(site, 0)
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
         self.random = Random(host.boot_id)

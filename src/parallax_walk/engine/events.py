@@ -140,6 +140,22 @@ class Regenerated(Event, frozen=True):
     slot: int
 
 
+class ResumptionStarted(Event, frozen=True):
+    """The reports of the sites allow rebooted or restored acceptors to close their term."""
+
+    slot: int
+    rule: str
+
+
+class RestoreDetected(WarningEvent, frozen=True):
+    slot: int
+    cause: str
+
+
+class ForkDetected(AlarmEvent, frozen=True):
+    cause: str
+
+
 class Rejoined(Event, frozen=True):
     slot: int
     source: str

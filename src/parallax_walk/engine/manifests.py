@@ -51,7 +51,7 @@ class ManifestKeeper:
         return tuple(item.identifier for item in (self._context.manifest, *self.rivals.values()))
 
     def get_stored_serial(self) -> int:
-        if self._replica.is_value_stored(MANIFEST_KEY):
+        if self._replica.writer.is_value_stored(MANIFEST_KEY):
             self._stored_serial = self._context.manifest.serial
         return self._stored_serial
 
@@ -64,11 +64,12 @@ class ManifestKeeper:
 
     def store_manifest(self) -> None:
         manifest = self._context.manifest
-        self._replica.set_value(MANIFEST_KEY, self.signed_manifest)
-        self._replica.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
+        self._replica.writer.set_value(MANIFEST_KEY, self.signed_manifest)
+        self._replica.writer.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
+        self._replica.fence_generations(manifest.generation)
         if manifest.recovery is not None:
             self._replica.commit(create_root_chain(manifest.recovery))
-        self._replica.call_when_stored(self._context.request_poll)
+        self._replica.writer.call_when_stored(self._context.request_poll)
 
     def offer_manifests(self, neighbor: int, status: NeighborStatus) -> None:
         """Send the manifests that `neighbor` lacks, unless it is merely ahead of this site."""
@@ -108,10 +109,10 @@ class ManifestKeeper:
         if manifest.identifier in self.identifiers:
             return
         self.rivals[signed_manifest] = manifest
-        self._replica.set_value(get_manifest_key(*manifest.identifier), signed_manifest)
+        self._replica.writer.set_value(get_manifest_key(*manifest.identifier), signed_manifest)
         self._update_conflict()
         self._offer_to_all()
-        self._replica.call_when_stored(self._context.request_poll)
+        self._replica.writer.call_when_stored(self._context.request_poll)
 
     def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
         context = self._context
@@ -132,7 +133,9 @@ class ManifestKeeper:
         self.rivals = {
             key: item for key, item in rivals if not is_descendant(context.manifest, item)
         }
-        self._replica.set_value(RIVAL_MANIFESTS_KEY, msgspec.msgpack.encode(list(self.rivals)))
+        self._replica.writer.set_value(
+            RIVAL_MANIFESTS_KEY, msgspec.msgpack.encode(list(self.rivals))
+        )
         rival = next(iter(self.rivals.values()), None)
         cause = None if rival is None else describe_conflict(context.manifest, rival)
         if cause is not None and cause != context.manifest_conflict:

@@ -3,11 +3,14 @@
 import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
+from parallax_walk.engine.status import PauseCause
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.records import Ballot, LedgerRow
+from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.records import Ballot, Committee, LedgerRow, Position
+from parallax_walk.protocol.resumption import Report
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
@@ -67,17 +70,20 @@ class PreVoteRequest(Message, frozen=True, tag=9):
 
 class PreVoteGrant(Message, frozen=True, tag=10):
     attempt_id: int
-    store_id: int
+    voter_id: int
     promised_ballot: Ballot
 
 
 class Prepare(Message, frozen=True, tag=11):
+    """`participants` is empty except in a resumption."""
+
     committed: Chain
     ballot: Ballot
+    participants: Committee
 
 
 class Promise(Message, frozen=True, tag=12):
-    store_id: int
+    voter_id: int
     state: AcceptorState
 
 
@@ -114,7 +120,7 @@ class ReadIndexRequest(Message, frozen=True, tag=16):
 
 class ReadIndexReply(Message, frozen=True, tag=17):
     round_id: int
-    store_id: int
+    voter_id: int
     accepted: Chain
 
 
@@ -133,10 +139,20 @@ class SurveyRequest(Message, frozen=True, tag=20):
 
 class SurveyReply(Message, frozen=True, tag=21):
     survey_id: int
-    store_id: int
+    manifest_serial: int
     manifest_generation: int
-    state: AcceptorState
-    stored_weights_hashes: list[bytes]
+    report: Report
+
+
+class PauseNotice(Message, frozen=True, tag=40):
+    position: Position
+    cause: PauseCause
+    missing_sites: list[int]
+    restored_sites: list[int]
+
+
+class ForkProof(Message, frozen=True, tag=41):
+    fork: Fork
 
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -161,6 +177,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | LedgerRows
     | SurveyRequest
     | SurveyReply
+    | PauseNotice
+    | ForkProof
 )
 encode_message = msgspec.msgpack.Encoder().encode
 

@@ -5,15 +5,18 @@ and in a poll every component does whatever the current state allows. A periodic
 timeouts and retries.
 """
 
-from parallax_walk.engine import events
+from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
+from parallax_walk.engine.consensus.fork_alarm import ForkAlarm
 from parallax_walk.engine.consensus.holder_role import HolderRole
+from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
+from parallax_walk.engine.consensus.quorum_reads import QuorumReads
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.recovery import RecoveryPlanner
 from parallax_walk.engine.consensus.regenerator import Regenerator
-from parallax_walk.engine.consensus.rejoin import Rejoin
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
@@ -28,10 +31,6 @@ from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
-
-BUSY_TICK_S, IDLE_TICK_S = 0.1, 1.0
-# A tick that is this late means that the process itself was suspended.
-SUSPENSION_THRESHOLD_S = 1.5
 
 
 class Site:
@@ -53,9 +52,13 @@ class Site:
         self.neighbors = neighbors = Neighbors()
         self.manifests = ManifestKeeper(context, replica, neighbors, signed_manifest)
         self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
-        self.reads = Reads(context, replica, self.publisher)
+        self._quorum_reads = quorum_reads = QuorumReads(context, replica)
+        self._rejoin_read = quorum_reads.open_read(timeouts.REJOIN_RETRY_INTERVAL_S)
+        self.reads = Reads(context, replica, self.publisher, quorum_reads)
         self._surveys = Surveys(context, replica, weights)
-        self._rejoin = Rejoin(context, replica, self._surveys)
+        self.notices = notices = Notices(context, replica)
+        self._fork_alarm = ForkAlarm(context, replica, neighbors)
+        resumer = Resumer(context, replica, self._surveys, notices)
         self.recovery_planner = RecoveryPlanner(context, replica, self._surveys)
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
         self._gossip = Gossip(
@@ -65,14 +68,16 @@ class Site:
         self._proposer = proposer = Proposer(context, replica)
         self._watchdog = watchdog = Watchdog(context, replica, weights)
         self._acceptor = AcceptorRole(context, replica, weights, watchdog)
-        self._regenerator = Regenerator(context, replica, weights, watchdog, proposer)
+        self._regenerator = Regenerator(
+            context, replica, weights, watchdog, proposer, resumer, notices
+        )
         self._receiver = receiver = ReceiverRole(context, replica, weights)
         self._holder = HolderRole(context, replica, weights, proposer, receiver, self.publisher)
         context.network.subscribe(Propose, self._receive_proposal)
 
     @property
     def storage_error(self) -> str | None:
-        return self.replica.storage_error or self.weights.storage_error
+        return self.replica.writer.storage_error or self.weights.storage_error
 
     @property
     def is_drained(self) -> bool:
@@ -87,6 +92,7 @@ class Site:
 
     def start(self) -> None:
         self.context.log_event(events.NodeStarted(slot=self.replica.anchor.slot))
+        self.replica.start()
         self.manifests.store_manifest()
         self.request_poll()
 
@@ -121,10 +127,10 @@ class Site:
     def _poll(self) -> None:
         self._is_poll_requested = False
         now = self._host.clock.get_time()
-        if now - self._tick_at > SUSPENSION_THRESHOLD_S:
+        if now - self._tick_at > timeouts.SUSPENSION_THRESHOLD_S:
             self._tick_at = float("inf")
             self._watchdog.restart_timeout()
-            self._receiver.note_suspension()
+            self._receiver.record_suspension()
         self._advertise()
         # The order puts the handoff's critical path first.
         self._holder.poll()
@@ -135,28 +141,31 @@ class Site:
         self._proposer.poll()
         self.publisher.poll()
         self.weights.poll()
+        self._quorum_reads.poll()
+        if self._rejoin_read.confirmed_step is not None and not self.replica.has_rejoined:
+            self.replica.mark_rejoined()
         self.reads.poll()
         self._gossip.poll()
         self._ledger_sync.poll()
-        self._rejoin.poll()
+        self._fork_alarm.poll()
         self._surveys.poll()
         self.recovery_planner.poll()
-        self.replica.poll()
+        self.replica.writer.poll()
         self.weights.collect_garbage(self._get_pinned_hashes)
-        interval_s = BUSY_TICK_S if self._is_busy() else IDLE_TICK_S
+        interval_s = timeouts.BUSY_TICK_S if self._is_busy() else timeouts.IDLE_TICK_S
         if now + interval_s < self._tick_at:
             self._tick_at = tick_at = now + interval_s
             self._host.clock.call_later(interval_s, lambda: self._tick(tick_at))
 
     def _tick(self, tick_at: float) -> None:
         if tick_at == self._tick_at:
-            if self._host.clock.get_time() - tick_at <= SUSPENSION_THRESHOLD_S:
+            if self._host.clock.get_time() - tick_at <= timeouts.SUSPENSION_THRESHOLD_S:
                 self._tick_at = float("inf")
             self._poll()
 
     def _is_busy(self) -> bool:
         return (
-            self.context.voter in self.replica.anchor.child_acceptors
+            self.replica.is_acceptor_site
             or not self.replica.is_caught_up
             or self._holder.is_busy
             or self._proposer.is_busy
@@ -170,6 +179,7 @@ class Site:
         self._link_state.advertise(
             is_trainable=is_durable and self._host.trainer.is_ready(),
             is_durable=is_durable,
+            voter_id=self.context.voter.voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )
 

@@ -1,8 +1,26 @@
 """What a site reports about itself and the walk."""
 
+from enum import StrEnum
+
 import msgspec
 
 from parallax_walk.training.contribution import Contribution
+
+
+class PauseCause(StrEnum):
+    REMOVED = "removed"
+    MANIFEST_CONFLICT = "manifest_conflict"
+    FORK = "fork"
+    NEEDS_RECOVERY = "needs_recovery"
+    NOT_CAUGHT_UP = "not_caught_up"
+    NO_MAJORITY = "no_majority"
+    NO_QUORUM = "no_quorum"
+    NO_EVIDENCE = "no_evidence"
+    NO_WEIGHTS = "no_weights"
+    ORDERED = "ordered"
+    NO_TRAINER = "no_trainer"
+    SKIPPED_VISITS = "skipped_visits"
+    UNKNOWN = "unknown"
 
 
 class SiteStatus(msgspec.Struct, frozen=True):
@@ -46,7 +64,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     commit_age_s: float
     # None while the walk can make progress.
     pause_reason: str | None
-    # Sites whose return would end the pause.
+    # The return of any `required_site_count` of these would end the pause.
     required_sites: list[str]
     member_count: int
     reachable_count: int
@@ -57,3 +75,6 @@ class NodeStatus(msgspec.Struct, frozen=True):
     has_manifest_conflict: bool = False
     # None before the first visit of this process.
     contribution: Contribution | None = None
+    has_fork: bool = False
+    pause_cause: PauseCause | None = None
+    required_site_count: int = 0

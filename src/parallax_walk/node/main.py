@@ -81,7 +81,7 @@ async def _drain_site(site: Site) -> None:
     with suppress(TimeoutError):
         await wait_until(lambda: site.is_drained, DRAIN_TIMEOUT_S)
     is_stored = asyncio.Event()
-    site.replica.call_when_stored(is_stored.set)
+    site.replica.writer.call_when_stored(is_stored.set)
     with suppress(TimeoutError):
         await wait_until(is_stored.is_set, FLUSH_TIMEOUT_S)
     site.context.log_event(events.NodeStopped(is_drained=site.is_drained))

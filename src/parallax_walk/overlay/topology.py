@@ -15,7 +15,7 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     site: int
     sequence: int
     boot_id: int
-    store_id: int
+    voter_id: int
     # Generation and slot of the newest certificate on disk when the process started.
     boot_position: tuple[int, int]
     neighbors: tuple[int, ...] = ()
@@ -79,9 +79,9 @@ class Topology:
         return Holder(site, self.advertisements[site].boot_id)
 
     def get_voter(self, site: int) -> Voter:
-        """Return the last known store of `site`. Store id 0, for an unknown site, never votes."""
+        """Return the last known voter of `site`. Voter id 0, for an unknown site, never votes."""
         advertisement = self.advertisements.get(site)
-        return Voter(site, advertisement.store_id if advertisement else 0)
+        return Voter(site, advertisement.voter_id if advertisement else 0)
 
     def _compute_view(self) -> NetworkView:
         static, known = self.static_view, self.advertisements

@@ -1,10 +1,13 @@
-"""Regeneration: choosing a ballot, and the chain that it must continue."""
+"""An election: choosing a ballot, and the chain that it must continue."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
+
+from msgspec.structs import replace
 
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.records import Ballot, Holder, Record, Voter, get_quorum_size
+from parallax_walk.protocol.records import Ballot, Record, Voter, get_quorum_size
+from parallax_walk.protocol.replica import Ready, ReplicaState, observe_proposal
 
 
 def has_quorum(anchor: Record, voters: Iterable[Voter]) -> bool:
@@ -13,22 +16,40 @@ def has_quorum(anchor: Record, voters: Iterable[Voter]) -> bool:
     return len(set(voters).intersection(committee)) >= get_quorum_size(len(committee))
 
 
-def create_ballot(candidate: Holder, seen_ballots: Iterable[Ballot]) -> Ballot:
-    """Return a ballot above `seen_ballots`, which must include the candidate's previous one."""
-    return Ballot(max(ballot.number for ballot in seen_ballots) + 1, *candidate)
+def open_ballot(state: ReplicaState, seen_ballots: Iterable[Ballot]) -> Ready:
+    """Create `own_ballot`, above `seen_ballots` and every ballot that `state` knows."""
+    known = (state.own_ballot, state.latest.ballot, state.acceptor.promised_ballot, *seen_ballots)
+    ballot = Ballot(max(item.number for item in known) + 1, *state.holder)
+    return Ready(replace(state, own_ballot=ballot, is_ballot_unused=True))
 
 
-def select_chain(committed: Chain, promises: Mapping[Voter, AcceptorState]) -> Chain:
-    """Return the chain that a new ballot must extend, given a quorum of `promises`.
+def propose_chain(state: ReplicaState, chain: Chain) -> Ready:
+    """Spend `own_ballot` on `chain`. The proposal to send is `authored` of the new state."""
+    if state.is_fenced or not state.is_ballot_unused:
+        raise ValueError(f"this process may not propose in ballot {state.own_ballot.number}")
+    proposal = Proposal(state.own_ballot, chain)
+    return observe_proposal(replace(state, is_ballot_unused=False, authored=proposal), proposal)
 
-    `committed` is at least as new as the anchor of every promise. Any record that may have been
-    committed after it is in the accepted chain with the highest ballot and, within it, slot.
+
+def select_chain(committed: Chain, proposals: Iterable[Proposal]) -> Chain:
+    """Return the chain that a new ballot must extend, given what a quorum has accepted.
+
+    `committed` is at least as new as the anchor of every proposal. Any record that may have been
+    committed after it is in the chain with the highest ballot and, within it, slot.
     """
-    proposals = [
-        Proposal(state.accepted_ballot, chain)
-        for state in promises.values()
-        if (chain := state.chain.rebase(committed)) is not None and chain.uncommitted_count
+    rebased = [
+        item
+        for proposal in proposals
+        if (item := proposal.rebase(committed)) is not None and item.chain.uncommitted_count
     ]
-    if not proposals:
-        return committed.get_prefix(1)
-    return max(proposals, key=lambda proposal: proposal.rank).chain
+    return max(rebased, key=lambda item: item.rank).chain if rebased else committed.get_prefix(1)
+
+
+def select_promised_chain(
+    committed: Chain, promises: Mapping[Voter, AcceptorState], avoided_voters: Set[Voter]
+) -> Chain | None:
+    """Return the chain to continue, or None without a quorum. Any quorum is a safe basis."""
+    for voters in (promises.keys() - avoided_voters, promises.keys()):
+        if has_quorum(committed.anchor, voters):
+            return select_chain(committed, (promises[voter].accepted for voter in sorted(voters)))
+    return None

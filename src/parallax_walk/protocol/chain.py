@@ -13,6 +13,9 @@ import msgspec
 
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Entry, Record, Voter
 
+# The generation and the term.
+TermId = tuple[int, int]
+
 
 class Chain(msgspec.Struct, frozen=True, array_like=True):
     """`certificate` commits `entries[0]`, the anchor. Each later entry is a child."""
@@ -90,6 +93,6 @@ def create_root_chain(entry: Entry) -> Chain:
     return Chain(Certificate(INITIAL_BALLOT, ()), (entry,))
 
 
-def get_term_id(anchor: Record) -> tuple[int, int]:
+def get_term_id(anchor: Record) -> TermId:
     """Return the generation and term that are open once `anchor` is committed."""
     return anchor.generation, anchor.child_term

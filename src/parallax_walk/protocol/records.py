@@ -7,7 +7,7 @@ covers them, so decoding them with more fields changes no hash. To extend `Paylo
 
 from enum import StrEnum
 from functools import lru_cache
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -33,7 +33,7 @@ class Kind(StrEnum):
 class Ballot(NamedTuple):
     """A Paxos ballot within one term. `boot_id` keeps it unique across restored disks."""
 
-    number: int
+    number: Annotated[int, msgspec.Meta(ge=0, le=2**53)]
     site: int
     boot_id: int
 
@@ -49,13 +49,15 @@ class Holder(NamedTuple):
 
 
 class Voter(NamedTuple):
-    """One state directory of a site. `store_id` is drawn when the directory is created."""
+    """A site for as long as its disk has provably lost no write. See `rejoin`."""
 
     site: int
-    store_id: int
+    voter_id: int
 
 
 Committee = tuple[Voter, ...]
+# The sort key of committed records: the recovery generation, then the slot.
+Position = tuple[int, int]
 
 
 class Visit(msgspec.Struct, frozen=True, array_like=True):
@@ -91,6 +93,9 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     weights_hash: bytes
     walk_state_hash: bytes
     manifest_serial: int
+    # The slot of the newest record that a candidate created, and a digest of its ancestry.
+    election_slot: int = 0
+    election_id: int = 0
 
 
 class Payload(msgspec.Struct, frozen=True, array_like=True):
@@ -115,7 +120,7 @@ class Payload(msgspec.Struct, frozen=True, array_like=True):
 
 if TYPE_CHECKING:
 
-    class _RecordAttributes(Payload, Header, frozen=True):
+    class _RecordAttributes(Payload, Header, frozen=True):  # type: ignore[misc]
         format_version: int = 0
         hash: bytes = b""
 
@@ -123,7 +128,7 @@ else:
     _RecordAttributes = msgspec.Struct
 
 
-class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):
+class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # type: ignore[misc]
     """The value of one slot. Create one with `create_record` or `replace_fields`.
 
     `data` encodes the format version, the header and the payload. Their fields, `format_version`
@@ -147,9 +152,19 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):
         return create_record(**({name: getattr(self, name) for name in _FIELD_NAMES} | changes))
 
     @property
-    def position(self) -> tuple[int, int]:
-        """The sort key of committed records: the recovery generation precedes the slot."""
+    def position(self) -> Position:
         return self.generation, self.slot
+
+    @property
+    def required_vote_count(self) -> int:
+        """The size of a certificate. Format 1 had quorums of which any two share three votes."""
+        count = len(self.acceptors)
+        return min(count, (count + 4) // 2) if self.format_version == 1 else get_quorum_size(count)
+
+    @property
+    def has_walk_started(self) -> bool:
+        """Whether this record or an ancestor names a holder."""
+        return self.walk_state_hash != _EMPTY_HASH
 
     @property
     def closes_term(self) -> bool:
@@ -201,13 +216,14 @@ def compute_hash(data: bytes) -> bytes:
     return blake3(data).digest()
 
 
+_EMPTY_HASH = compute_hash(b"")
 _FIELD_NAMES = Header.__struct_fields__ + Payload.__struct_fields__
 _PARTS_DECODER = msgspec.msgpack.Decoder(tuple[int, Header, Payload])
 
 
 def create_record(**fields: Any) -> Record:
     """Return the record with `fields`, which are those of `Header` and `Payload`."""
-    header = Header(*[fields.pop(name) for name in Header.__struct_fields__])
+    header = Header(**{name: fields.pop(name) for name in Header.__struct_fields__ & fields.keys()})
     return Record(msgspec.msgpack.encode((RECORD_FORMAT_VERSION, header, Payload(**fields))))
 
 
@@ -228,8 +244,8 @@ def _decode_attributes(data: bytes) -> dict[str, Any]:
 
 
 def get_quorum_size(acceptor_count: int) -> int:
-    """Return the smallest size at which any two quorums share three acceptors."""
-    return min(acceptor_count, (acceptor_count + 4) // 2)
+    """Return a majority, and enough that one voter remembers after any three restores."""
+    return max(acceptor_count // 2 + 1, min(acceptor_count, 4))
 
 
 def encode_vote(record_hash: bytes, ballot: Ballot) -> bytes:
@@ -255,7 +271,7 @@ def create_genesis_record(nonce: bytes, weights_hash: bytes, acceptors: Committe
         next_holder=None,
         weights_hash=weights_hash,
         diff_size=0,
-        walk_state_hash=compute_hash(b""),
+        walk_state_hash=_EMPTY_HASH,
         manifest_serial=0,
         walk_time_ms=0,
         staged=version,

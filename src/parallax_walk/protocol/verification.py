@@ -6,7 +6,7 @@ from itertools import pairwise
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from parallax_walk.errors import InvalidMessageError
+from parallax_walk.errors import InvalidMessageError, UnknownSiteError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import (
     Certificate,
@@ -15,7 +15,6 @@ from parallax_walk.protocol.records import (
     Signature,
     compute_hash,
     encode_vote,
-    get_quorum_size,
 )
 
 # Arguments: public key, signature, signed bytes.
@@ -79,7 +78,7 @@ def check_chain(chain: Chain, site_count: int) -> None:
         if record.next_holder is not None:
             sites.append(record.next_holder.site)
         if min(sites) < 0 or max(sites) >= site_count:
-            raise InvalidMessageError(f"slot {record.slot} names a site outside the manifest")
+            raise UnknownSiteError(f"slot {record.slot} names a site outside the manifest")
     for parent, child in pairwise(chain.entries):
         check_child(parent.record, child.record)
 
@@ -106,7 +105,7 @@ def verify_certificate(
         for vote in certificate.votes
         if 0 <= vote.site < len(keys) and is_valid_vote(record, vote, data, keys[vote.site], verify)
     }
-    quorum_size = max(1, get_quorum_size(len(record.acceptors)))
+    quorum_size = max(1, record.required_vote_count)
     if len(signers) < quorum_size:
         raise InvalidMessageError(
             f"slot {record.slot}: the certificate has {len(signers)} valid votes "

@@ -10,6 +10,9 @@ from parallax_walk.protocol.records import Version
 T = TypeVar("T")
 
 ACCEPTOR_KEY = "acceptor"
+IDENTITY_KEY = "identity"
+AUTHORED_KEY = "authored"
+FORK_KEY = "fork"
 VERSIONS_KEY = "versions"
 MANIFEST_KEY = "manifest"
 RIVAL_MANIFESTS_KEY = "rival_manifests"

@@ -14,6 +14,7 @@ import msgspec
 
 from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
 from parallax_walk.protocol.records import LedgerRow, compute_hash
+from parallax_walk.storage.continuity import ContinuityMarkers
 from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
 
@@ -25,6 +26,7 @@ BLOB_DIRECTORY_NAME = "weights"
 # SQLite silently drops the transactions after a damaged frame of its write-ahead log. This file
 # counts them too. It is written after each commit without fsync, so it may lag but never lead.
 WRITE_COUNT_NAME = f"{DATABASE_NAME}-count"
+_MARKER_KEY = "marker"
 # Errors of the machine. Any other error while a database is opened means that it is damaged.
 _ENVIRONMENT_ERROR_CODES = {
     getattr(sqlite3, f"SQLITE_{name}")
@@ -110,8 +112,18 @@ class StateDirectory:
                     raise
                 self._quarantine_database(error)
                 self._open_database()
+            self._markers = ContinuityMarkers(path, path / WRITE_COUNT_NAME, self.store_id)
+            self.continuity = self._markers.check_continuity(
+                self.read_value(_MARKER_KEY), self._write_count
+            )
+
+    def mark_continuous(self) -> None:
+        with self._translate_errors():
+            self.write_batch({_MARKER_KEY: self._markers.create_marker()}, ())
+            self._markers.start_counting(self._write_count)
 
     def close(self) -> None:
+        self._markers.close()
         self._database.close()
         os.close(self._count_descriptor)
         os.close(self._directory_descriptor)
@@ -265,7 +277,8 @@ class StateDirectory:
                     raise CorruptDataError(f"a checksum in table {table} does not match")
         query = "SELECT store_id, ledger_end, write_count FROM identity"
         identity = database.execute(query).fetchone()
-        count_path.touch(mode=0o600)
+        if not count_path.exists():
+            count_path.touch(mode=0o600)
         expected_count = int.from_bytes(count_path.read_bytes())
         if identity is None or identity[2] < expected_count:
             raise CorruptDataError(f"the database lacks some of its {expected_count} transactions")
@@ -303,6 +316,7 @@ class StateDirectory:
                 self._write_identity(self.store_id, end, self._write_count + 1)
             self._ledger_end, self._write_count = end, self._write_count + 1
             os.pwrite(self._count_descriptor, self._write_count.to_bytes(8), 0)
+            self._markers.record_write_count(self._write_count)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

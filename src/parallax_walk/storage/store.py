@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.protocol.rejoin import Continuity
 
 
 class Store(Protocol):
@@ -14,6 +15,13 @@ class Store(Protocol):
     """
 
     store_id: int
+
+    @property
+    def continuity(self) -> Continuity:
+        """What was known, when the store was opened, about the time since its last write."""
+
+    def mark_continuous(self) -> None:
+        """Let later processes prove that they have every write from now on."""
 
     def read_value(self, key: str) -> bytes | None: ...
 

@@ -60,10 +60,13 @@ def _get_max_region_load(view: NetworkView, committee: Iterable[int]) -> int:
 
 
 def _rebalance_regions(view: NetworkView, committee: list[int], seed: bytes) -> list[int]:
-    """Move one acceptor out of an overloaded region, as left by an outage of other regions."""
+    """Move one acceptor to a region that has two fewer, as after an outage of that region.
+
+    With six or more regions, no two of them then hold more than three acceptors.
+    """
     loads = Counter(view.regions[site] for site in committee)
     region, load = loads.most_common(1)[0]
-    if load <= MAX_ACCEPTORS_PER_REGION:
+    if load == 1:
         return committee
     candidates = [
         site

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 
-from parallax_walk.engine import events
+from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
@@ -12,7 +12,6 @@ from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY, Bran
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.records import Record, Voter
 
-REPEAT_INTERVAL_S = 1.0
 MAX_REPEAT_COUNT = 8
 # Time that an upcoming site needs to request weights and to warm up its trainer.
 PREFETCH_SETUP_S = 0.4
@@ -69,7 +68,6 @@ class Proposer:
             )
         context.network.send_on_tree(tree, Propose(proposal, is_repeat=False), chunks)
         self._planned_key = None
-        self._replica.observe(proposal)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         context.log_event(
             events.Proposed(
@@ -103,7 +101,7 @@ class Proposer:
             or self._repeat_count >= MAX_REPEAT_COUNT
         ):
             self._pending = None
-        elif now - self._sent_at >= REPEAT_INTERVAL_S:
+        elif now - self._sent_at >= timeouts.PROPOSAL_REPEAT_INTERVAL_S:
             self._sent_at = now
             self._repeat_count += 1
             self.repeat_proposal(pending)

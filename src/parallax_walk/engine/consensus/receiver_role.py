@@ -2,21 +2,19 @@
 
 from dataclasses import dataclass
 
-from parallax_walk.engine import events
+from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Commit, Votes
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.handoff import Tally
 from parallax_walk.protocol.records import Certificate, Entry, Kind, Record, Signature, encode_vote
 from parallax_walk.protocol.verification import is_valid_vote
+from parallax_walk.protocol.voting import Tally, acknowledge_save
 from parallax_walk.walk.state import decode_walk_state
 
 # An update that is still unacknowledged this many slots later is left to its descendants.
 MAX_PENDING_SLOT_COUNT = 64
-# After a suspension, received messages may predate a regeneration that this site has missed.
-QUIET_PERIOD_S = 1.0
 
 
 @dataclass(slots=True)
@@ -34,7 +32,8 @@ class ReceiverRole:
         self._tallies: dict[bytes, Tally] = {}
         self._pending: dict[bytes, PendingSave] = {}
         self._quiet_until = float("-inf")
-        replica.commit_listeners.append(self._note_commits)
+        self._has_walk_started = replica.anchor.has_walk_started
+        replica.commit_listeners.append(self._record_commits)
         context.network.subscribe(Votes, self._receive_votes)
 
     def get_pinned_hashes(self) -> list[bytes]:
@@ -45,8 +44,8 @@ class ReceiverRole:
             is_committed = record.hash == self._replica.anchor.hash
             self._pending[record.hash] = PendingSave(record, walk_round, is_committed)
 
-    def note_suspension(self) -> None:
-        self._quiet_until = self._context.get_time() + QUIET_PERIOD_S
+    def record_suspension(self) -> None:
+        self._quiet_until = self._context.get_time() + timeouts.QUIET_PERIOD_S
 
     def poll(self) -> None:
         if not self._pending:
@@ -60,44 +59,27 @@ class ReceiverRole:
                 self._weights.store(record.weights_hash)
             elif save.is_committed and self._context.get_time() >= self._quiet_until:
                 del self._pending[record_hash]
-                self._acknowledge_when_stored(save)
+                self._replica.apply(acknowledge_save(self._replica.state, record, save.round))
 
-    def _acknowledge_when_stored(self, save: PendingSave) -> None:
-        record, visit = save.record, save.record.visit
-        assert visit is not None
-        self._replica.call_when_stored(
-            lambda: self._context.log_event(
-                events.Saved(
-                    slot=record.slot,
-                    author=self._context.get_site_id(record.author),
-                    epoch=record.epoch,
-                    step=record.step,
-                    weights_hash=record.weights_hash.hex(),
-                    hops=record.hop_count,
-                    train_s=visit.train_s,
-                    step_count=visit.step_count,
-                    planned_step_count=visit.planned_step_count,
-                    loss=visit.loss,
-                    round=save.round,
-                )
-            )
-        )
-
-    def _note_commits(self, records: list[Record]) -> None:
+    def _record_commits(self, records: list[Record]) -> None:
         for record in records:
             if save := self._pending.get(record.hash):
                 save.is_committed = True
             if record.author == self._context.site and record.kind is Kind.REGENERATE:
                 self._context.log_event(events.Regenerated(epoch=record.epoch, slot=record.slot))
-            elif record.slot == 1 and record.next_holder == self._context.holder:
+            elif record.next_holder == self._context.holder and self._is_first_election(record):
                 self._context.log_event(events.WalkStarted())
-        uncommitted = self._replica.uncommitted
+            self._has_walk_started = record.has_walk_started
+        uncommitted = self._replica.state.uncommitted
         self._tallies = {key: tally for key, tally in self._tallies.items() if key in uncommitted}
+
+    def _is_first_election(self, record: Record) -> bool:
+        return not self._has_walk_started and record.kind is Kind.MEMBERSHIP and record.step == 0
 
     def _receive_votes(self, origin: int, votes: Votes) -> None:
         context = self._context
         for record_hash, value in votes.signatures:
-            entry = self._replica.uncommitted.get(record_hash)
+            entry = self._replica.state.uncommitted.get(record_hash)
             if entry is None:
                 continue
             tally = self._tallies.setdefault(record_hash, Tally(entry.record))

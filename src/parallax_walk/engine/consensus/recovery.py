@@ -1,21 +1,20 @@
-"""Planning a recovery from losses beyond the fault model."""
+"""Planning a recovery, for a walk that cannot resume by itself."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import msgspec
 
+from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import SurveyReply
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
-from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.handoff import create_child
-from parallax_walk.protocol.records import Entry, Kind, Version, Voter, get_quorum_size
+from parallax_walk.protocol.holder import create_child
+from parallax_walk.protocol.records import Entry, Kind, Version
+from parallax_walk.protocol.recovery import explain_loss, list_candidates
+from parallax_walk.protocol.resumption import Report, list_stored_proposals
 from parallax_walk.walk.placement import choose_initial_acceptors
-
-SURVEY_TIMEOUT_S = 5.0
 
 
 class RecoveryPlan(msgspec.Struct, frozen=True):
@@ -39,41 +38,44 @@ class RecoveryPlanner:
 
     def plan_recovery(self, callback: PlanCallback) -> None:
         survey = self._surveys.open_survey(self._context.manifest.generation)
-        self._requests.append((survey, self._context.get_time() + SURVEY_TIMEOUT_S, callback))
+        self._requests.append(
+            (survey, self._context.get_time() + timeouts.RECOVERY_SURVEY_TIMEOUT_S, callback)
+        )
 
     def poll(self) -> None:
         for request in list(self._requests):
             survey, deadline, callback = request
-            is_complete = self._context.topology.get_view().reachable <= survey.replies.keys()
+            is_complete = self._context.topology.get_view().reachable <= survey.reports.keys()
             if is_complete or self._context.get_time() >= deadline:
                 self._requests.remove(request)
                 self._surveys.close_survey(survey)
-                replies = survey.replies.items()
                 try:
-                    plan = self._create_plan({Voter(s, item.store_id): item for s, item in replies})
+                    plan = self._create_plan(survey.reports)
                 except ConfigurationError as error:
                     callback(error)
                 else:
                     callback(plan)
 
-    def _create_plan(self, replies: dict[Voter, SurveyReply]) -> RecoveryPlan:
+    def _create_plan(self, reports: dict[int, Report]) -> RecoveryPlan:
         context, committed = self._context, self._replica.committed
         manifest, view = context.manifest, context.topology.get_view()
         if manifest.generation <= committed.anchor.generation:
             raise ConfigurationError(f"generation {manifest.generation} has already started")
-        if len(replies) < view.majority_size:
+        if len(reports) < view.majority_size:
             raise ConfigurationError(
-                f"{len(replies)} of {len(view.members)} sites have stored generation "
+                f"{len(reports)} of {len(view.members)} sites have stored generation "
                 f"{manifest.generation} and answered; a recovery needs a majority"
             )
-        newest = select_chain(committed, {voter: item.state for voter, item in replies.items()})
+        accepted = [report.acceptor.accepted for report in reports.values()]
+        stored = list_stored_proposals(committed, reports.values())
+        newest = select_chain(committed, [*accepted, *stored])
         sources = {
-            weights_hash: voter.site
-            for voter, reply in sorted(replies.items(), key=lambda item: item[0])
-            for weights_hash in reply.stored_weights_hashes
+            weights_hash: site
+            for site in sorted(reports)
+            for weights_hash in reports[site].stored_weights_hashes
         }
         found = next(
-            (item for item in _list_candidates(newest) if item[1].weights_hash in sources), None
+            (item for item in list_candidates(newest) if item[1].weights_hash in sources), None
         )
         if found is None:
             raise ConfigurationError(
@@ -98,28 +100,7 @@ class RecoveryPlanner:
             manifest_serial=manifest.serial,
             staged=version if step > published.step else published,
         )
-        loss = _explain_loss(newest, weights, set(replies))
+        loss = explain_loss(self._replica.state, newest, weights, reports)
         summary = f"Resumes after slot {parent.slot} with the weights of step {weights.step}. "
-        summary += loss or "No saved update is lost, unless acceptors were restored from backups."
+        summary += loss or "No saved update is lost."
         return RecoveryPlan(entry, loss is not None, summary)
-
-
-def _list_candidates(chain: Chain) -> Iterator[tuple[Entry, Version]]:
-    """Yield parents for the recovery record, each with weights to resume from, best first."""
-    for entry in reversed(chain.entries):
-        yield entry, Version(entry.record.step, entry.record.weights_hash, 0)
-    yield chain.entries[0], chain.anchor.staged
-    yield chain.entries[0], chain.anchor.published
-
-
-def _explain_loss(newest: Chain, weights: Version, responders: set[Voter]) -> str | None:
-    if weights.weights_hash != newest.tail.weights_hash:
-        return f"The weights of step {newest.tail.step} are on no reachable site."
-    for committee in {newest.anchor.child_acceptors, newest.tail.child_acceptors}:
-        missing_count = len(set(committee) - responders)
-        if missing_count >= get_quorum_size(len(committee)):
-            return (
-                f"{missing_count} of {len(committee)} acceptors are gone, "
-                "enough to have saved later updates among themselves."
-            )
-    return None

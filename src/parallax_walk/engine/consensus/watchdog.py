@@ -1,15 +1,12 @@
 """An acceptor's suspicion that the token is lost. Suspicion only ever starts an election."""
 
+from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.records import Ballot, Holder
-
-MIN_SILENCE_TIMEOUT_S, MAX_SILENCE_TIMEOUT_S = 4.0, 60.0
-# A handoff sent just before its author stopped may still be on its way.
-STOPPED_GRACE_S = 0.25
 
 
 class Watchdog:
@@ -22,17 +19,18 @@ class Watchdog:
         self._watched_state: object = None
         self._progress_at = context.get_time()
         self._resigned_hashes: list[bytes] = []
-        self._silence_timeout_s = MIN_SILENCE_TIMEOUT_S
+        self._silence_timeout_s = timeouts.MIN_SILENCE_TIMEOUT_S
         self._has_timed_out = False
         context.network.subscribe(Resign, self._receive_resignation)
 
     def get_candidate_ballot(self) -> Ballot | None:
         """Return the ballot of a candidate that has not yet passed the token to a holder."""
-        latest, promised_ballot = self._replica.latest, self._replica.state.promised_ballot
+        latest, promised_ballot = self._replica.latest, self._replica.state.acceptor.promised_ballot
         if promised_ballot > latest.ballot:
             return promised_ballot
         for entry in latest.chain.entries[1:]:
-            if entry.record.closes_term and entry.record.ballot != latest.ballot:
+            record = entry.record
+            if record.closes_term and (record.ballot != latest.ballot or not record.next_holder):
                 return latest.ballot
         return None
 
@@ -44,21 +42,26 @@ class Watchdog:
     def restart_timeout(self) -> None:
         self._progress_at, self._has_timed_out = self._context.get_time(), False
 
-    def note_sign_of_life(self, origin: int, proposal: Proposal | None = None) -> None:
-        """Note a repeat of the current prepare request, or of `proposal`."""
+    def record_heartbeat(self, origin: int, proposal: Proposal | None = None) -> None:
+        """Record a repeat of the current prepare request, or of `proposal`."""
         watched = self.get_watched()
         is_current = proposal is None or proposal.rank == self._replica.latest.rank
         if is_current and watched is not None and watched.site == origin:
             if self._has_timed_out:
-                self._silence_timeout_s = min(2 * self._silence_timeout_s, MAX_SILENCE_TIMEOUT_S)
+                self._silence_timeout_s = min(
+                    2 * self._silence_timeout_s, timeouts.MAX_SILENCE_TIMEOUT_S
+                )
             self.restart_timeout()
 
-    def is_suspicious(self) -> bool:
+    def update_suspicion(self) -> bool:
+        """Advance the silence timer, and return whether the watched process is suspected."""
         tail, watched = self._replica.latest.chain.tail, self.get_watched()
-        state = (watched, tail.hash, self._replica.state.promised_ballot)
+        state = (watched, tail.hash, self._replica.state.acceptor.promised_ballot)
         if state != self._watched_state:
             self._watched_state = state
-            self._silence_timeout_s = max(0.99 * self._silence_timeout_s, MIN_SILENCE_TIMEOUT_S)
+            self._silence_timeout_s = max(
+                0.99 * self._silence_timeout_s, timeouts.MIN_SILENCE_TIMEOUT_S
+            )
             self.restart_timeout()
         if watched is None:
             return True
@@ -66,7 +69,7 @@ class Watchdog:
         # Arriving weights do not count here. Otherwise a pre-vote would need a moment at which a
         # quorum of acceptors receives none, and each transfer would restart the rank delays.
         is_running = self._context.topology.is_running(watched)
-        if not is_running and now - self._progress_at > STOPPED_GRACE_S:
+        if not is_running and now - self._progress_at > timeouts.STOPPED_GRACE_S:
             return True
         if self._weights.is_expecting(tail.weights_hash):
             return False
@@ -87,7 +90,10 @@ class Watchdog:
         """
         replica = self._replica
         idle_s = self._context.get_time() - self._weights.get_progress_time()
-        return idle_s <= STOPPED_GRACE_S and replica.state.chain.tail != replica.latest.chain.tail
+        return (
+            idle_s <= timeouts.STOPPED_GRACE_S
+            and replica.state.acceptor.chain.tail != replica.latest.chain.tail
+        )
 
     def _receive_resignation(self, origin: int, message: Resign) -> None:
         self._resigned_hashes = message.record_hashes

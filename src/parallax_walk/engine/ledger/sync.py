@@ -60,19 +60,23 @@ class LedgerSync:
 
     def _record_progress(self) -> None:
         self._progress_at = self._context.get_time()
-        self._progress_slots = (self._replica.ledger_end, self._replica.anchor.slot)
+        self._progress_slots = (self._replica.writer.ledger_end, self._replica.anchor.slot)
 
     def _skip_stalled_gaps(self) -> None:
         context, replica = self._context, self._replica
         ledger_end, anchor_slot = self._progress_slots
-        is_stalled = replica.ledger_end == ledger_end < anchor_slot <= replica.anchor.slot
-        if not is_stalled or replica.storage_error or not context.topology.get_view().has_majority:
+        is_stalled = replica.writer.ledger_end == ledger_end < anchor_slot <= replica.anchor.slot
+        if (
+            not is_stalled
+            or replica.writer.storage_error
+            or not context.topology.get_view().has_majority
+        ):
             self._record_progress()
         elif context.get_time() - self._progress_at > GAP_TIMEOUT_S:
             self._run_io(lambda: self._store.skip_ledger_gap(anchor_slot), self._set_ledger_end)
 
     def _set_ledger_end(self, ledger_end: int) -> None:
-        self._replica.ledger_end = ledger_end
+        self._replica.writer.ledger_end = ledger_end
 
     def _get_recovery(self) -> Record | None:
         entry = self._context.manifest.recovery
@@ -81,14 +85,16 @@ class LedgerSync:
     def _scan_ledger(self, preferred_source: int | None) -> None:
         recovery, last_slot = self._get_recovery(), self._replica.anchor.slot
         # Rows that were in memory when a recovery arrived must not be written after the pruning.
-        if self._is_scanning or (recovery and not self._replica.is_value_stored(MANIFEST_KEY)):
+        if self._is_scanning or (
+            recovery and not self._replica.writer.is_value_stored(MANIFEST_KEY)
+        ):
             return
 
         def finish_scan(result: tuple[list[range], int] | ParallaxError) -> None:
             self._is_scanning = False
             if not isinstance(result, ParallaxError):
                 self._set_ledger_end(result[1])
-                if result[0] and not self._replica.storage_error:
+                if result[0] and not self._replica.writer.storage_error:
                     self._request_gaps(result[0], preferred_source)
 
         self._is_scanning, self._scanned_at = True, self._context.get_time()
@@ -104,7 +110,7 @@ class LedgerSync:
         sampled = context.random.sample(gaps[1:], min(len(gaps), MAX_GAP_COUNT) - 1)
         self._gaps = [gaps[0], *sorted(sampled, key=lambda gap: gap.start)]
         ranks = {
-            site: (site == preferred_source, status.ledger_end > replica.ledger_end)
+            site: (site == preferred_source, status.ledger_end > replica.writer.ledger_end)
             for site, status in self._neighbors.list_statuses()
             if status.committed.anchor.generation == replica.anchor.generation
         }
@@ -179,19 +185,20 @@ class LedgerSync:
         Below a recovery record the later row is the one to believe, and the scanner removes the
         other. Within a generation the two rows belong to different histories.
         """
+        self._replica.report_fork(stored, received)
         return stored.record.slot < received.record.slot and (
             stored.record.generation < self._replica.anchor.generation
         )
 
     def _store_rows(self, origin: int, rows: list[LedgerRow]) -> None:
         replica = self._replica
-        replica.add_rows(rows)
+        replica.writer.add_rows(rows)
         if len(rows) == MAX_ROW_COUNT:
             self._record_progress()
-            replica.call_when_stored(lambda: self._scan_ledger(origin))
+            replica.writer.call_when_stored(lambda: self._scan_ledger(origin))
             return
         if rows:
-            replica.call_when_stored(self._context.request_poll)
+            replica.writer.call_when_stored(self._context.request_poll)
             # The next source is asked only for what this one lacks of the older slots.
             stop = rows[0].record.slot
             self._gaps = [range(g.start, min(g.stop, stop)) for g in self._gaps if g.start < stop]

@@ -9,6 +9,7 @@ from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol.forks import is_conflict
 from parallax_walk.protocol.records import Record
 
 ROUTINE_INTERVAL_S = 2.0
@@ -43,29 +44,27 @@ class Gossip:
             replica.committed,
             replica.is_caught_up,
             self._manifests.identifiers,
-            replica.ledger_end,
+            replica.writer.ledger_end,
             tuple(version.step for version in self._publisher.versions),
             self._context.topology.digest,
         )
         self._context.network.send_to_neighbors(neighbors, status)
 
     def poll(self) -> None:
-        context, replica, now = self._context, self._replica, self._context.get_time()
+        replica, now = self._replica, self._context.get_time()
         if now - self._learned_at >= ROUTINE_INTERVAL_S or not replica.is_caught_up:
             self._learned_at = now
             self._learn_newest_certificate()
         anchor = replica.anchor
         if not replica.is_caught_up and self._has_caught_up():
-            replica.is_caught_up = True
-            context.log_event(events.CaughtUp(slot=anchor.slot))
-            context.request_poll()
+            replica.mark_caught_up()
         urgent_state = (
-            _get_milestones(anchor),
+            _get_urgent_fields(anchor),
             replica.is_caught_up or anchor.slot,
             self._manifests.identifiers,
             self._publisher.versions,
         )
-        routine_state = (anchor.slot, replica.ledger_end)
+        routine_state = (anchor.slot, replica.writer.ledger_end)
         is_changed = routine_state != self._sent_routine_state
         interval_s = ROUTINE_INTERVAL_S if is_changed else UNCHANGED_INTERVAL_S
         if urgent_state != self._sent_urgent_state or now - self._sent_at >= interval_s:
@@ -106,10 +105,11 @@ class Gossip:
         context = self._context
         if not status.committed.entries:
             raise InvalidMessageError("a neighbor's status has no committed record")
-        is_urgent = _get_milestones(status.committed.anchor) != _get_milestones(
+        is_urgent = _get_urgent_fields(status.committed.anchor) != _get_urgent_fields(
             self._replica.anchor
         )
-        if is_urgent or not self._replica.is_caught_up:
+        is_fork = is_conflict(status.committed.anchor, self._replica.anchor)
+        if is_urgent or is_fork or not self._replica.is_caught_up:
             self._replica.learn(status.committed)
         if origin not in self._neighbors.statuses:
             return
@@ -124,6 +124,6 @@ class Gossip:
             context.request_poll()
 
 
-def _get_milestones(record: Record) -> tuple[int, ...]:
+def _get_urgent_fields(record: Record) -> tuple[int, ...]:
     """Return the fields whose changes spread at once instead of at the routine interval."""
-    return record.epoch, record.staged.step, record.published.step
+    return record.election_id, record.staged.step, record.published.step

@@ -29,7 +29,7 @@ class LinkState:
         self._topology = context.topology
         self._neighbors = neighbors
         self._own = Advertisement(
-            context.site, 1, context.holder.boot_id, context.voter.store_id, boot_position
+            context.site, 1, context.holder.boot_id, context.voter.voter_id, boot_position
         )
         self._topology.merge(self._own)
         # The sites whose advertisements changed, each with the neighbor that sent the change.

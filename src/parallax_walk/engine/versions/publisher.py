@@ -127,13 +127,13 @@ class Publisher:
         self._set_versions(
             [v for v in self.versions if v not in expired and (v in published or v == staged)]
         )
-        self._replica.call_when_stored(
+        self._replica.writer.call_when_stored(
             lambda: self._context.log_event(events.VersionStored(step=version.step))
         )
 
     def _set_versions(self, versions: list[Version]) -> None:
         self.versions = versions
-        self._replica.set_value(VERSIONS_KEY, msgspec.msgpack.encode(versions))
+        self._replica.writer.set_value(VERSIONS_KEY, msgspec.msgpack.encode(versions))
         self._context.request_poll()
 
     def _note_commits(self, records: list[Record]) -> None:

@@ -3,45 +3,39 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.quorum_reads import QuorumRead, QuorumReads
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import ReadIndexReply, ReadIndexRequest
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.errors import ReadRefusedError
-from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.read_index import is_published_step_confirmed
-from parallax_walk.protocol.records import Version, Voter
-
-READ_TIMEOUT_S = 6.0
-# Reads that arrive within this interval share one round trip.
-MIN_ROUND_INTERVAL_S = 0.01
-RETRY_INTERVAL_S = 0.25
+from parallax_walk.protocol.records import Version
 
 ReadCallback = Callable[[Version | ReadRefusedError], None]
 
 
 @dataclass(slots=True)
 class Read:
-    """Only replies to rounds after `arrival_id` count for this read."""
+    """`bound` is the reader's `min_step`, or the quorum read that supplies one."""
 
-    min_step: int | None
-    arrival_id: int
+    bound: int | QuorumRead
     deadline: float
     callback: ReadCallback
 
+    @property
+    def min_step(self) -> int | None:
+        return self.bound.confirmed_step if isinstance(self.bound, QuorumRead) else self.bound
+
 
 class Reads:
-    def __init__(self, context: Context, replica: Replica, publisher: Publisher) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, publisher: Publisher, quorum_reads: QuorumReads
+    ) -> None:
         self._context = context
         self._replica = replica
         self._publisher = publisher
+        self._quorum_reads = quorum_reads
         self._reads: list[Read] = []
-        self._replies: dict[Voter, tuple[int, Chain]] = {}
-        self._round_id = context.create_id()
-        self._round_started_at = float("-inf")
-        self._round_committee: object = None
-        self._is_round_scheduled = False
-        context.network.subscribe(ReadIndexReply, self._receive_reply)
 
     @property
     def is_busy(self) -> bool:
@@ -49,8 +43,11 @@ class Reads:
 
     def resolve_version(self, min_step: int | None, callback: ReadCallback) -> None:
         """Find a version at or after `min_step`, or after the current published step if None."""
-        deadline = self._context.get_time() + READ_TIMEOUT_S
-        self._reads.append(Read(min_step, self._context.create_id(), deadline, callback))
+        deadline = self._context.get_time() + timeouts.READ_TIMEOUT_S
+        bound: int | QuorumRead | None = min_step
+        if bound is None:
+            bound = self._quorum_reads.open_read(timeouts.READ_RETRY_INTERVAL_S)
+        self._reads.append(Read(bound, deadline, callback))
         self._context.request_poll()
 
     def poll(self) -> None:
@@ -58,62 +55,17 @@ class Reads:
             return
         reads, self._reads = self._reads, []
         versions, now = self._publisher.list_published(), self._context.get_time()
+        alarm = self._replica.alarm
+        can_serve = self._replica.is_caught_up and alarm is None and bool(versions)
         for read in reads:
-            if read.min_step is None and self._is_confirmed(read):
-                read.min_step = self._replica.anchor.published.step
-            if self._context.manifest_conflict is not None:
-                read.callback(ReadRefusedError(self._context.manifest_conflict))
-            elif (
-                self._replica.is_caught_up
-                and read.min_step is not None
-                and versions
-                and versions[-1].step >= read.min_step
-            ):
+            if can_serve and read.min_step is not None and versions[-1].step >= read.min_step:
                 read.callback(versions[-1])
-            elif now >= read.deadline:
-                read.callback(ReadRefusedError(self._explain_refusal(read, versions)))
+            elif alarm is not None or now >= read.deadline:
+                if isinstance(read.bound, QuorumRead):
+                    self._quorum_reads.cancel_read(read.bound)
+                read.callback(ReadRefusedError(alarm or self._explain_refusal(read, versions)))
             else:
                 self._reads.append(read)
-        unconfirmed = [read for read in self._reads if read.min_step is None]
-        if unconfirmed:
-            self._start_round_if_due(unconfirmed[-1].arrival_id)
-        else:
-            self._replies.clear()
-
-    def _is_confirmed(self, read: Read) -> bool:
-        replies = {
-            voter: chain
-            for voter, (round_id, chain) in self._replies.items()
-            if round_id > read.arrival_id
-        }
-        return self._replica.is_active and is_published_step_confirmed(
-            self._replica.committed, replies
-        )
-
-    def _start_round_if_due(self, newest_arrival_id: int) -> None:
-        context, committee = self._context, self._replica.anchor.child_acceptors
-        is_new = newest_arrival_id > self._round_id or committee != self._round_committee
-        interval_s = MIN_ROUND_INTERVAL_S if is_new else RETRY_INTERVAL_S
-        if context.get_time() - self._round_started_at >= interval_s:
-            self._round_id, self._round_started_at = context.create_id(), context.get_time()
-            self._round_committee = committee
-            sites = [voter.site for voter in committee]
-            context.network.multicast(sites, ReadIndexRequest(self._round_id))
-        elif is_new and not self._is_round_scheduled:
-            self._is_round_scheduled = True
-            context.host.clock.call_later(interval_s, self._finish_round_delay)
-
-    def _finish_round_delay(self) -> None:
-        self._is_round_scheduled = False
-        self._context.request_poll()
-
-    def _receive_reply(self, origin: int, reply: ReadIndexReply) -> None:
-        voter = Voter(origin, reply.store_id)
-        known_round_id = self._replies[voter][0] if voter in self._replies else 0
-        is_needed = bool(self._reads) and known_round_id < reply.round_id <= self._round_id
-        if is_needed and self._replica.learn(reply.accepted):
-            self._replies[voter] = (reply.round_id, reply.accepted)
-            self._context.request_poll()
 
     def _explain_refusal(self, read: Read, versions: list[Version]) -> str:
         if not self._replica.is_caught_up:

@@ -51,14 +51,14 @@ class Follower:
                 )
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
-        tail, voter = chain.tail, self._context.voter
+        tail, site = chain.tail, self._context.site
         self._fetcher.observe_versions(tail.staged.weights_hash, tail.published.weights_hash)
         priorities = []
         if tail.next_holder == self._context.holder:
             priorities.append(TOKEN_PRIORITY)
         if tail.hash == self._upcoming_hash:
             priorities.append(TOKEN_PRIORITY + self._distance)
-        is_acceptor = voter in tail.child_acceptors or voter in chain.anchor.child_acceptors
+        is_acceptor = any(voter.site == site for voter in chain.get_voters())
         self._cache.is_acceptor = is_acceptor
         if is_acceptor and is_caught_up:
             priorities.append(ACCEPTOR_PRIORITY)

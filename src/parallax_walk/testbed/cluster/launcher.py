@@ -26,6 +26,8 @@ from parallax_walk.errors import ParallaxError
 
 REAP_INTERVAL_S = 0.02
 MAX_MESSAGE_SIZE = 8192
+# In each site's directory. It stands for the memory that a reboot clears.
+RUNTIME_DIRECTORY_NAME = "run"
 
 
 class Notification(msgspec.Struct, frozen=True):
@@ -41,6 +43,7 @@ def run_child(run_node: Callable[[NodeConfig], None], config_path: Path, output:
         os.dup2(output, sys.stdout.fileno())
         os.dup2(output, sys.stderr.fileno())
         os.close(output)
+        os.environ["RUNTIME_DIRECTORY"] = str(config_path.parent / RUNTIME_DIRECTORY_NAME)
         run_node(load_node_config(config_path))
         exit_code = 0
     except ParallaxError as error:

@@ -36,6 +36,7 @@ from parallax_walk.testbed.cluster.consortium import (
     enrol_sites,
 )
 from parallax_walk.testbed.cluster.events import Event, EventLog
+from parallax_walk.testbed.cluster.launcher import RUNTIME_DIRECTORY_NAME
 from parallax_walk.testbed.cluster.network import DirectedLink, HostGroup, Network, format_address
 from parallax_walk.testbed.cluster.processes import (
     ClusterError,
@@ -256,6 +257,10 @@ class LocalCluster:
     def wipe_state(self, site_id: str) -> None:
         shutil.rmtree(self.get_state_directory(site_id))
         self.get_state_directory(site_id).mkdir()
+
+    def reboot_machine(self, site_id: str) -> None:
+        """Clear the volatile storage of a stopped site, as a power loss does."""
+        shutil.rmtree(self.get_site_directory(site_id) / RUNTIME_DIRECTORY_NAME)
 
     def restore_state(self, site_id: str, snapshot_directory: Path) -> None:
         shutil.rmtree(self.get_state_directory(site_id))

@@ -93,6 +93,7 @@ class SimulatedAuthority:
         fields = {"slot": plan.entry.record.slot, "explanation": plan.explanation}
         simulation.record_event(host.site, "recovery_signed", fields)
         self._push_manifest(replace(simulation.manifest, recovery=plan.entry))
+        simulation.install_newest_manifest(host.site)
 
     def _wait_until(self, condition: Callable[[], object], timeout_s: float) -> Iterator[float]:
         deadline = self._simulation.loop.now + timeout_s

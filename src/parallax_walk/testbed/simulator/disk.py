@@ -6,10 +6,17 @@ from random import Random
 
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage.ledger_gaps import find_gaps
 
 # Sees each batch before it is written, and returns the rows to store in place of equal ones.
 BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[LedgerRow]]
+
+
+class VolatileCounter:
+    """Names the newest synced values. Backups share it, and a reboot sets `values` to None."""
+
+    values: dict[str, bytes] | None = None
 
 
 class SimulatedDisk:
@@ -26,17 +33,40 @@ class SimulatedDisk:
         self.synced_values: dict[str, bytes] = {}
         self.unsynced_blob_names: set[str] = set()
         self.is_full = False
+        self.counter = VolatileCounter()
+        # Set on a disk that was restored by a file copy.
+        self.has_changed_marker = False
+        self._is_marking = False
         self.observe_batch: BatchObserver = lambda values, rows: rows
         self._synced_ledger_end = 0
         self._replaced_rows: dict[int, LedgerRow | None] = {}
 
+    @property
+    def continuity(self) -> Continuity:
+        if self.counter.values is self.synced_values:
+            return Continuity.CONTINUOUS
+        is_restored = self.counter.values is not None or self.has_changed_marker
+        return Continuity.RESTORED if is_restored else Continuity.REBOOTED
+
+    def mark_continuous(self) -> None:
+        self._is_marking = True
+
     def sync(self) -> None:
+        if self._is_marking:
+            self.has_changed_marker = False
+        if self._is_marking or self.counter.values is self.synced_values:
+            self.counter.values = self.values
+        self._is_marking = False
+        self._finish_sync()
+
+    def _finish_sync(self) -> None:
         self.synced_values, self._synced_ledger_end = self.values, self.ledger_end
         self._replaced_rows = {}
         self.unsynced_blob_names = set()
 
     def lose_unsynced_writes(self, random: Random) -> None:
         """Keep or drop the open transaction, and keep, drop or tear each unsynced blob."""
+        self._is_marking = False
         if random.random() < 0.7:
             self.values, self.ledger_end = self.synced_values, self._synced_ledger_end
             for slot, row in self._replaced_rows.items():
@@ -62,7 +92,8 @@ class SimulatedDisk:
     def create_backup(self) -> "SimulatedDisk":
         backup = copy.copy(self)
         backup.rows, backup.blobs, backup.is_full = dict(self.rows), dict(self.blobs), False
-        backup.sync()
+        backup._is_marking = False
+        backup._finish_sync()
         return backup
 
     def read_value(self, key: str) -> bytes | None:

@@ -156,14 +156,16 @@ class FaultInjector:
         committee = simulation.checker.chosen[-1].child_acceptors
         for damaged, (slot, voter) in list(self._damage.items()):
             disk = simulation.machines[damaged].disk
-            is_usable = voter.store_id == disk.store_id or voter not in committee
+            is_usable = (
+                voter == simulation.hosts[damaged].engine.context.voter or voter not in committee
+            )
             if is_usable and disk.ledger_end > slot and disk.values is disk.synced_values:
                 del self._damage[damaged]
         lost_sites = {site, *self._damage, *self._permanent_targets.intersection(dict(committee))}
         if len(lost_sites) > MAX_DAMAGED_SITE_COUNT:
             return False
         newest_slot = max(record.slot for record in simulation.checker.proposed.values())
-        voter = Voter(site, simulation.machines[site].disk.store_id)
+        voter = simulation.hosts[site].engine.context.voter
         self._damage[site] = (newest_slot, self._damage.get(site, (0, voter))[1])
         return True
 

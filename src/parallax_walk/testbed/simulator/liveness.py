@@ -3,7 +3,6 @@
 from functools import partial
 
 from parallax_walk.engine.reporting import get_node_status
-from parallax_walk.protocol.records import Voter
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import get_required_vote_count
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -120,7 +119,7 @@ def _can_progress(simulation: Simulation, connected: set[int], healthy: list[int
     """
     chosen, machines = simulation.checker.chosen, simulation.machines
     voters = {
-        Voter(site, machines[site].disk.store_id)
+        simulation.hosts[site].engine.context.voter
         for site in connected
         if not machines[site].disk.is_full
     }

@@ -6,10 +6,23 @@ reader's newest certificate, that certificate names the current published step.
 """
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Voter
+from parallax_walk.protocol.replica import ReplicaState
+
+
+class Reply(NamedTuple):
+    round_id: int
+    accepted: Chain
+
+
+def is_read_confirmed(state: ReplicaState, arrival_id: int, replies: Mapping[Voter, Reply]) -> bool:
+    """Only the replies to rounds that began after the read's `arrival_id` count."""
+    fresh = {voter: item.accepted for voter, item in replies.items() if item.round_id > arrival_id}
+    return not state.is_fenced and is_published_step_confirmed(state.committed, fresh)
 
 
 def is_published_step_confirmed(committed: Chain, replies: Mapping[Voter, Chain]) -> bool:

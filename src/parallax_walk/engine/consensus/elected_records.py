@@ -1,0 +1,61 @@
+"""Filling in the record that a candidate appends to the chain that it adopts."""
+
+from parallax_walk.engine.context import Context
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.holder import create_child
+from parallax_walk.protocol.records import Ballot, Kind
+from parallax_walk.protocol.resumption import Mandate
+from parallax_walk.walk.placement import choose_next_acceptors
+from parallax_walk.walk.policies import repair_walk
+from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
+
+
+def plan_repaired_walk(context: Context, chain: Chain) -> WalkState | None:
+    """Return the walk after a regeneration at the tail of `chain`, or None to wait."""
+    parent, view, settings = chain.tail, context.topology.get_view(), context.manifest.walk
+    if not parent.has_walk_started:
+        start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))
+        if len(view.trainable) < start_site_count:
+            return None
+    # A named holder that is still running keeps its turn, but only once.
+    has_failed = parent.next_holder is not None and (
+        parent.kind is Kind.REGENERATE or not context.topology.is_running(parent.next_holder)
+    )
+    state = decode_walk_state(chain.entries[-1].walk_state)
+    return repair_walk(
+        state, view, context.site, settings.policy, parent.diff_size, parent.hash, has_failed
+    )
+
+
+def extend_chain(
+    context: Context, chain: Chain, ballot: Ballot, stall_s: float, mandate: Mandate | None
+) -> tuple[Chain, tuple[int, ...]] | None:
+    """Return the chain to propose in `ballot` and its route, or None if no site can hold."""
+    topology, parent, walk_state = context.topology, chain.tail, chain.entries[-1].walk_state
+    route: tuple[int, ...] = ()
+    changes: dict[str, object]
+    if chain.uncommitted_count and parent.closes_term:
+        return chain, route
+    if mandate is not None:
+        # The next term elects the holder, so reads resume even if no site can train.
+        kept = [voter.site for voter in mandate.participants]
+        sites = choose_next_acceptors(topology.get_view(), kept, (), "spread", 0, parent.hash)
+        committee = tuple(map(topology.get_voter, sites or kept))
+        changes = {"next_holder": None, "next_acceptors": committee}
+    elif walk := plan_repaired_walk(context, chain):
+        route, walk_state = walk.route, encode_walk_state(walk)
+        path = context.network.get_path(route[0], parent.diff_size)
+        changes = {"next_holder": topology.get_holder(route[0]), "hop_count": len(path or ())}
+    else:
+        return None
+    entry = create_child(
+        parent,
+        Kind.REGENERATE if parent.next_holder else Kind.MEMBERSHIP,
+        context.site,
+        walk_state,
+        ballot=ballot,
+        manifest_serial=max(parent.manifest_serial, context.manifest.serial),
+        walk_time_ms=parent.walk_time_ms + (round(1000 * stall_s) if parent.next_holder else 0),
+        **changes,
+    )
+    return chain.append_entry(entry), route

@@ -1,0 +1,86 @@
+"""Gathering the evidence for a resumption, when too few acceptors have kept their voter ids."""
+
+from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.notices import Notices
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.surveys import Survey, Surveys
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.status import PauseCause
+from parallax_walk.protocol.candidate import has_quorum
+from parallax_walk.protocol.resumption import Mandate, create_mandate, judge_reports
+
+
+class Resumer:
+    """Only the first acceptor site that can write surveys, because every site replies."""
+
+    def __init__(
+        self, context: Context, replica: Replica, surveys: Surveys, notices: Notices
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._surveys = surveys
+        self._notices = notices
+        self._survey: Survey | None = None
+        # The sites that were reachable when the survey began.
+        self._asked_sites: frozenset[int] = frozenset()
+        self._refreshed_at = float("-inf")
+        self._judged_inputs: object = None
+        self._pending_notice: tuple[PauseCause, frozenset[int], frozenset[int]] | None = None
+
+    def is_responsible(self) -> bool:
+        """Return whether the open term needs a resumption, and this site must lead it."""
+        topology, anchor = self._context.topology, self._replica.anchor
+        durable = topology.get_view().durable
+        writable = [voter for voter in anchor.child_acceptors if voter.site in durable]
+        if not writable or writable[0].site != self._context.site:
+            return False
+        continuous = [voter for voter in writable if topology.is_present(voter)]
+        return len(continuous) < len(writable) and not has_quorum(anchor, continuous)
+
+    def stop_survey(self) -> None:
+        if self._survey is not None:
+            self._surveys.close_survey(self._survey)
+        self._survey = self._judged_inputs = self._pending_notice = None
+
+    def request_mandate(self) -> Mandate | None:
+        """Return the mandate once the reports allow it. Until then, announce what is missing."""
+        view, anchor = self._context.topology.get_view(), self._replica.anchor
+        if self._survey is None:
+            self._survey, self._asked_sites = self._surveys.open_survey(), view.reachable
+        survey, now = self._survey, self._context.get_time()
+        if self._pending_notice and now - self._refreshed_at >= timeouts.REPORT_LIFETIME_S:
+            # A vote after its acceptor's report would look like a forgotten one.
+            self._refreshed_at = now
+            for voter in anchor.child_acceptors:
+                survey.reports.pop(voter.site, None)
+        inputs = (view, dict(survey.reports), set(survey.newer_sites), anchor)
+        if inputs != self._judged_inputs:
+            self._judged_inputs = inputs
+            if mandate := self._judge_survey(survey):
+                self.stop_survey()
+                return mandate
+        if self._pending_notice is not None:
+            self._notices.announce(*self._pending_notice)
+        return None
+
+    def _judge_survey(self, survey: Survey) -> Mandate | None:
+        topology, committed = self._context.topology, self._replica.committed
+        view = topology.get_view()
+        # A report describes one process. A site that has left or rebooted is asked again.
+        reports = survey.reports = {
+            site: report
+            for site, report in survey.reports.items()
+            if site in view.reachable
+            and topology.get_voter(site).voter_id == report.identity.voter_id
+        }
+        if ((self._asked_sites | survey.newer_sites) & view.reachable) - reports.keys():
+            return None
+        verdict = judge_reports(committed, reports, view.members, view.durable)
+        self._pending_notice = None
+        if verdict.rule is None:
+            self._pending_notice = PauseCause.NEEDS_RECOVERY, frozenset(), verdict.restored_sites
+        elif verdict.missing_sites:
+            self._pending_notice = PauseCause.NO_EVIDENCE, *verdict[1:]
+        else:
+            return create_mandate(committed, verdict.rule, reports, view.members, view.durable)
+        return None

@@ -1,0 +1,163 @@
+"""Why the walk cannot advance as seen from one site, and which sites would end the pause."""
+
+from collections import deque
+from collections.abc import Iterable, Set
+from typing import NamedTuple
+
+from parallax_walk.engine import timeouts
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.site import Site
+from parallax_walk.engine.status import PauseCause
+from parallax_walk.protocol.records import Kind, get_quorum_size
+
+MIN_REPORTED_SKIP_COUNT = 16
+
+
+class Pause(NamedTuple):
+    """The return of any `site_count` of `sites` ends this pause. Another may follow it."""
+
+    cause: PauseCause
+    reason: str
+    sites: tuple[int, ...] = ()
+    site_count: int = 0
+
+
+def get_pause(site: Site) -> Pause | None:
+    context, replica = site.context, site.replica
+    manifest = context.manifest
+    if manifest.sites[context.site].removed:
+        return Pause(PauseCause.REMOVED, str(replica.alarm))
+    if context.manifest_conflict is not None:
+        return Pause(PauseCause.MANIFEST_CONFLICT, context.manifest_conflict)
+    if manifest.generation > replica.anchor.generation:
+        reason = f"recovery generation {manifest.generation} awaits `parallax recover`"
+        return Pause(PauseCause.NEEDS_RECOVERY, reason)
+    if replica.alarm is not None:
+        return Pause(PauseCause.FORK, replica.alarm)
+    return _find_missing_sites(site) or _find_idle_cause(site)
+
+
+def _find_missing_sites(site: Site) -> Pause | None:
+    context, replica = site.context, site.replica
+    topology, view = context.topology, context.topology.get_view()
+    committee = replica.anchor.child_acceptors
+    quorum_size = get_quorum_size(len(committee))
+    acceptors = {voter.site for voter in committee}
+    absent = (acceptors & view.members) - view.durable
+    writable_count = len(acceptors & view.durable)
+    continuous_count = sum(v.site in view.durable and topology.is_present(v) for v in committee)
+    missing_count = max(0, quorum_size - writable_count)
+    if continuous_count < min(writable_count, quorum_size):
+        # After a reboot, the others must all be heard.
+        missing_count = len(absent)
+    reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable"
+    if not replica.is_caught_up:
+        reason = f"this site needs a caught-up neighbor or a majority of sites; {reach}"
+        return _create_pause(context, PauseCause.NOT_CAUGHT_UP, reason, set(), 0)
+    if not view.has_majority:
+        reason = f"the walk needs a majority of sites; {reach}"
+        return _create_pause(context, PauseCause.NO_MAJORITY, reason, absent, missing_count)
+    if notice := site.notices.get_notice():
+        restored = ", ".join(map(context.get_site_id, notice.restored_sites))
+        if notice.cause is PauseCause.NO_WEIGHTS:
+            reason = (
+                "no reachable site has the newest weights; start any site that may have them, "
+                "or run `parallax recover`"
+            )
+            absent_members = tuple(sorted(view.members - view.reachable))
+            return Pause(notice.cause, reason, absent_members, len(absent_members))
+        event = f"{restored} lost state" if restored else "the acceptors have rebooted"
+        if notice.cause is PauseCause.NEEDS_RECOVERY:
+            reason = f"{event}, and a lost vote cannot be ruled out; run `parallax recover`"
+            return Pause(notice.cause, reason)
+        if missing := set(notice.missing_sites) - view.durable:
+            reason = f"{event}, so a lost vote must be ruled out; {len(missing)} more must answer"
+            return _create_pause(context, notice.cause, reason, missing, len(missing))
+    if continuous_count >= quorum_size:
+        return None
+    if writable_count + len(absent) < quorum_size:
+        reason = "a quorum of acceptors was removed from the consortium; run `parallax recover`"
+        return Pause(PauseCause.NEEDS_RECOVERY, reason)
+    if writable_count < quorum_size:
+        reason = (
+            f"{writable_count} of {len(committee)} acceptors are reachable and able to write, "
+            f"and a quorum is {quorum_size}"
+        )
+        return _create_pause(context, PauseCause.NO_QUORUM, reason, absent, missing_count)
+    reason = "the acceptors have rebooted, and are collecting the state of the other sites"
+    return _create_pause(context, PauseCause.NO_EVIDENCE, reason, absent, missing_count)
+
+
+def _find_idle_cause(site: Site) -> Pause | None:
+    context, anchor = site.context, site.replica.anchor
+    settings, view = context.manifest.walk, context.topology.get_view()
+    if settings.paused:
+        return Pause(PauseCause.ORDERED, "the consortium has paused the walk")
+    start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))
+    untrainable = tuple(sorted(view.members - view.trainable))
+    if not anchor.has_walk_started and len(view.trainable) < start_site_count:
+        reason = (
+            f"{len(view.trainable)} sites are ready to train, and the walk starts at "
+            f"{start_site_count}"
+        )
+        missing_count = start_site_count - len(view.trainable)
+        return Pause(PauseCause.NO_TRAINER, reason, untrainable, missing_count)
+    if not view.trainable:
+        return Pause(PauseCause.NO_TRAINER, "no reachable site is ready to train", untrainable, 1)
+    record_count = anchor.slot - site.replica.step_slot
+    if anchor.kind is Kind.SKIP and record_count >= MIN_REPORTED_SKIP_COUNT:
+        reason = (
+            f"sites skip their visits, and the last {record_count} records hold no update; "
+            f"see the visit_failed log event of {context.get_site_id(anchor.author)}"
+        )
+        return Pause(PauseCause.SKIPPED_VISITS, reason)
+    transfer_s = timeouts.MAX_WAIT_TRANSFER_COUNT * site.weights.get_stall_timeout_s()
+    idle_s = context.get_time() - site.replica.committed_at
+    if idle_s > settings.visit_deadline_s + transfer_s + timeouts.STALL_MARGIN_S:
+        reason = (
+            f"no record was committed for {idle_s:.0f} s although a quorum is reachable; see the "
+            "logs of the holder and the acceptors"
+        )
+        return Pause(PauseCause.UNKNOWN, reason)
+    return None
+
+
+def _create_pause(
+    context: Context, cause: PauseCause, reason: str, candidates: Set[int], count: int
+) -> Pause:
+    """Name sites that bring `count` of `candidates`, their links to this site, and a majority."""
+    view = context.topology.get_view()
+    parents = _find_nearest_paths(context)
+    adjacent = {site for site, parent in parents.items() if parent in view.reachable}
+    deficit = max(0, view.majority_size - len(view.reachable))
+    choices = candidates if count else adjacent
+    interchangeable = choices & (adjacent | view.reachable)
+    if len(interchangeable) >= max(count, deficit):
+        return Pause(cause, reason, tuple(sorted(interchangeable)), max(count, deficit))
+    nearest = [*(candidates & view.reachable), *(site for site in parents if site in candidates)]
+    required = set(_list_path_sites(parents, nearest[:count]))
+    for site in parents:
+        if len(required | view.reachable) < view.majority_size:
+            required.add(site)
+    return Pause(cause, reason, tuple(sorted(required)), len(required))
+
+
+def _find_nearest_paths(context: Context) -> dict[int, int]:
+    """Map each unreachable member, nearest first, to the previous site on a path from here."""
+    view, edges = context.topology.get_view(), context.topology.static_view.edges
+    parents: dict[int, int] = {}
+    queue = deque(sorted(view.reachable))
+    while queue:
+        site = queue.popleft()
+        for neighbor, _, _ in edges[site]:
+            if neighbor not in view.reachable and neighbor not in parents:
+                parents[neighbor] = site
+                queue.append(neighbor)
+    return parents
+
+
+def _list_path_sites(parents: dict[int, int], sites: Iterable[int]) -> Iterable[int]:
+    for site in sites:
+        yield site
+        while (site := parents.get(site, -1)) in parents:
+            yield site

@@ -1,0 +1,49 @@
+"""The consensus timers, in seconds. They decide when a site acts, never what is safe."""
+
+# Polling
+BUSY_TICK_S, IDLE_TICK_S = 0.1, 1.0
+# A tick that is this late means that the process itself was suspended.
+SUSPENSION_THRESHOLD_S = 1.5
+# After a suspension, received messages may predate a regeneration that this site has missed.
+QUIET_PERIOD_S = 1.0
+
+# Writing. Changes that no message waits for are written at most once per lazy interval.
+LAZY_WRITE_INTERVAL_S = 5.0
+WRITE_RETRY_INTERVAL_S = 1.0
+# A disk that takes longer counts as failed until the write completes.
+WRITE_TIMEOUT_S = 30.0
+
+# Holding the token. A repeated proposal is also the holder's heartbeat.
+PROPOSAL_REPEAT_INTERVAL_S = 1.0
+COMMIT_TIMEOUT_S = 8.0
+STOPPED_AUTHOR_TIMEOUT_S = 0.6
+# The longest wait for the parent's weights, in stall timeouts of a transfer.
+MAX_WAIT_TRANSFER_COUNT = 10
+
+# Suspecting the holder
+MIN_SILENCE_TIMEOUT_S, MAX_SILENCE_TIMEOUT_S = 4.0, 60.0
+# A handoff sent just before its author stopped may still be on its way.
+STOPPED_GRACE_S = 0.25
+
+# Elections
+RANK_DELAY_S = 0.8
+# An acceptor ignores a pre-vote request that arrives just before the news of the failure.
+PRE_VOTE_RESEND_INTERVAL_S = 0.08
+PREPARE_RESEND_INTERVAL_S = 0.2
+ELECTION_TIMEOUT_S = 3.0
+
+# Surveys
+SURVEY_RESEND_INTERVAL_S = 0.5
+REPORT_LIFETIME_S = 5.0
+RECOVERY_SURVEY_TIMEOUT_S = 5.0
+
+# Quorum reads. Those that arrive within the round interval share one round trip.
+MIN_READ_ROUND_INTERVAL_S = 0.01
+READ_RETRY_INTERVAL_S = 0.25
+READ_TIMEOUT_S = 6.0
+REJOIN_RETRY_INTERVAL_S = 2.0
+
+# Reporting a pause
+NOTICE_INTERVAL_S, NOTICE_LIFETIME_S = 1.0, 5.0
+# Covers a regeneration, and the time that a certificate takes to reach every site.
+STALL_MARGIN_S = 120.0

@@ -1,0 +1,30 @@
+"""Recognizing two histories from one committed record of each."""
+
+import msgspec
+
+from parallax_walk.protocol.records import LedgerRow, Record
+
+
+class Fork(msgspec.Struct, frozen=True, array_like=True):
+    """Two committed rows of one generation that no ledger can both contain."""
+
+    own_row: LedgerRow
+    other_row: LedgerRow
+
+
+def is_conflict(first: Record, second: Record) -> bool:
+    """Return True if neither record can be an ancestor of the other. False proves nothing.
+
+    A second history starts with an election, which `election_id` exposes from any distance, until
+    the longer history has another election beyond the end of the shorter one.
+    """
+    if first.generation != second.generation:
+        return False
+    if first.slot == second.slot:
+        return first.hash != second.hash
+    older, newer = (first, second) if first.slot < second.slot else (second, first)
+    if older.slot + 1 == newer.slot:
+        return newer.parent_hash != older.hash
+    if older.epoch > newer.epoch or older.term > newer.term or older.step > newer.step:
+        return True
+    return 0 < newer.election_slot <= older.slot and older.election_id != newer.election_id

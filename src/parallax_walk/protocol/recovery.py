@@ -1,0 +1,45 @@
+"""What an operator's recovery can resume from, and whether it can lose a saved update."""
+
+from collections.abc import Iterator, Mapping
+
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.records import Entry, Version
+from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.protocol.replica import ReplicaState
+from parallax_walk.protocol.resumption import Report, classify_acceptors, get_witness_count
+
+
+def list_candidates(chain: Chain) -> Iterator[tuple[Entry, Version]]:
+    """Yield parents for the recovery record, each with weights to resume from, best first."""
+    for entry in reversed(chain.entries):
+        yield entry, Version(entry.record.step, entry.record.weights_hash, 0)
+    yield chain.entries[0], chain.anchor.staged
+    yield chain.entries[0], chain.anchor.published
+
+
+def explain_loss(
+    state: ReplicaState, newest: Chain, weights: Version, reports: Mapping[int, Report]
+) -> str | None:
+    """Return why resuming from `weights` can lose a saved update, or None if it provably cannot.
+
+    `newest` is the best chain in `reports`, which come from sites that have stopped voting.
+    """
+    if state.fork is not None:
+        return "The ledger has two histories, and the updates of the other one are lost."
+    if weights.weights_hash != newest.tail.weights_hash:
+        return f"The weights of step {newest.tail.step} are on no reachable site."
+    for committee in (newest.anchor.child_acceptors, newest.tail.child_acceptors):
+        groups = classify_acceptors(state.committed, committee, reports)
+        continuous, rebooted = groups[Continuity.CONTINUOUS], groups[Continuity.REBOOTED]
+        witness_count = get_witness_count(committee)
+        if len(continuous | rebooted) < witness_count:
+            return (
+                f"{len(committee) - len(continuous | rebooted)} of {len(committee)} acceptors are "
+                "gone, wiped or restored, enough to have saved later updates among themselves."
+            )
+        if len(continuous) < witness_count:
+            return (
+                f"{len(rebooted)} of {len(committee)} acceptors have rebooted. Later updates can "
+                "be lost if any of them was restored from a disk image."
+            )
+    return None

@@ -1,0 +1,71 @@
+"""A site's identity as a voter, and what becomes of it when the disk may have gone back.
+
+Only a process that can prove that its disk lost no write keeps its voter id. Any other takes a
+new id, which no committee names yet. A voter therefore never forgets: it only stops, however many
+sites are restored. The next term names the new id.
+"""
+
+from collections.abc import Iterable
+from enum import StrEnum
+
+import msgspec
+
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.records import Position, Voter
+
+# A committee entry that is older than this many reboots counts as lost.
+MAX_FORMER_ID_COUNT = 32
+
+
+class Continuity(StrEnum):
+    """What is known about a disk since some earlier moment."""
+
+    # It has every write.
+    CONTINUOUS = "continuous"
+    # Nothing shows a restore, but a power loss looks the same as a block-level restore.
+    REBOOTED = "rebooted"
+    # It was restored or wiped.
+    RESTORED = "restored"
+
+
+class Identity(msgspec.Struct, frozen=True, array_like=True):
+    """`former_ids` are the voter ids that this disk had before reboots, oldest first.
+
+    `has_lost_state` holds from an empty or restored disk until a quorum of continuous acceptors
+    has confirmed the site's certificate.
+    """
+
+    voter_id: int
+    former_ids: tuple[int, ...] = ()
+    has_lost_state: bool = False
+
+
+def renew_identity(stored: Identity, continuity: Continuity, new_id: int) -> Identity:
+    """Return the identity of a process whose disk has `continuity` since its last write."""
+    if continuity is Continuity.CONTINUOUS:
+        return stored
+    if continuity is Continuity.RESTORED:
+        return Identity(new_id, (), has_lost_state=True)
+    former_ids = (*stored.former_ids, stored.voter_id)[-MAX_FORMER_ID_COUNT:]
+    return Identity(new_id, former_ids, stored.has_lost_state)
+
+
+def has_forgotten_vote(site: int, accepted_position: Position, committed: Chain) -> bool:
+    """Return whether `committed` has a vote of `site` beyond all that its disk has accepted."""
+    return committed.anchor.position > accepted_position and any(
+        vote.site == site for vote in committed.certificate.votes
+    )
+
+
+def get_continuity(
+    voter: Voter, identity: Identity, accepted_position: Position, certified: Iterable[Chain]
+) -> Continuity:
+    """Return the continuity of a site's disk since a committee named it as `voter`."""
+    if any(
+        voter in chain.anchor.acceptors and has_forgotten_vote(voter.site, accepted_position, chain)
+        for chain in certified
+    ):
+        return Continuity.RESTORED
+    if voter.voter_id == identity.voter_id:
+        return Continuity.CONTINUOUS
+    return Continuity.REBOOTED if voter.voter_id in identity.former_ids else Continuity.RESTORED

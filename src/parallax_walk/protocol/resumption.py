@@ -1,0 +1,187 @@
+"""Closing a term whose continuous acceptors are fewer than a quorum, as after a blackout.
+
+A candidate surveys all sites. If their reports rule out a lost vote, the acceptors' new processes
+take part in one ballot, whose only new record closes the term. Otherwise the walk stays paused.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from enum import StrEnum
+from typing import NamedTuple
+
+import msgspec
+
+from parallax_walk.protocol.acceptor import AcceptorState
+from parallax_walk.protocol.candidate import select_chain
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.records import Ballot, Committee, Kind, Voter, get_quorum_size
+from parallax_walk.protocol.rejoin import Continuity, Identity, get_continuity
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True):
+    """One site's answer to a survey.
+
+    `has_rejoined` means that its process was already running when the walk last had a quorum.
+    """
+
+    identity: Identity
+    acceptor: AcceptorState
+    latest: Proposal
+    stored_weights_hashes: list[bytes]
+    has_rejoined: bool
+
+
+class Rule(StrEnum):
+    WITNESSES = "witnesses"
+    FIRST_START = "first_start"
+    BLACKOUT = "blackout"
+    ALL_MEMBERS = "all_members"
+
+
+class Verdict(NamedTuple):
+    """`rule` applies once `missing_sites` have reported. If it is None, no report can help."""
+
+    rule: Rule | None
+    missing_sites: frozenset[int] = frozenset()
+    restored_sites: frozenset[int] = frozenset()
+
+
+def get_witness_count(committee: Committee) -> int:
+    """Return the smallest number of acceptors that includes a member of every quorum."""
+    return len(committee) - get_quorum_size(len(committee)) + 1
+
+
+def classify_acceptors(
+    committed: Chain, committee: Committee, reports: Mapping[int, Report]
+) -> dict[Continuity, set[int]]:
+    """Group the sites of `committee` that have reported, by their continuity in its term."""
+    certified = [committed, *(report.acceptor.chain for report in reports.values())]
+    groups: dict[Continuity, set[int]] = {continuity: set() for continuity in Continuity}
+    for voter in committee:
+        if report := reports.get(voter.site):
+            position = report.acceptor.accepted_position
+            groups[get_continuity(voter, report.identity, position, certified)].add(voter.site)
+    return groups
+
+
+def find_receivers(committed: Chain, reports: Iterable[Report]) -> set[int]:
+    """Return the sites that last got the token, and so may have saved or authored more."""
+    chain = select_chain(committed, (report.latest for report in reports))
+    holders = [entry.record.next_holder for entry in chain.entries[1:] or chain.entries]
+    return {holder.site for holder in holders if holder is not None}
+
+
+def judge_reports(
+    committed: Chain, reports: Mapping[int, Report], members: Set[int], writable_sites: Set[int]
+) -> Verdict:
+    """Decide whether the term after `committed`, the newest certificate reported, may be closed."""
+    committee = committed.anchor.child_acceptors
+    acceptors, witness_count = {voter.site for voter in committee}, get_witness_count(committee)
+    groups = classify_acceptors(committed, committee, reports)
+    if len(groups[Continuity.CONTINUOUS] & writable_sites) >= witness_count:
+        return Verdict(Rule.WITNESSES)
+    remembering = groups[Continuity.CONTINUOUS] | groups[Continuity.REBOOTED]
+    if committed.anchor.kind is Kind.GENESIS and len(remembering) >= get_quorum_size(
+        len(committee)
+    ):
+        return Verdict(Rule.FIRST_START)
+    receivers = find_receivers(committed, reports.values())
+    intact = {site for site, report in reports.items() if not report.identity.has_lost_state}
+    restored = frozenset(groups[Continuity.RESTORED] | (receivers & reports.keys() - intact))
+    needed = acceptors | receivers
+    # These cannot promise now, and could still vote in an old ballot later.
+    unfenced = groups[Continuity.CONTINUOUS] - writable_sites
+    if not restored and needed <= members:
+        return Verdict(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
+    # One restore shows that this is no plain blackout, so a rebooted disk may be old as well.
+    if missing_sites := frozenset(members - reports.keys() | unfenced):
+        return Verdict(Rule.ALL_MEMBERS, missing_sites, restored)
+    intact -= restored
+    online = {site for site in intact if reports[site].has_rejoined}
+    is_covered = needed <= members and (
+        len(remembering) >= witness_count
+        or 2 * len(online) > len(members)
+        or (2 * len(intact) > len(members) and receivers <= intact)
+    )
+    return Verdict(Rule.ALL_MEMBERS if is_covered else None, restored_sites=restored)
+
+
+class Mandate(NamedTuple):
+    """What a candidate takes from the survey into its ballot."""
+
+    rule: Rule
+    # The current processes of the acceptors that can write. All of them must promise.
+    participants: Committee
+    reports: Mapping[int, Report]
+
+    def list_ballots(self) -> list[Ballot]:
+        """Return the ballots that the resumption's ballot must exceed."""
+        reports = self.reports.values()
+        return [max(item.acceptor.promised_ballot, item.latest.ballot) for item in reports]
+
+
+def create_mandate(
+    committed: Chain,
+    rule: Rule,
+    reports: Mapping[int, Report],
+    members: Set[int],
+    writable_sites: Set[int],
+) -> Mandate | None:
+    """Return None unless a majority of `members` reported, with a quorum that can write."""
+    committee = committed.anchor.child_acceptors
+    participants = tuple(
+        Voter(site, reports[site].identity.voter_id)
+        for site, _ in committee
+        if site in reports and site in writable_sites
+    )
+    has_majority = 2 * len(members & reports.keys()) > len(members)
+    if not has_majority or len(participants) < get_quorum_size(len(committee)):
+        return None
+    return Mandate(rule, participants, reports)
+
+
+def select_resumed_chain(
+    committed: Chain,
+    mandate: Mandate,
+    promises: Mapping[Voter, AcceptorState],
+    unobtainable_hashes: Collection[bytes],
+) -> Chain | None:
+    """Return the chain to continue, or None until every participant has promised.
+
+    Proposals that other sites have seen count too, because their votes may have been forgotten.
+    A promise whose weights are unobtainable is left out if the others intersect every quorum.
+    """
+    if not promises.keys() >= set(mandate.participants):
+        return None
+    committee = committed.anchor.child_acceptors
+    reports = mandate.reports
+    accepted = {site: reports[site].acceptor.accepted for site, _ in committee if site in reports}
+    accepted |= {voter.site: promises[voter].accepted for voter in mandate.participants}
+    usable = {
+        site: proposal
+        for site, proposal in accepted.items()
+        if proposal.chain.tail.hash not in unobtainable_hashes
+    }
+    groups = classify_acceptors(committed, committee, reports)
+    witnesses = groups[Continuity.CONTINUOUS]
+    if mandate.rule is not Rule.WITNESSES:
+        witnesses = witnesses | groups[Continuity.REBOOTED]
+    if len(witnesses & usable.keys()) >= get_witness_count(committee):
+        accepted = usable
+    reported = [
+        proposal
+        for proposal in list_stored_proposals(committed, reports.values())
+        if proposal.chain.tail.hash not in unobtainable_hashes
+    ]
+    return select_chain(committed, [*accepted.values(), *reported])
+
+
+def list_stored_proposals(committed: Chain, reports: Collection[Report]) -> Iterator[Proposal]:
+    """Yield each prefix of a reported proposal for which some site has stored the weights."""
+    stored_hashes = {item for report in reports for item in report.stored_weights_hashes}
+    for report in reports:
+        for proposal in (report.acceptor.accepted, report.latest):
+            if (rebased := proposal.rebase(committed)) is None:
+                continue
+            for count, entry in enumerate(rebased.chain.entries[1:], 2):
+                if rebased.is_votable(entry.record) and entry.record.weights_hash in stored_hashes:
+                    yield Proposal(rebased.ballot, rebased.chain.get_prefix(count))
