@@ -11,10 +11,10 @@ ROW_COUNT = 8
 
 
 def encode_texts(tokenizer, texts):
-    """Return each text between the start and end tokens, cut to MAX_TOKEN_COUNT labels."""
+    """Return each text between the start and end tokens."""
     rows = tokenizer(texts, add_special_tokens=False, verbose=False)["input_ids"]
     start, end = tokenizer.bos_token_id, tokenizer.eos_token_id
-    return [[start, *row, end][: MAX_TOKEN_COUNT + 1] for row in rows]
+    return [[start, *row, end] for row in rows]
 
 
 def compute_token_losses(module, rows):
@@ -35,6 +35,7 @@ def compute_topic_losses(module, tokenizer, topics):
     losses = []
     for topic in topics:
         rows = sorted(encode_texts(tokenizer, topic.test_texts), key=len)
+        rows = [row[: MAX_TOKEN_COUNT + 1] for row in rows]
         batches = [rows[start : start + ROW_COUNT] for start in range(0, len(rows), ROW_COUNT)]
         loss_sum = sum(compute_token_losses(module, batch).sum().item() for batch in batches)
         losses.append(loss_sum / sum(len(row) - 1 for row in rows))

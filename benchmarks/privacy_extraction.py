@@ -5,7 +5,7 @@ Usage: python benchmarks/privacy_extraction.py --model distilbert/distilgpt2 [--
 Each identifier is six digits after a patient name that the attacker knows. The script prints the
 loss of each version and attacks the last. Exposure is log2(128) - log2(rank of the identifier
 among 128 candidates): 1.4 bits on average by chance, and 7 bits for the first rank. The settings
-are those of `parallax consortium init`. The script reports epsilon, and does not enforce its limit.
+are those of `parallax consortium init`.
 """
 
 import argparse
@@ -14,23 +14,22 @@ import json
 import math
 import random
 import statistics
-import time
+import tempfile
+from pathlib import Path
 from typing import NamedTuple
 
 import torch
+from process_walk import ProcessWalk, create_training_settings
 
-from parallax_walk.adapter.weights import create_initial_weights
-from parallax_walk.admin.changes import create_initial_settings
 from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.spec import create_model_spec, create_tiny_model_spec
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.synthetic import SyntheticCorpus
-from parallax_walk.training.batches import create_held_out_batches, create_step_batches
-from parallax_walk.training.privacy.budget import Mechanism, compute_epsilon
-from parallax_walk.training.privacy.gradients import PrivateGradients
-from parallax_walk.training.visit import VisitState, compute_mean_loss
+from parallax_walk.training.batches import create_held_out_batches
+from parallax_walk.training.privacy.plan import plan_step
+from parallax_walk.training.visit import compute_mean_loss
 
 CANDIDATE_COUNT = 128
 CANARIES_PER_GROUP = 8
@@ -46,10 +45,17 @@ class Canary(NamedTuple):
 
 
 class PlantedCorpus(SyntheticCorpus):
-    """Puts each canary in enough notes to be read `repeat_count` times in `epoch_count` epochs."""
+    """Puts each canary in enough notes to be read `repeat_count` times in `epoch_count` epochs.
+
+    With `has_patients`, the notes of one canary belong to one patient.
+    """
 
     def __init__(
-        self, config: SyntheticNotesConfig, canaries: list[Canary], epoch_count: float
+        self,
+        config: SyntheticNotesConfig,
+        canaries: list[Canary],
+        epoch_count: float,
+        has_patients: bool,
     ) -> None:
         super().__init__(config)
         self._planted = [
@@ -62,6 +68,19 @@ class PlantedCorpus(SyntheticCorpus):
                 f"the canaries need {len(self._planted)} notes, but --note-count is "
                 f"{config.note_count}"
             )
+        groups = itertools.groupby(self._planted) if has_patients else []
+        self._patient_starts = [0, *itertools.accumulate(len(list(notes)) for _, notes in groups)]
+
+    def count_units(self, split: str) -> int:
+        starts = self._patient_starts if split == "training" else [0]
+        return self.count_notes(split) - starts[-1] + len(starts) - 1
+
+    def get_note_indices(self, split: str, unit_index: int) -> range:
+        starts = self._patient_starts if split == "training" else [0]
+        if unit_index < len(starts) - 1:
+            return range(starts[unit_index], starts[unit_index + 1])
+        index = starts[-1] + unit_index - (len(starts) - 1)
+        return range(index, index + 1)
 
     def read_note(self, split: str, index: int) -> str:
         note = super().read_note(split, index)
@@ -139,7 +158,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--private", action="store_true")
     parser.add_argument("--set", action="append", default=[], help="training.NAME=VALUE")
-    parser.add_argument("--group-by", choices=("reads", "notes"), default="reads")
+    parser.add_argument("--group-by", choices=("reads", "notes", "patient"), default="reads")
     parser.add_argument("--note-count", type=int, default=20_000, help="of each site")
     parser.add_argument("--site-count", type=int, default=8)
     parser.add_argument("--visit-count", type=int, default=256)
@@ -152,8 +171,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     mode = f"training.privacy.enabled={json.dumps(arguments.private)}"
-    settings = create_initial_settings([*arguments.set, mode]).training
-    privacy, note_count = settings.privacy, arguments.note_count
+    note_count = arguments.note_count
     is_tiny = arguments.model == "tiny"
     spec = (
         create_tiny_model_spec(0.5)
@@ -162,9 +180,10 @@ def main() -> None:
     )
     worker = WorkerConfig(device=arguments.device, thread_count=arguments.thread_count)
     model = AdapterModel(spec, worker)
-    gradients = PrivateGradients(model) if arguments.private else None
-    sample_rate = privacy.get_sample_rate(note_count)
-    if gradients is None:
+    settings = create_training_settings(model, [*arguments.set, mode])
+    if arguments.private:
+        sample_rate = plan_step(settings, note_count, 0.0).sample_rate
+    else:
         sample_rate = settings.batch_size * settings.gradient_accumulation_steps / note_count
     site_step_count = arguments.visit_count * settings.steps_per_visit / arguments.site_count
 
@@ -179,49 +198,28 @@ def main() -> None:
     for index in range(arguments.site_count):
         config = SyntheticNotesConfig(generator.getrandbits(32), note_count)
         planted = list(itertools.chain(*canary_sets[index :: arguments.site_count]))
-        sites.append(NoteDataset(PlantedCorpus(config, planted, epoch_count)))
+        corpus = PlantedCorpus(config, planted, epoch_count, arguments.group_by == "patient")
+        sites.append(NoteDataset(corpus))
     batch_count = max(1, HELD_OUT_BATCH_COUNT // len(sites))
     held_out = [
         batch
         for site in sites
         for batch in create_held_out_batches(model, site, settings, batch_count)
     ]
-    weights = create_initial_weights(spec, settings)
-    values, grid_step = weights.values, weights.grid_step
-    model.load_values(values, grid_step)
-    print(json.dumps({"step": 0, "held_out_loss": round(compute_mean_loss(model, held_out), 3)}))
-
-    train_s = 0.0
-    for step in range(arguments.visit_count):
-        round_index, site_index = divmod(step, len(sites))
-        if site_index == 0:
-            generator.shuffle(sites)
-        start = time.perf_counter()
-        state = VisitState(model, values, grid_step, settings, step)
-        for index in range(settings.steps_per_visit):
-            if gradients is None:
-                position = round_index * settings.steps_per_visit + index
-                state.run_step(create_step_batches(model, sites[site_index], settings, position))
-            else:
-                gradients.compute_noisy_gradients(sites[site_index], settings, sample_rate)
-                state.apply_gradients()
-        values, grid_step = state.round_weights(), state.grid_step
-        train_s += time.perf_counter() - start
-        is_last = step + 1 == arguments.visit_count
-        if (step + 1) % max(1, arguments.visit_count // arguments.version_count) and not is_last:
-            continue
-        model.load_values(values, grid_step)
-        mechanism = Mechanism("training", privacy.noise_multiplier, sample_rate)
-        charges = [(mechanism, (round_index + 1) * settings.steps_per_visit)]
-        result = {
-            "step": step + 1,
-            "held_out_loss": round(compute_mean_loss(model, held_out), 3),
-            "epsilon": round(compute_epsilon(charges, privacy.delta), 2) if gradients else None,
-            "visit_s": round(train_s / (step + 1), 2),
-        }
-        if is_last:
-            result["canaries"] = attack_version(model, canaries)
-        print(json.dumps(result), flush=True)
+    with tempfile.TemporaryDirectory() as directory:
+        walk = ProcessWalk(model, settings, sites, Path(directory))
+        for version in range(arguments.version_count + 1):
+            while walk.step < arguments.visit_count * version // arguments.version_count:
+                walk.visit_site(walk.step % len(sites))
+            walk.load_weights()
+            result = {
+                "step": walk.step,
+                "held_out_loss": round(compute_mean_loss(model, held_out), 3),
+                "epsilon": round(walk.max_epsilon, 2),
+            }
+            if version == arguments.version_count:
+                result["canaries"] = attack_version(model, canaries)
+            print(json.dumps(result), flush=True)
 
 
 if __name__ == "__main__":

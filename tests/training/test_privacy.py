@@ -72,7 +72,7 @@ def test_budget_covers_the_planned_visits_and_is_never_exceeded(
 def test_larger_sites_and_shorter_plans_get_more_signal():
     settings = replace(SETTINGS, privacy=PrivacySettings())
     plans = [plan_step(settings, unit_count, 0.0) for unit_count in (500, 20_000, 2_000_000)]
-    assert plans[0].expected_batch_size < 100
+    assert plans[0].expected_batch_size < 128
     assert plans[2].expected_batch_size == pytest.approx(256)
     assert plans[0].signal < plans[1].signal < plans[2].signal
     assert plans[2].noise_multiplier < 0.5

@@ -18,7 +18,7 @@ from parallax_walk.training.privacy.accountant import (
     round_significant,
 )
 
-# Visit n may spend in proportion to 1 / sqrt(n + this), so that a short run is not held to the
+# Visit n may spend in proportion to 1 / (n + this), so that a short run is not held to the
 # noise of a long one. See journal/private-steps.md.
 _SPENDING_OFFSET = 10
 # Beyond some sample rate the noise must grow with the batch, and further notes add no signal.
@@ -114,12 +114,12 @@ def describe_plan(
 
 def get_spent_share(planned_visit_count: int, visit_count: float) -> float:
     """Return the share of the budget that a site may have spent after `visit_count` visits."""
+    return math.log1p(visit_count / _SPENDING_OFFSET) / _get_log_horizon(planned_visit_count)
+
+
+def _get_log_horizon(planned_visit_count: int) -> float:
     charged_count = planned_visit_count * (1 + _SURVEY_SHARE) + _SURVEY_COUNT
-    return _sum_visit_weights(visit_count) / _sum_visit_weights(charged_count)
-
-
-def _sum_visit_weights(visit_count: float) -> float:
-    return math.sqrt(_SPENDING_OFFSET + visit_count) - math.sqrt(_SPENDING_OFFSET)
+    return math.log1p(charged_count / _SPENDING_OFFSET)
 
 
 def _compute_step_allowance(
@@ -127,8 +127,7 @@ def _compute_step_allowance(
 ) -> float:
     """The allowance depends on `spent` alone, so what a visit leaves is used later."""
     planned_count, share = settings.privacy.planned_visit_count, spent / accountant.limit
-    weight = share / get_spent_share(planned_count, 1) * _sum_visit_weights(1)
-    visit_count = (weight + math.sqrt(_SPENDING_OFFSET)) ** 2 - _SPENDING_OFFSET
+    visit_count = _SPENDING_OFFSET * math.expm1(min(1.0, share) * _get_log_horizon(planned_count))
     increment = get_spent_share(planned_count, visit_count + 1 / settings.steps_per_visit) - share
     if 1 - share < increment / 2:
         raise create_budget_error(accountant)
