@@ -19,6 +19,8 @@ FULL_SIGNAL = 256
 # From this signal up a step grows with the square root. Below it a step is proportional to the
 # signal, so that its noise never outweighs what it learns.
 _WEAK_SIGNAL = 64
+# Above this signal, a step at the full learning rate overshoots.
+_STRONG_SIGNAL = 512
 # Without `training.decay_steps`, the rate is 1 / sqrt(1 + step / this) of the learning rate.
 _DECAY_STEP_COUNT = 40
 # The default sparsity changes at most this many weights, unless that exceeds _MAX_SPARSITY.
@@ -68,9 +70,9 @@ def get_schedule_factor(settings: TrainingSettings, parameter_count: int, step: 
 def get_rate_factor(
     settings: TrainingSettings, parameter_count: int, step: int, signal: float
 ) -> float:
-    """Return a site's factor on the rate. A strong signal overshoots while the rate is high."""
+    """Return a site's factor on the rate. A strong signal lowers it while the rate is high."""
     factor = get_schedule_factor(settings, parameter_count, step)
-    return max(factor / 2, min(factor, FULL_SIGNAL / signal))
+    return max(factor / 2, min(factor, _STRONG_SIGNAL / signal))
 
 
 def get_grid_step(settings: TrainingSettings, parameter_count: int, step: int) -> float:

@@ -29,7 +29,7 @@ from parallax_walk.training.trainer import VisitRequest, VisitResult
 _DEADLINE_UTILIZATION = 0.6
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
-_MAX_ENTRY_DEVIATIONS = 2.0
+_MAX_ENTRY_DEVIATIONS = 1.5
 
 
 class VisitPlan(NamedTuple):
@@ -167,7 +167,7 @@ class PrivateTrainer:
 def create_update(
     change: torch.Tensor, grid_step: float, block_indices: IntegerArray | None
 ) -> Update:
-    """Round `change` to the grid, and overwrite it. Its noise makes the rounding unbiased."""
+    """Round `change` to the grid, and overwrite it."""
     deltas = change.div_(grid_step).round_()
     magnitude = max(bound.abs().item() for bound in deltas.aminmax())
     if not magnitude < 2**31:
