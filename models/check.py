@@ -1,4 +1,4 @@
-"""Checks token_protocol.pml exhaustively with Spin, at the size given on the command line."""
+"""Checks a Promela model exhaustively with Spin, at the size given on the command line."""
 
 import argparse
 import json
@@ -8,19 +8,38 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-MODEL_FILE = Path(__file__).with_name("token_protocol.pml")
 
-
-class ModelSize(NamedTuple):
-    """The model's parameters, which its header describes."""
-
+class TokenProtocolSize(NamedTuple):
     committee_size: int = 3
     quorum_size: int = 2
-    rollback_count: int = 0
     handoff_count: int = 2
     ballot_count: int = 1
     term_count: int = 1
     has_reader: int = 0
+
+
+class RestoresSize(NamedTuple):
+    committee_size: int = 3
+    quorum_size: int = 2
+    ballot_count: int = 1
+    has_hidden_restores: int = 1
+    has_recovery: int = 0
+    is_first_start: int = 0
+
+
+class VersionsSize(NamedTuple):
+    step_count: int = 8
+    checkpoint_count: int = 2
+    order_count: int = 2
+
+
+ModelSize = TokenProtocolSize | RestoresSize | VersionsSize
+# The header of each model describes its parameters.
+MODEL_NAMES = {
+    TokenProtocolSize: "token_protocol",
+    RestoresSize: "restores",
+    VersionsSize: "versions",
+}
 
 
 class CheckResult(NamedTuple):
@@ -29,6 +48,10 @@ class CheckResult(NamedTuple):
     violation: str | None
     state_count: int
     search_s: float
+
+
+def read_model(size: ModelSize) -> str:
+    return Path(__file__).with_name(f"{MODEL_NAMES[type(size)]}.pml").read_text()
 
 
 def check_model(source: str, size: ModelSize, memory_limit_mb: int = 2048) -> CheckResult:
@@ -60,12 +83,18 @@ def check_model(source: str, size: ModelSize, memory_limit_mb: int = 2048) -> Ch
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in (ModelSize()._asdict() | {"memory_limit_mb": 2048}).items():
-        parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
+    parser.add_argument("--memory-limit-mb", type=int, default=2048)
+    subparsers = parser.add_subparsers(required=True)
+    for size_type, model_name in MODEL_NAMES.items():
+        subparser = subparsers.add_parser(model_name)
+        subparser.set_defaults(size_type=size_type)
+        for name, default in size_type()._asdict().items():
+            subparser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
     arguments = vars(parser.parse_args())
-    memory_limit_mb = arguments.pop("memory_limit_mb")
-    result = check_model(MODEL_FILE.read_text(), ModelSize(**arguments), memory_limit_mb)
-    print(json.dumps(arguments | result._asdict()))
+    memory_limit_mb, size_type = arguments.pop("memory_limit_mb"), arguments.pop("size_type")
+    size = size_type(**arguments)
+    result = check_model(read_model(size), size, memory_limit_mb)
+    print(json.dumps({"model": MODEL_NAMES[size_type]} | arguments | result._asdict()))
     raise SystemExit(result.violation is not None)
 
 

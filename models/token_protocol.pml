@@ -1,11 +1,11 @@
 /*
  * The safety of the token protocol: Multi-Paxos over a hash chain, with terms, regeneration,
- * restored acceptors and the quorum read. Each inline names the function of parallax_walk.protocol
- * that it models. docs/verification.md lists the abstractions and the checked sizes.
+ * the retention of weights and the quorum read. Each inline names the function of
+ * parallax_walk.protocol that it models. A site that may have lost a write is a new voter, so here
+ * it only falls silent; restores.pml checks how it returns.
  *
  * Parameters, set with -D:
  *   COMMITTEE_SIZE, QUORUM_SIZE
- *   ROLLBACK_COUNT  acceptors that may be restored, each any number of times
  *   HANDOFF_COUNT   records created by holders, on all branches together
  *   BALLOT_COUNT    regeneration attempts, at most 3, and at most 7 - HANDOFF_COUNT
  *   TERM_COUNT      terms in which records are voted on
@@ -50,13 +50,13 @@ byte anchor[SITE_COUNT];
 byte tail[SITE_COUNT];
 byte promised_ballot[SITE_COUNT];
 byte accepted_ballot[SITE_COUNT];
-/* What each site has sent, which a restore does not retract. */
+bool has_tail_weights[SITE_COUNT];
+/* What each site has sent. */
 int votes[SITE_COUNT];               /* bit set of (record, ballot) */
 byte promises[SITE_COUNT];           /* bit set of ballots */
 byte has_confirmed_read[SITE_COUNT];
 /* Fixed at the start. */
 byte voting_parity[SITE_COUNT];
-byte is_restorable[SITE_COUNT];
 
 #define open_term(site) child_term[anchor[site]]
 
@@ -73,12 +73,12 @@ byte confirmation_count;
 
 /* Zero between atomic steps. */
 byte acting_site, holder_record, will_close, will_publish, chosen_record, chosen_ballot;
-byte old_anchor, old_tail, old_promised_ballot, old_accepted_ballot;
+byte old_anchor, old_tail, old_promised_ballot, old_accepted_ballot, old_has_tail_weights;
 
 /* Scratch variables, each used within a single d_step. */
-hidden int i, j, swapped, vote_count, best_tail, best_ballot;
+hidden int i, j, swapped, vote_count, copy_count, best_tail, best_ballot;
 
-#define get_sort_key(s) (voting_parity[s] << 20 | is_restorable[s] << 19 | anchor[s] << 16 | \
+#define get_sort_key(s) (voting_parity[s] << 20 | has_tail_weights[s] << 19 | anchor[s] << 16 | \
     tail[s] << 12 | promised_ballot[s] << 10 | accepted_ballot[s] << 8 | promises[s] << 1 | \
     has_confirmed_read[s])
 
@@ -97,7 +97,7 @@ inline sort_sites() {
             swap_adjacent(anchor); swap_adjacent(tail); swap_adjacent(promised_ballot);
             swap_adjacent(accepted_ballot); swap_adjacent(votes); swap_adjacent(promises);
             swap_adjacent(has_confirmed_read); swap_adjacent(voting_parity);
-            swap_adjacent(is_restorable);
+            swap_adjacent(has_tail_weights);
             j--
         :: else -> break
         od
@@ -149,6 +149,7 @@ inline hand_off_token() {
     slot[record] > slot[anchor[site]] && is_member(site, child_term[record]))
 
 inline learn_commit(site, record) {
+    has_tail_weights[site] = has_tail_weights[site] && descends_from(tail[site], record);
     if
     :: child_term[record] != open_term(site) ->
         tail[site] = record;
@@ -184,6 +185,7 @@ inline accept_proposal(site, record, b) {
     :: b == accepted_ballot[site] && slot[record] <= slot[tail[site]]
     :: else ->
         tail[site] = record;
+        has_tail_weights[site] = true;
         promised_ballot[site] = b;
         accepted_ballot[site] = b
     fi;
@@ -303,11 +305,13 @@ inline finish_ballot(finished) {
     skip
 }
 
-inline restore_disk(site) {
-    anchor[site] = 0;
-    tail[site] = 0;
-    promised_ballot[site] = 0;
-    accepted_ballot[site] = 0
+/* P2: a quorum retains the weights of the newest commit, or of a record that descends from it. */
+inline check_weights() {
+    copy_count = 0;
+    for (i : 0 .. SITE_COUNT - 1) {
+        copy_count = copy_count + (has_tail_weights[i] && descends_from(tail[i], newest_commit))
+    };
+    assert(newest_commit == 0 || copy_count >= QUORUM_SIZE)
 }
 
 #define may_start_read(record) (!is_reading && exists(record) && is_committed(record) && \
@@ -345,8 +349,7 @@ inline confirm_read(site) {
 
 /*
  * Only a site's own next message shows that it has learned a commit, so it learns just before that
- * message, and the step is undone if there is none to send. A restorable site is emptied after
- * every step, and in the next one it can relearn and reaccept any state that it ever had.
+ * message, and the step is undone if there is none to send.
  */
 inline run_acceptor() {
     if
@@ -356,7 +359,8 @@ inline run_acceptor() {
         old_anchor = anchor[acting_site];
         old_tail = tail[acting_site];
         old_promised_ballot = promised_ballot[acting_site];
-        old_accepted_ballot = accepted_ballot[acting_site]
+        old_accepted_ballot = accepted_ballot[acting_site];
+        old_has_tail_weights = has_tail_weights[acting_site]
     };
     if
     FOR_EACH_RECORD(LEARN_OPTION)
@@ -366,22 +370,15 @@ inline run_acceptor() {
     :: if
        FOR_EACH_RECORD(ACCEPT_OPTIONS)
        fi;
-       d_step { accept_proposal(acting_site, chosen_record, chosen_ballot) };
-       if
-       :: is_restorable[acting_site] -> if REPLY_OPTIONS :: true fi
-       :: else
-       fi
+       d_step { accept_proposal(acting_site, chosen_record, chosen_ballot) }
     REPLY_OPTIONS
     :: d_step {
         anchor[acting_site] = old_anchor;
         tail[acting_site] = old_tail;
         promised_ballot[acting_site] = old_promised_ballot;
-        accepted_ballot[acting_site] = old_accepted_ballot
+        accepted_ballot[acting_site] = old_accepted_ballot;
+        has_tail_weights[acting_site] = old_has_tail_weights
        }
-    fi;
-    if
-    :: d_step { is_restorable[acting_site] -> restore_disk(acting_site) }
-    :: else
     fi
 }
 
@@ -397,31 +394,22 @@ proctype network() {
         READ_OPTION(0) FOR_EACH_RECORD(READ_OPTION)
         fi;
         d_step {
+            check_weights();
             sort_sites();
             acting_site = 0; chosen_record = 0; chosen_ballot = 0;
-            old_anchor = 0; old_tail = 0; old_promised_ballot = 0; old_accepted_ballot = 0
+            old_anchor = 0; old_tail = 0; old_promised_ballot = 0; old_accepted_ballot = 0;
+            old_has_tail_weights = 0
         }
        }
     od
 }
 
 init {
-    byte index, restorable_count;
+    byte index;
     atomic {
         lineage[0] = 1;
         for (index : 0 .. SITE_COUNT - 1) {
             voting_parity[index] = (TERM_COUNT > 1 && index < 2 -> index : PERMANENT)
-        };
-        /* Any ROLLBACK_COUNT members of each committee are restorable. */
-        if
-        :: ROLLBACK_COUNT > 0 && TERM_COUNT > 1 ->
-            is_restorable[0] = 1;
-            is_restorable[1] = 1;
-            restorable_count = 1
-        :: true
-        fi;
-        for (index : 1 .. ROLLBACK_COUNT - restorable_count) {
-            is_restorable[SITE_COUNT - index] = 1
         };
         hand_off_token();
         run network()

@@ -1,0 +1,320 @@
+/*
+ * Restores, resumption and recovery: which record follows the newest certificate.
+ *
+ * token_protocol.pml checks chains and terms among voters that never forget. This model decides
+ * one slot, and lets every acceptor reboot and be restored any number of times. A record is named
+ * after the ballot that created it, so record 0 is the holder's update. Comments name the
+ * functions of parallax_walk.protocol that are modeled.
+ *
+ * Parameters, set with -D:
+ *   COMMITTEE_SIZE, QUORUM_SIZE
+ *   BALLOT_COUNT         ballots after the holder's, at most 3: regenerations or resumptions
+ *   HAS_HIDDEN_RESTORES  1 adds block-level restores with a reboot, which look like a power loss
+ *   HAS_RECOVERY         1 makes the last ballot a `parallax recover`, whose fence is its promise
+ *   IS_FIRST_START       1 makes the certificate genesis, which names no holder
+ *
+ * The members are the acceptors, the holder and its receiver. The receiver was added by a manifest
+ * that the holder has, and that a restored candidate may lack.
+ */
+
+#define WITNESS_COUNT (COMMITTEE_SIZE - QUORUM_SIZE + 1)
+#define ACCEPTORS ((1 << COMMITTEE_SIZE) - 1)
+#define HOLDER (1 << COMMITTEE_SIZE)
+#define RECEIVER (2 << COMMITTEE_SIZE)
+#define NO_RECORD 5
+
+#define bit(index) (1 << (index))
+#define has_bit(bits, index) (((bits) >> (index)) & 1)
+#define includes(bits, subset) (((bits) & (subset)) == (subset))
+#define count_bits(bits) (has_bit(bits, 0) + has_bit(bits, 1) + has_bit(bits, 2) + \
+    has_bit(bits, 3) + has_bit(bits, 4) + has_bit(bits, 5) + has_bit(bits, 6) + \
+    has_bit(bits, 7) + has_bit(bits, 8))
+
+/* Acceptors. Ballots and records are stored plus one, so that 0 means none. */
+mtype = { CONTINUOUS, REBOOTED, RESTORED };
+mtype continuity[COMMITTEE_SIZE] = CONTINUOUS;
+byte accepted[COMMITTEE_SIZE];
+byte promised[COMMITTEE_SIZE];
+/* Bit sets of ballots: those that name the running process, and the messages that it has sent. */
+byte mandates[COMMITTEE_SIZE];
+byte votes[COMMITTEE_SIZE];
+byte promises[COMMITTEE_SIZE];
+bool is_surveyed[COMMITTEE_SIZE];
+/* No site knows this: whether a restore took a vote or a promise from the acceptor. */
+bool has_forgotten[COMMITTEE_SIZE];
+
+/* Ballots, with 0 for the holder's. */
+byte proposed[4];
+bool is_started[4];
+bool is_resumption[4];
+byte best_ballot[4];
+byte missing_promise_count[4];
+
+/* The open survey, for ballot `survey`. Its counts are of the acceptors that have reported. */
+byte survey;
+byte asked_count, report_count, participant_count, witness_count, remembering_count;
+bool has_unfenced_voter;
+
+byte chosen;
+/* The record that `recover` adopted when it reported no loss, or NO_RECORD. */
+byte recovered;
+/* The holder has stored its proposal and the receiver its save, and neither is ever restored. */
+bool is_saved;
+bool has_hidden_loss;
+/* A resumption went on although a quorum knew that it was restored. */
+bool has_trusted_members;
+
+/* Zero between atomic steps. */
+byte site, number, kept;
+short answering;
+bool knows_new_manifest;
+
+hidden int i, j, swapped, voter_count, forgetful_count;
+
+#define is_recovery(b) (HAS_RECOVERY && b == BALLOT_COUNT)
+
+#define get_sort_key(s) (is_surveyed[s] << 24 | continuity[s] << 22 | accepted[s] << 19 | \
+    promised[s] << 16 | mandates[s] << 12 | votes[s] << 8 | promises[s] << 4 | has_forgotten[s])
+#define swap_adjacent(array) swapped = array[j]; array[j] = array[j - 1]; array[j - 1] = swapped
+
+/* Symmetry reduction. Nothing refers to an acceptor by its index, so they can be kept sorted. */
+inline sort_sites() {
+    for (i : 1 .. COMMITTEE_SIZE - 1) {
+        j = i;
+        do
+        :: j > 0 && get_sort_key(j) < get_sort_key(j - 1) ->
+            swap_adjacent(continuity); swap_adjacent(accepted); swap_adjacent(promised);
+            swap_adjacent(mandates); swap_adjacent(votes); swap_adjacent(promises);
+            swap_adjacent(is_surveyed); swap_adjacent(has_forgotten);
+            j--
+        :: else -> break
+        od
+    };
+    skip
+}
+
+/*
+ * Two records are chosen, or `recover` drops one and reports no loss, only if all of these hold:
+ * 1. A quorum of acceptors lost a vote or a promise in a restore. At the first start, one is enough.
+ * 2. A restore looked like a power loss, or every member was asked and had no trace.
+ * 3. The holder or the receiver has lost its copy too.
+ */
+inline check_conflict() {
+    forgetful_count = 0;
+    for (i : 0 .. COMMITTEE_SIZE - 1) {
+        forgetful_count = forgetful_count + has_forgotten[i]
+    };
+    assert(forgetful_count >= (IS_FIRST_START -> 1 : QUORUM_SIZE));
+    assert(has_hidden_loss || has_trusted_members);
+    assert(!is_saved)
+}
+
+inline check_recovery() {
+    if
+    :: chosen && recovered && recovered != chosen -> check_conflict()
+    :: else
+    fi
+}
+
+/* Only the processes that a resumption names may vote in it, and in any other only old voters. */
+#define may_accept(s, b) (proposed[b] && !is_recovery(b) && b + 1 >= promised[s] && \
+    (is_resumption[b] -> has_bit(mandates[s], b) : continuity[s] == CONTINUOUS))
+
+/* acceptor.accept_proposal and handoff.Tally */
+inline accept_proposal(s, b) {
+    accepted[s] = b + 1;
+    promised[s] = b + 1;
+    votes[s] = votes[s] | bit(b);
+    voter_count = 0;
+    for (i : 0 .. COMMITTEE_SIZE - 1) {
+        voter_count = voter_count + has_bit(votes[i], b)
+    };
+    if
+    :: voter_count >= QUORUM_SIZE ->
+        if
+        :: chosen && chosen != proposed[b] -> check_conflict()
+        :: else -> chosen = proposed[b]
+        fi;
+        check_recovery()
+    :: else
+    fi
+}
+
+/* rejoin.renew_identity: the process is a new voter, which no committee or ballot names. */
+inline reboot_site(s) {
+    continuity[s] = (continuity[s] == RESTORED -> RESTORED : REBOOTED);
+    mandates[s] = 0
+}
+
+/* The backup holds no vote, or the vote in ballot `kept` minus one. */
+inline restore_site(s, is_detected) {
+    has_forgotten[s] = has_forgotten[s] || accepted[s] != kept || promised[s] != kept;
+    has_hidden_loss = has_hidden_loss || has_forgotten[s] && !is_detected;
+    accepted[s] = kept;
+    promised[s] = kept;
+    reboot_site(s);
+    continuity[s] = (is_detected -> RESTORED : REBOOTED)
+}
+
+#define raise_best_ballot(s, b) \
+    best_ballot[b] = (accepted[s] > best_ballot[b] -> accepted[s] : best_ballot[b])
+
+#define may_promise(s, b) (missing_promise_count[b] && !has_bit(promises[s], b) && \
+    b + 1 > promised[s] && \
+    (is_resumption[b] -> has_bit(mandates[s], b) : continuity[s] == CONTINUOUS))
+
+/* acceptor.promise_ballot */
+inline promise_ballot(s, b) {
+    promised[s] = b + 1;
+    promises[s] = promises[s] | bit(b);
+    missing_promise_count[b]--;
+    raise_best_ballot(s, b)
+}
+
+/* A candidate is an acceptor that promises first, and `mandates` marks its process. */
+inline start_regeneration(s, b) {
+    is_started[b] = true;
+    missing_promise_count[b] = QUORUM_SIZE;
+    mandates[s] = mandates[s] | bit(b);
+    promise_ballot(s, b)
+}
+
+/* candidate.select_chain */
+inline propose_record(b) {
+    proposed[b] = (best_ballot[b] -> proposed[best_ballot[b] - 1] : b + 1);
+    if
+    :: is_recovery(b) ->
+        recovered = (best_ballot[b] -> proposed[b] : NO_RECORD);
+        check_recovery()
+    :: else
+    fi;
+    best_ballot[b] = 0;
+    for (i : 0 .. COMMITTEE_SIZE - 1) {
+        promises[i] = promises[i] & ~bit(b)
+    };
+    skip
+}
+
+/* An acceptor that cannot write reports, but takes no part in the ballot. */
+inline add_report(s, is_writable) {
+    report_count++;
+    participant_count = participant_count + is_writable;
+    mandates[s] = mandates[s] | is_writable << survey;
+    witness_count = witness_count + (continuity[s] == CONTINUOUS && is_writable);
+    remembering_count = remembering_count + (continuity[s] != RESTORED && is_writable);
+    has_unfenced_voter = has_unfenced_voter || !is_writable;
+    raise_best_ballot(s, survey);
+    /* `recover` surveys once the reachable sites have stored its fence. */
+    promised[s] = (is_recovery(survey) && is_writable -> survey + 1 : promised[s])
+}
+
+/* resumption.judge_reports. `answering` is the subset of the holder and the receiver that did. */
+#define has_holder_trace (is_saved && (answering & HOLDER))
+#define get_other_members (knows_new_manifest || has_holder_trace -> HOLDER | RECEIVER : HOLDER)
+#define get_receivers (has_holder_trace -> RECEIVER : HOLDER)
+#define has_witnesses (witness_count >= WITNESS_COUNT && \
+    (is_recovery(survey) || participant_count == QUORUM_SIZE))
+#define is_first_start (IS_FIRST_START && remembering_count >= QUORUM_SIZE)
+#define is_blackout (remembering_count == COMMITTEE_SIZE && includes(answering, get_receivers))
+#define has_all_members (report_count == COMMITTEE_SIZE && includes(answering, get_other_members))
+#define may_resume (has_witnesses || is_first_start || \
+    !has_unfenced_voter && (is_blackout || has_all_members))
+
+/* resumption.create_mandate. A recovery needs no quorum, because nobody votes in it. */
+#define has_mandate (may_resume && (is_recovery(survey) || participant_count >= QUORUM_SIZE) && \
+    2 * (report_count + count_bits(answering & get_other_members)) > \
+    COMMITTEE_SIZE + count_bits(get_other_members))
+
+/* Of the two other sites, only the receiver has the weights of the holder's update. */
+inline start_resumption() {
+    is_started[survey] = true;
+    is_resumption[survey] = true;
+    missing_promise_count[survey] = (is_recovery(survey) -> 0 : participant_count);
+    if
+    :: is_saved && (answering & RECEIVER) && !best_ballot[survey] -> best_ballot[survey] = 1
+    :: else
+    fi;
+    has_trusted_members = has_trusted_members ||
+        has_all_members && remembering_count < WITNESS_COUNT;
+    for (i : 0 .. COMMITTEE_SIZE - 1) {
+        is_surveyed[i] = false
+    };
+    survey = 0; asked_count = 0; report_count = 0; participant_count = 0; witness_count = 0;
+    remembering_count = 0; has_unfenced_voter = false
+}
+
+/*
+ * A reboot or a restore enables nothing before the site's next report, so it happens just before
+ * one. A survey that yields no mandate changes no site, and ends the search of its branch.
+ * The sort order keeps an acceptor that has not been asked at index 0.
+ */
+inline survey_acceptor() {
+    is_surveyed[0] = true;
+    asked_count++;
+    if
+    :: true
+    :: if
+       :: true
+       :: d_step { reboot_site(0) }
+       :: select(kept : 0 .. BALLOT_COUNT + 1);
+          kept = (kept && has_bit(votes[0], kept - 1) -> kept : 0);
+          if
+          :: d_step { restore_site(0, true) }
+          :: d_step { HAS_HIDDEN_RESTORES -> restore_site(0, false) }
+          fi
+       fi;
+       if
+       :: d_step { promised[0] <= survey -> add_report(0, true) }
+       :: d_step { promised[0] <= survey -> add_report(0, false) }
+       :: else
+       fi
+    fi
+}
+
+inline finish_survey() {
+    select(answering : 0 .. 3);
+    answering = answering << COMMITTEE_SIZE;
+    select(knows_new_manifest : 0 .. 1);
+    if
+    :: d_step { has_mandate -> start_resumption() }
+    :: else
+    fi
+}
+
+inline run_ballot() {
+    select(number : 0 .. BALLOT_COUNT);
+    select(site : 0 .. COMMITTEE_SIZE - 1);
+    if
+    :: d_step { may_accept(site, number) -> accept_proposal(site, number) }
+    :: d_step { may_promise(site, number) -> promise_ballot(site, number) }
+    :: d_step {
+        !is_started[number] && !is_recovery(number) && continuity[site] == CONTINUOUS &&
+        promised[site] <= number -> start_regeneration(site, number)
+       }
+    :: d_step {
+        is_started[number] && !proposed[number] && !missing_promise_count[number] &&
+        (is_resumption[number] || has_bit(mandates[site], number)) -> propose_record(number)
+       }
+    :: !is_started[number] && site == 0 -> survey = number
+    :: true
+    fi
+}
+
+active proctype network() {
+    d_step { is_started[0] = true; proposed[0] = !IS_FIRST_START };
+    do
+    :: atomic {
+        if
+        :: survey && asked_count < COMMITTEE_SIZE -> survey_acceptor()
+        :: survey && asked_count == COMMITTEE_SIZE -> finish_survey()
+        :: !survey -> run_ballot()
+        :: !survey && chosen == 1 && !is_resumption[1] && !is_resumption[2] && !is_resumption[3] ->
+            is_saved = true
+        fi;
+        d_step {
+            sort_sites();
+            site = 0; number = 0; kept = 0; answering = 0; knows_new_manifest = false
+        }
+       }
+    od
+}
