@@ -62,3 +62,4 @@ def _run_steps(model: AdapterModel, settings: TrainingSettings) -> None:
     if not RowClipper(model).compute_clipped_sum(batches).any():
         raise ConfigurationError(f"a private step of {model.spec.name} has no finite gradient")
     state.create_update()
+    model.load_values(weights.values, weights.grid_step)

@@ -89,8 +89,8 @@ class Scheduler:
         candidates = self._waiting.get(client_id)
         if not candidates or len(own_batches) >= _MAX_BATCHES_PER_CLIENT:
             return None
-        is_filling = own_batches or any(len(_list_clients(item)) > 1 for item in self._batches)
-        if is_filling and time.monotonic() - candidates[0].arrival_time < _MAX_BATCHING_DELAY_S:
+        waited_s = time.monotonic() - candidates[0].arrival_time
+        if waited_s < _MAX_BATCHING_DELAY_S and (own_batches or self._expects_shared_batch()):
             return None
         free_tokens = MAX_CACHE_TOKENS - sum(map(_count_cache_tokens, self._batches))
         # A client never holds more than remains free, which leaves room for a new client.
@@ -108,6 +108,13 @@ class Scheduler:
         selected = self._select_completions(candidates, token_limit)
         self._remove_waiting(set(selected))
         return GenerationBatch(self._model, selected)
+
+    def _expects_shared_batch(self) -> bool:
+        """Return whether batches are running while several clients send short queries."""
+        is_shared = any(len(_list_clients(batch)) > 1 for batch in self._batches)
+        return is_shared or (
+            bool(self._batches) and sum(map(self._is_light_client, self._waiting)) > 1
+        )
 
     def _is_light_client(self, client_id: int) -> bool:
         waiting = self._waiting.get(client_id, [])

@@ -8,8 +8,9 @@ import torch
 
 from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 
-# Parameters times tokens that one CPU thread computes in a few tenths of a second.
-_STEP_WORK_PER_THREAD = 10**10
+# Parameters times tokens that one CPU thread computes in about half a second. Shorter steps
+# cost throughput: see journal/inference-fairness.md.
+_STEP_WORK_PER_THREAD = 2 * 10**10
 _MIN_STEP_TOKENS, _MAX_STEP_TOKENS = 64, 1024
 # Relative differences of the logits that rounding explains.
 _FLOAT32_TOLERANCE, _BFLOAT16_TOLERANCE = 1e-3, 0.05

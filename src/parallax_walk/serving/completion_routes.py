@@ -1,5 +1,6 @@
 """The OpenAI-compatible endpoints."""
 
+import asyncio
 import time
 import uuid
 from typing import Any
@@ -142,10 +143,14 @@ async def collect_answer(answer: RunningAnswer, formatter: AnswerFormatter) -> w
     chunks_by_choice: dict[int, list[GenerationChunk]] = {}
     async for index, chunk in answer.iterate_chunks():
         chunks_by_choice.setdefault(index, []).append(chunk)
-    choices = [
-        formatter.format_choice(index, chunks) for index, chunks in sorted(chunks_by_choice.items())
-    ]
-    response = build_json_response(formatter.format_body(choices, includes_usage=True))
+
+    def build_response() -> web.Response:
+        choices = [formatter.format_choice(*item) for item in sorted(chunks_by_choice.items())]
+        return build_json_response(formatter.format_body(choices, includes_usage=True))
+
+    # The logprobs of long prompts take up to seconds to format, which would delay the walk.
+    has_logprobs = chunks_by_choice[0][0].logprobs is not None
+    response = await asyncio.to_thread(build_response) if has_logprobs else build_response()
     response.headers[STEP_HEADER] = str(answer.version.step)
     return response
 
@@ -164,7 +169,10 @@ async def stream_answer(
 
     try:
         async for index, chunk in answer.iterate_chunks():
-            choice = formatter.format_choice(index, [chunk])
+            if len(chunk.logprobs or ()) > 1:
+                choice = await asyncio.to_thread(formatter.format_choice, index, [chunk])
+            else:
+                choice = formatter.format_choice(index, [chunk])
             await send_event(formatter.format_body([choice], includes_usage=False))
         if includes_usage:
             await send_event(formatter.format_body([], includes_usage=True))
