@@ -4,8 +4,10 @@
 
 CORPORA comes from benchmarks/corpora.py. `--shape llama-8b` replaces the model by random weights
 of that shape, and keeps its tokenizer. Useful tokens are those with a loss: padding, and a step
-that overflows, count as time only. Both peers get their fastest micro-batch size, and their
-tokenizing is not timed. `private` is timed after `prepare_step`, as a worker runs it, and
+that overflows, count as time only. Each peer gets its fastest micro-batch size, and its
+tokenizing is not timed. `peft` and `opacus_sorted` group rows by length, and `opacus` takes them in
+the order of its data loader.
+`private` is timed after `prepare_step`, as a worker runs it, and
 `private_unprepared` includes that call.
 """
 
@@ -101,9 +103,10 @@ def group_rows(rows, max_token_count):
     ]
 
 
-def run_peer_step(model, rows, max_token_count, is_private):
-    """Return the tokens a second of one AdamW step. Rows are sorted by length for both peers."""
-    batches = group_rows(sorted(rows, key=len), max_token_count)
+def run_peer_step(model, rows, max_token_count, name):
+    """Return the tokens a second of one AdamW step."""
+    is_private = name != "peft"
+    batches = group_rows(rows if name == "opacus" else sorted(rows, key=len), max_token_count)
     batches = [batch.to(model.device) for batch in batches]
     module, optimizer = model.peft_model, torch.optim.AdamW(model.factors, lr=1e-6)
     if is_private:
@@ -163,23 +166,23 @@ def compare_steps(model, texts, arguments):
         sample = enumerate(generator.sample(texts, count))
         return [encode_note(model.tokenizer, text, length, index).tokens for index, text in sample]
 
-    peers, rows = {}, sample_rows(arguments.batch_size // (4 if model.device.type == "cpu" else 1))
+    peers, rows = {}, []
+    while sum(map(len, rows)) < 2 * PEER_TOKEN_COUNTS[model.device.type][-1]:
+        rows += sample_rows(1)
     for name in arguments.peers:
         sizes = PEER_TOKEN_COUNTS[model.device.type]
-        run_peer_step(model, rows, sizes[0], name == "opacus")
-        peers[name] = max(
-            sizes, key=lambda size: run_peer_step(model, rows, size, name == "opacus")
-        )
+        run_peer_step(model, rows, sizes[0], name)
+        peers[name] = max(sizes, key=lambda size: run_peer_step(model, rows, size, name))
     run_private_step(model, steps, plan, block_indices)
     rates, private_runs = {name: [] for name in peers}, []
     for _ in range(arguments.repeat_count):
         rows = sample_rows(arguments.batch_size)
         for name, size in peers.items():
-            rates[name].append(round(run_peer_step(model, rows, size, name == "opacus")))
+            rates[name].append(round(run_peer_step(model, rows, size, name)))
             gc.collect()
         private_runs.append(run_private_step(model, steps, plan, block_indices))
     # The time is the same for every sample, so many more samples give the expected useful tokens.
-    token_counts = []
+    token_counts, steps._sampler._wait_until = [], lambda _: None
     for _ in range(arguments.sample_count):
         batches = steps._sample_batches(plan)
         token_counts.append(sum(batch.token_count for batch in batches))
@@ -205,7 +208,7 @@ def main():
     parser.add_argument("--batch-size", type=int, default=256)
     parser.add_argument("--sequence-length", type=int, default=256)
     parser.add_argument("--sparsity", type=int, default=1, help="update one block in this many")
-    parser.add_argument("--peers", nargs="*", default=["peft", "opacus"])
+    parser.add_argument("--peers", nargs="*", default=["peft", "opacus", "opacus_sorted"])
     parser.add_argument("--thread-count", type=int, default=1)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--sample-count", type=int, default=100)

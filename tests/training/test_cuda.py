@@ -81,14 +81,34 @@ def test_completions_match_the_cpu(trained_weights):
     assert actual == expected
 
 
+def occupy_memory(free_size):
+    size = torch.cuda.mem_get_info()[0] - free_size
+    return torch.empty(size, dtype=torch.uint8, device="cuda")
+
+
+def test_private_step_fits_the_free_memory():
+    model = AdapterModel(MODEL, CUDA_CONFIG.worker)
+    model.flat_weights.normal_(std=0.1)
+    clipper, batches = RowClipper(model), [create_batch(model, ["cough " * 50] * 64, 256, 0)]
+    torch.cuda.reset_peak_memory_stats()
+    start_size = torch.cuda.memory_allocated()
+    expected = clipper.compute_clipped_sum(batches)
+    unrestricted_size = torch.cuda.max_memory_allocated() - start_size
+    torch.cuda.empty_cache()
+    allocation = occupy_memory(unrestricted_size // 2)
+    torch.testing.assert_close(clipper.compute_clipped_sum(batches), expected, atol=1e-3, rtol=1e-3)
+    del allocation
+    torch.cuda.empty_cache()
+
+
 def test_trainer_recovers_from_exhausted_gpu_memory():
-    large_settings = replace(SETTINGS, batch_size=2048, sequence_length=256)
+    # The tokens of one step alone exceed the free memory.
+    large_settings = replace(SETTINGS, batch_size=16384, sequence_length=256)
 
     async def run_visits():
         async with start_trainer(CUDA_CONFIG) as trainer:
             await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
-            free_size, _ = torch.cuda.mem_get_info()
-            allocation = torch.empty(free_size - (256 << 20), dtype=torch.uint8, device="cuda")
+            allocation = occupy_memory(16 << 20)
             with pytest.raises(WorkerError, match=r"(?i)out ?of ?memory"):
                 await trainer.train(INITIAL_WEIGHTS, large_settings, 0, 0, TIMEOUT_S)
             del allocation
