@@ -39,7 +39,7 @@ from parallax_walk.training.privacy.step import PrivateSteps
 
 UNIT_COUNT = 20_000
 NOISE_MULTIPLIER = 0.8
-RENYI_ORDER = 5.0
+RENYI_ORDER = 4
 LLAMA_SHAPES = {
     "llama-1b": {"hidden_size": 2048, "intermediate_size": 8192, "num_hidden_layers": 16},
     "llama-8b": {"hidden_size": 4096, "intermediate_size": 14336, "num_hidden_layers": 32},

@@ -12,6 +12,7 @@ from opacus.accountants.analysis import rdp
 from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, StorageError
 from parallax_walk.notes.corpus import Corpus
 from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.notes.note import get_note_text
 from parallax_walk.training.batches import create_batch
 from parallax_walk.training.privacy import sampling, step
 from parallax_walk.training.privacy.clipping import RowClipper
@@ -67,7 +68,7 @@ class ListCorpus(Corpus):
         self.read_indices.append(index)
         if self.notes[index] is None:
             raise StorageError("the note is corrupt")
-        self.clock.time += 5e-5 + 1e-8 * len(self.notes[index])
+        self.clock.time += 5e-5 + 1e-8 * len(get_note_text(self.notes[index]))
         return self.notes[index]
 
 
@@ -234,7 +235,7 @@ def test_one_unit_raises_the_overflow_probability_by_at_most_the_ratio():
 
 
 @pytest.mark.parametrize(
-    ("rate", "noise", "order"), [(0.01, 0.8, 5.5), (1e-4, 0.5, 4), (0.2, 4, 5), (0.05, 6, 24)]
+    ("rate", "noise", "order"), [(0.01, 0.8, 6), (1e-4, 0.5, 4), (0.2, 4, 5), (0.05, 6, 24)]
 )
 def test_overflow_adds_no_renyi_divergence(rate, noise, order):
     """Integrate the densities of a step whose overflow is public, with and without a unit."""

@@ -47,6 +47,10 @@ class PretrainedTokenizer:
             for token in self._tokenizer.added_tokens_decoder.values()
             if token.special
         }
+        # Matches the first character of each special token.
+        alternatives = "|".join(map(re.escape, sorted(self._special_texts))) or "(?!)"
+        self._special_pattern = re.compile(f"(?=({alternatives})).", re.DOTALL)
+        self.has_chat_template = bool(self._tokenizer.chat_template)
         self._token_bytes: dict[int, bytes] = {}
 
     def find_max_text_token(self) -> int:
@@ -60,20 +64,22 @@ class PretrainedTokenizer:
             text, add_special_tokens=False, split_special_tokens=True, verbose=False
         )
 
-    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
+    def encode_chat(self, messages: Sequence[ChatMessage], is_prompt: bool = True) -> list[int]:
         text = join_messages(messages)
-        if not self._tokenizer.chat_template:
+        if not self.has_chat_template:
             return self.start_tokens + self.encode_text(text)
-        for special_text in self._special_texts:
-            if special_text in text:
-                raise ConfigurationError(f"messages contain the special token {special_text}")
+        if match := self._special_pattern.search(text):
+            raise ConfigurationError(f"messages contain the special token {match[1]}")
         try:
             prompt = self._tokenizer.apply_chat_template(
-                msgspec.to_builtins(messages), add_generation_prompt=True, tokenize=False
+                msgspec.to_builtins(messages), add_generation_prompt=is_prompt, tokenize=False
             )
         except jinja2.TemplateError as error:
             raise ConfigurationError(f"the chat template rejects the messages: {error}") from None
         return self._tokenizer.encode(prompt, add_special_tokens=False, verbose=False)
+
+    def escape_special_tokens(self, text: str) -> str:
+        return self._special_pattern.sub(r"\g<0> ", text) if self.has_chat_template else text
 
     def decode_tokens(self, tokens: Sequence[int]) -> str:
         return self._tokenizer.decode(

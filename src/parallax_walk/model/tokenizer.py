@@ -12,11 +12,16 @@ class Tokenizer(Hashable, Protocol):
     start_tokens: list[int]
     end_tokens: list[int]
     stop_tokens: frozenset[int]
+    has_chat_template: bool
 
     def encode_text(self, text: str) -> list[int]:
         """Return the tokens of `text`, in which nothing is interpreted as a special token."""
 
-    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]: ...
+    def encode_chat(self, messages: Sequence[ChatMessage], is_prompt: bool = True) -> list[int]:
+        """If `is_prompt`, the tokens end with the start of the assistant's next message."""
+
+    def escape_special_tokens(self, text: str) -> str:
+        """Return `text` in a form that `encode_chat` accepts as a message's content."""
 
     def decode_tokens(self, tokens: Sequence[int]) -> str: ...
 
@@ -48,6 +53,7 @@ class ByteTokenizer:
     """One token per UTF-8 byte, and two more for the start and the end of a note."""
 
     VOCABULARY_SIZE = 258
+    has_chat_template = False
 
     def __init__(self) -> None:
         self.start_tokens = [256]
@@ -57,8 +63,11 @@ class ByteTokenizer:
     def encode_text(self, text: str) -> list[int]:
         return list(text.encode(errors="replace"))
 
-    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
+    def encode_chat(self, messages: Sequence[ChatMessage], is_prompt: bool = True) -> list[int]:
         return self.start_tokens + self.encode_text(join_messages(messages))
+
+    def escape_special_tokens(self, text: str) -> str:
+        return text
 
     def decode_tokens(self, tokens: Sequence[int]) -> str:
         return bytes(token for token in tokens if token < 256).decode(errors="replace")

@@ -13,7 +13,8 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.note import Note, get_note_text
+from parallax_walk.notes.note import Note
+from parallax_walk.training.supervised import encode_example
 
 IGNORED_LABEL = -100
 # A long note is cut to this many characters per token of a sequence before it is tokenized.
@@ -104,10 +105,16 @@ def encode_note(
     position: int,
     characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
 ) -> Row:
-    """Tokenize at most `sequence_length` * `characters_per_token` characters of `note`."""
-    text = get_note_text(note)
-    tokens = select_window(tokenizer, text, sequence_length, position, characters_per_token)
-    return Row(tokens, tokens[1:])
+    """Tokenize at most `sequence_length` * `characters_per_token` characters of a text."""
+    if isinstance(note, str):
+        tokens = select_window(tokenizer, note, sequence_length, position, characters_per_token)
+        return Row(tokens, tokens[1:])
+    max_characters = sequence_length * characters_per_token
+    tokens, is_answer = encode_example(
+        tokenizer, note, sequence_length + 1, max_characters, _hash_position(position)
+    )
+    labels = [token if is_answer[i] else IGNORED_LABEL for i, token in enumerate(tokens)]
+    return Row(tokens, labels[1:])
 
 
 def select_window(
@@ -118,7 +125,7 @@ def select_window(
     characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
 ) -> list[int]:
     """Return up to `sequence_length` + 1 tokens. Over the epochs, every part of `text` is drawn."""
-    draw = int.from_bytes(blake3(str(position).encode()).digest(length=16))
+    draw = _hash_position(position)
     section_length = sequence_length * characters_per_token
     draw, start = _draw_tile(draw, len(text), section_length)
     tokens = tokenizer.encode_text(text[start : start + section_length])
@@ -128,6 +135,10 @@ def select_window(
         tokens = tokens + tokenizer.end_tokens
     _, start = _draw_tile(draw, len(tokens) - 1, sequence_length)
     return tokens[start : start + sequence_length + 1]
+
+
+def _hash_position(position: int) -> int:
+    return int.from_bytes(blake3(str(position).encode()).digest(length=16))
 
 
 def _draw_tile(draw: int, length: int, tile_length: int) -> tuple[int, int]:

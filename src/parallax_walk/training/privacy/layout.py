@@ -10,15 +10,13 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from opacus.accountants import RDPAccountant
-from opacus.accountants.analysis import rdp
-from scipy.optimize import brentq
-from scipy.special import logsumexp
+
+from parallax_walk.training.privacy.accountant import RenyiFilter, find_threshold
 
 # The spare rows of each width, in standard deviations: see journal/fixed-shapes.md.
 _MARGIN_DEVIATIONS = 2.5
-_MIN_OVERFLOW_RATIO = 1 + 1e-9
-_MAX_OVERFLOW_RATIO = 1000.0
+# The range of the overflow ratio less 1. At its lower end, no layout can overflow.
+_OVERFLOW_EXCESS_RANGE = (1e-12, 1000.0)
 
 
 class StepPlan(NamedTuple):
@@ -27,7 +25,7 @@ class StepPlan(NamedTuple):
     sample_rate: float
     noise_multiplier: float
     sequence_length: int
-    renyi_order: float
+    renyi_order: int
 
 
 class LengthHistogram(NamedTuple):
@@ -127,30 +125,23 @@ def compute_overflow_ratio(plan: StepPlan) -> float:
     """Return the largest ratio at which overflow reveals no more than the Gaussian mechanism."""
     rate = plan.sample_rate
     if rate == 1:
-        return _MIN_OVERFLOW_RATIO
-    lower_orders = [
-        order for order in RDPAccountant.DEFAULT_ALPHAS if 2 <= order < plan.renyi_order
-    ]
-    orders = np.array([*lower_orders, plan.renyi_order], float)
-    limits = (orders - 1) * rdp.compute_rdp(
-        q=rate, noise_multiplier=plan.noise_multiplier, steps=1, orders=orders.tolist()
-    )
+        return 1 + _OVERFLOW_EXCESS_RANGE[0]
+    orders = np.arange(2, plan.renyi_order + 1)
+    costs = [RenyiFilter(order, 0, 0).compute_cost(*plan[:2]) for order in orders.tolist()]
 
-    def compute_excess(ratio: float) -> float:
-        """Compare the log moments in both directions with `limits`.
+    def is_too_large(excess: float) -> bool:
+        """Compare the Renyi divergences of overflow, in both directions, with `costs`.
 
         In the worst case, overflow has probability 1 with the unit and 1 / ratio without it.
         """
-        log_likelihoods = np.log1p([[rate * (ratio - 1)], [-rate]])
-        weights = np.array([[1 / ratio], [1 - 1 / ratio]])
-        return max(
-            (logsumexp(exponents * log_likelihoods, axis=0, b=weights) - limits).max()
-            for exponents in (orders, 1 - orders)
-        )
+        for exponents in (orders, 1 - orders):
+            log_moments = np.logaddexp(
+                exponents * math.log1p(rate * excess),
+                exponents * math.log1p(-rate) + math.log(excess),
+            ) - math.log1p(excess)
+            if (log_moments / (orders - 1) > costs).any():
+                return True
+        return False
 
-    if compute_excess(_MAX_OVERFLOW_RATIO) <= 0:
-        return _MAX_OVERFLOW_RATIO
-    if compute_excess(_MIN_OVERFLOW_RATIO) >= 0:
-        return _MIN_OVERFLOW_RATIO
-    # The root is approximate, and a smaller ratio is the safe side.
-    return brentq(compute_excess, _MIN_OVERFLOW_RATIO, _MAX_OVERFLOW_RATIO) ** 0.999
+    # The threshold is an upper bound, and a smaller ratio is the safe side.
+    return 1 + 0.999 * find_threshold(is_too_large, *_OVERFLOW_EXCESS_RANGE)

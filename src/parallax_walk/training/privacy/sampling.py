@@ -14,6 +14,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.notes.note import PromptCompletion
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.layout import (
     Layout,
@@ -53,15 +54,15 @@ class UnitSampler:
         self._split = split
         self._sequence_length = sequence_length
         self._wait_until = wait_until
-        # Random letters have more tokens than prose, and miss the tokenizer's cache.
+        # Random letters miss the tokenizer's cache, and a prompt is tokenized twice.
         generator, durations = random.Random(), []
         for _ in range(3):
             length = sequence_length * _CHARACTERS_PER_TOKEN
             text = "".join(generator.choices(string.ascii_lowercase + "    ", k=length))
             start = time.monotonic()
-            tokens = tokenizer.encode_text(text)
+            encode_note(tokenizer, PromptCompletion(text, "a"), sequence_length, 0)
             durations.append(time.monotonic() - start)
-        self._padding_tokens = np.array(tokens, np.int64)
+        self._padding_tokens = np.array(tokenizer.encode_text(text), np.int64)
         self._unit_s = min(durations) + _UNIT_READ_S
         self._time_factor = 1
 
@@ -101,10 +102,7 @@ class UnitSampler:
         shares = np.rint(counts + noise_multiplier * noise) / expected_count
         deviation = noise_multiplier / expected_count
         if shares[0] > 0.5 + 6 * (deviation + expected_count**-0.5):
-            raise ConfigurationError(
-                "most training notes cannot be read, or are rejected by the model's chat "
-                "template; run `parallax doctor`"
-            )
+            raise ConfigurationError("most training notes cannot be read; run `parallax doctor`")
         return LengthHistogram(shares[1:], deviation, sample_rate)
 
     def read_rows(self, unit_indices: list[int]) -> list[Row]:
