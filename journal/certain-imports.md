@@ -32,6 +32,20 @@ each variant changes one thing and none of them had two valid readings.
 - Inserting a batch as one `VALUES` list through a temporary table gained nothing over `executemany`:
   2.65, 2.80 and 3.57 s against 2.46, 3.33 and 2.91 s for 200,000 notes, alternately on a busy machine.
 
+## Cost
+
+2,000,000 notes of 1,500 bytes into a new store, 0.2.0 and this design alternately, in seconds:
+
+| Source | 0.2.0 | Now |
+|---|---|---|
+| JSON Lines | 67.6, 61.3, 66.3 | 84.0, 83.7, 77.8 |
+| CSV | 75.8, 79.5, 71.6 | 98.0, 101.3, 93.4 |
+| Parquet | 57.2, 54.4, 56.9 | 68.9, 73.0, 71.1 |
+
+The medians are 25 to 29% slower. A row now has a second unique index, a keyed digest and the content
+checks, and a profile shows no single large item. Parsing in several processes would be the next step;
+it was not built, because a site imports its whole history once.
+
 ## What stays undetectable
 
 In a table with one column, a stray pair of quotes is valid CSV with no other column to contradict it.
