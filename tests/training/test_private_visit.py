@@ -79,7 +79,7 @@ def test_calibrated_defaults_lower_the_loss(trainer, sparsity):
 @pytest.mark.parametrize("steps_per_visit", [1, 3])
 def test_sparse_visit_changes_only_its_blocks_by_the_learning_rate(trainer, steps_per_visit):
     settings = with_privacy(replace(SETTINGS, steps_per_visit=steps_per_visit), sparsity=8)
-    update = run_visit(trainer, settings, step=600).update
+    update = run_visit(trainer, settings, step=1200).update
     assert len(update.block_indices) == round(count_blocks(MODEL.parameter_count) / 8)
     parent = change_grid(WEIGHTS.values, WEIGHTS.grid_step, update.grid_step)
     difference = apply_update(WEIGHTS, update).values - parent
@@ -124,7 +124,7 @@ def test_failed_charge_releases_no_update(trainer, tmp_path):
 
 
 def test_grid_changes_rarely_and_only_by_halving():
-    grids = [step_size.get_grid_step(SETTINGS, 10**5, int(1.1**power)) for power in range(146)]
+    grids = [step_size.get_grid_step(SETTINGS, 10**5, int(1.1**power)) for power in range(153)]
     distinct = sorted(set(grids), reverse=True)
     assert grids == sorted(grids, reverse=True)
     assert distinct == [distinct[0] / 2**index for index in range(8)]

@@ -22,12 +22,12 @@ _WEAK_SIGNAL = 64
 # Above this signal, a step at the full learning rate overshoots.
 _STRONG_SIGNAL = 512
 # Without `training.decay_steps`, the rate is 1 / sqrt(1 + step / this) of the learning rate.
-_DECAY_STEP_COUNT = 40
+_DECAY_STEP_COUNT = 80
 # The default sparsity changes at most this many weights, unless that exceeds _MAX_SPARSITY.
 _MAX_CHANGED_WEIGHT_COUNT = 600_000
 _MAX_SPARSITY = 16
 # A sparse step changes a weight by at most this multiple of the learning rate.
-_MAX_SPARSE_GAIN = 2.0
+_MAX_SPARSE_GAIN = 2.5
 
 
 class StepSize(NamedTuple):
