@@ -42,7 +42,8 @@ def create_consortium(directory, topics, arguments):
         options = ["--directory", name, "--listen", address, "--api-listen", api_address]
         run_command(directory, "site", "init", name, *options)
         notes_file = directory / f"{name}.jsonl"
-        notes_file.write_text("".join(json.dumps({"text": row["text"]}) + "\n" for row in rows))
+        notes = ({key: row[key] for key in row if key != "document"} for row in rows)
+        notes_file.write_text("".join(json.dumps(note) + "\n" for note in notes))
         run_command(directory, "data", "prepare", notes_file, "--output", f"{name}/notes")
         shutil.copy(directory / name / f"{name}.csr", directory / "requests")
         config = directory / name / "node.toml"
