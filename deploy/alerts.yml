@@ -58,7 +58,7 @@ groups:
         annotations:
           summary: "Writes to the state directory fail. Check the disk."
       - alert: ParallaxTrainerNotReady
-        expr: parallax_trainer_ready == 0
+        expr: parallax_trainer_ready == 0 and parallax_training_declined == 0
         for: 30m
         labels: {severity: warning}
         annotations:

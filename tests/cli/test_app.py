@@ -1,11 +1,13 @@
 """The entry point: global options and error messages."""
 
+import subprocess
 import sys
 from importlib import metadata
 
 import pytest
 
 from parallax_walk.cli.app import main
+from tests.admin.consortia import create_consortium
 
 
 @pytest.fixture
@@ -37,3 +39,14 @@ def test_node_takes_a_directory_and_names_the_missing_authority_files(run_main):
     exit_code, output = run_main("node", "site")
     assert exit_code == 1
     assert "site/site.crt; copy ca.crt, manifest.json and certificates/north.crt" in output
+
+
+def test_node_names_the_setting_of_a_path_that_it_cannot_use(tmp_path):
+    create_consortium(tmp_path, 4)
+    directory = tmp_path / "sites" / "s0"
+    (directory / "node.toml").write_text(
+        'site_id = "s0"\n[notes]\ndirectory = "notes"\nprivacy_budget_file = "ca.crt/budget"\n'
+    )
+    command = [sys.executable, "-c", "from parallax_walk.cli.app import main; main()"]
+    result = subprocess.run([*command, "node", directory], capture_output=True, text=True)
+    assert (result.returncode, "notes.privacy_budget_file" in result.stderr) == (1, True)

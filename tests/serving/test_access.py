@@ -9,10 +9,11 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.serving.client import Client
-from tests.serving.fakes import API_KEYS
+from tests.serving.fakes import API_KEYS, FakeBackend
 
 ANALYST = {"Authorization": "Bearer analyst-key"}
 OPERATOR = {"Authorization": "Bearer operator-key"}
@@ -85,7 +86,7 @@ def test_oversized_body_is_refused(start_server, is_chunked):
     assert (response.status, response.json()["error"]["code"]) == (413, "request_too_large")
 
 
-def test_tls_is_verified_against_the_ca_file(start_server, tmp_path):
+def write_certificate(directory):
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name.from_rfc4514_string("CN=test")
     now = datetime.datetime.now(datetime.UTC)
@@ -97,17 +98,47 @@ def test_tls_is_verified_against_the_ca_file(start_server, tmp_path):
         .sign(key, hashes.SHA256())
     )
     pem = serialization.Encoding.PEM
-    certificate_path, key_path = tmp_path / "api.crt", tmp_path / "api.key"
+    certificate_path, key_path = directory / "api.crt", directory / "api.key"
     certificate_path.write_bytes(certificate.public_bytes(pem))
     key_path.write_bytes(
         key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     )
+    return certificate_path, key_path
+
+
+def test_tls_is_verified_against_the_ca_file(start_server, tmp_path):
+    certificate_path, key_path = write_certificate(tmp_path)
     server = start_server(tls_certificate_file=str(certificate_path), tls_key_file=str(key_path))
     assert Client(server.url, ca_file=certificate_path).complete("a").step == 10
     with pytest.raises(ParallaxError, match="CERTIFICATE_VERIFY_FAILED"):
         Client(server.url).complete("a")
     with pytest.raises(ConfigurationError, match="tls_key_file"):
         start_server(tls_certificate_file=str(certificate_path))
+
+
+def test_replaced_tls_certificate_is_used_without_a_restart(start_server, tmp_path):
+    certificate_path, key_path = write_certificate(tmp_path)
+    server = start_server(tls_certificate_file=str(certificate_path), tls_key_file=str(key_path))
+    write_certificate(tmp_path)
+    assert Client(server.url, ca_file=certificate_path).complete("a").step == 10
+    key_path.write_text("half-written")
+    assert Client(server.url, ca_file=certificate_path).complete("a").step == 10
+
+
+def test_probes_answer_head_requests(start_server):
+    server = start_server()
+    assert [server.send_request("HEAD", path).status for path in ("/healthz", "/readyz")] == [
+        200
+    ] * 2
+
+
+@pytest.mark.parametrize("field", ["storage_error", "certificate_error"])
+def test_node_with_an_error_is_not_ready(start_server, field):
+    backend = FakeBackend()
+    status = replace(backend.get_status(), **{field: "/secret/path"})
+    backend.get_status = lambda: status
+    response = start_server(backend).send_request("GET", "/readyz")
+    assert (response.status, b"/secret" in response.data) == (503, False)
 
 
 def test_server_does_not_import_model_libraries():

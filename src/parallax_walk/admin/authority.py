@@ -17,7 +17,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from parallax_walk.admin import DEFAULT_VALIDITY_DAYS, certificates
-from parallax_walk.admin.files import write_file
 from parallax_walk.config.keys import (
     get_certificate_serial,
     get_public_key,
@@ -28,6 +27,7 @@ from parallax_walk.config.manifest import Manifest, Site
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.storage.files import write_file
 
 
 class Authority:

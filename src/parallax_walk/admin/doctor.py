@@ -25,10 +25,12 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
+from parallax_walk.node.certificate_monitor import RENEWAL_FIX, CertificateMonitor
+from parallax_walk.node.consent import Consent, load_enrolment
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
-from parallax_walk.serving.server import create_tls_context, parse_listen_address
+from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
@@ -41,7 +43,7 @@ MAX_CLOCK_SKEW_S = 30.0
 _MIN_FREE_BYTES = 2**30
 _MIN_FREE_ADAPTER_COUNT = 16
 
-_RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
+_NOTES_FIX = "run `parallax data prepare SOURCES --output` with the [notes] directory"
 _REKEY_FIX = "run `parallax site rekey`, and send the request to the authority"
 
 
@@ -69,8 +71,9 @@ def run_checks(config_file: Path) -> Iterator[Check]:
         return
     yield Check("configuration", "ok", f"site {config.site_id}")
     yield _run_check("api", "correct the [api] table", _check_api, config)
-    notes_fix = "run `parallax data prepare SOURCES --output` with the [notes] directory"
-    notes_check = _run_check("notes", notes_fix, _check_notes, config)
+    notes_check = Check("notes", "ok", "none needed: this site does not train")
+    if config.participation.trains:
+        notes_check = _run_check("notes", _NOTES_FIX, _check_notes, config)
     yield notes_check
     try:
         manifest = load_site_manifest(config)
@@ -86,12 +89,8 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield _run_check("model", model_fix, _check_model, config, manifest)
     device_fix = "correct worker.device, or install the GPU driver and a CUDA build of torch"
     yield _run_check("device", device_fix, _check_device, config)
-    privacy_fix = "make notes.privacy_budget_file writable by the node's user, or restore it"
-    privacy_check = _run_check("privacy", privacy_fix, _check_privacy, config, manifest)
-    yield privacy_check
-    is_blocked = manifest.training.privacy.enabled and privacy_check.status != "ok"
-    if notes_check.status != "failed" and not is_blocked:
-        yield _run_check("training", notes_fix, _check_training, config, manifest)
+    if config.participation.trains:
+        yield from _run_training_checks(config, manifest, notes_check.status != "failed")
     certificate_fix = "restore key_file with mode 600, and certificate_file from the authority"
     certificate_check = _run_check(
         "certificate", certificate_fix, _check_certificate, config, manifest, site
@@ -99,6 +98,18 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield certificate_check
     if certificate_check.status != "failed":
         yield from asyncio.run(_check_neighbors(config, manifest, site))
+
+
+def _run_training_checks(
+    config: NodeConfig, manifest: Manifest, has_notes: bool
+) -> Iterator[Check]:
+    privacy_fix = "make notes.privacy_budget_file writable by the node's user, or restore it"
+    privacy_check = _run_check("privacy", privacy_fix, _check_privacy, config, manifest)
+    yield privacy_check
+    is_blocked = manifest.training.privacy.enabled and privacy_check.status != "ok"
+    if has_notes and not is_blocked:
+        yield _run_check("training", _NOTES_FIX, _check_training, config, manifest)
+    yield _run_check("consent", "restore the file that is named", _check_consent, config, manifest)
 
 
 def load_site_manifest(config: NodeConfig) -> Manifest:
@@ -205,6 +216,13 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     return detail
 
 
+def _check_consent(config: NodeConfig, manifest: Manifest) -> Check | str:
+    consent = Consent(config, load_enrolment(config))
+    if objection := consent.get_privacy_objection(manifest):
+        return Check("consent", "warning", objection, "agree, or ask the authority to undo it")
+    return consent.get_idle_reason() or "node.toml allows training under this manifest"
+
+
 def _check_training(config: NodeConfig, manifest: Manifest) -> Check | str:
     contribution = predict_contribution(config, manifest)
     if contribution.is_limited_by_speed:
@@ -223,7 +241,7 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
     try:
         certificate.verify_directly_issued_by(load_certificate(config.ca_file))
     except (ValueError, InvalidSignature):
-        raise _CheckError(f"{config.ca_file} did not issue {serial}", _RENEWAL_FIX) from None
+        raise _CheckError(f"{config.ca_file} did not issue {serial}", RENEWAL_FIX) from None
     if get_common_name(certificate) != config.site_id:
         raise _CheckError(
             f"{config.certificate_file} belongs to {get_common_name(certificate)}",
@@ -241,14 +259,15 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
             f"{config.key_file} is not this site's newest key in manifest {manifest.serial}",
             "install the newest manifest.json, key and certificate together",
         )
-    now, expiry = datetime.now(UTC), certificate.not_valid_after_utc
+    now = datetime.now(UTC)
+    expiry, name, renewal_fix = CertificateMonitor(config).get_expiry()
     if now < certificate.not_valid_before_utc:
         raise _CheckError(f"certificate {serial} is not valid yet", "synchronize the system clock")
     if now > expiry:
-        raise _CheckError(f"certificate {serial} expired on {expiry:%Y-%m-%d}", _RENEWAL_FIX)
-    detail = f"serial {serial}, valid until {expiry:%Y-%m-%d}"
+        raise _CheckError(f"{name} expired on {expiry:%Y-%m-%d}", renewal_fix)
+    detail = f"serial {serial}; {name} is valid until {expiry:%Y-%m-%d}"
     if expiry - now < CERTIFICATE_WARNING_PERIOD:
-        return Check("certificate", "warning", detail, _RENEWAL_FIX)
+        return Check("certificate", "warning", detail, renewal_fix)
     return detail
 
 

@@ -7,12 +7,12 @@ from string import Template
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from parallax_walk.admin.certificates import create_signing_request, encode_private_key
-from parallax_walk.admin.files import write_file
 from parallax_walk.config.addresses import parse_address
 from parallax_walk.config.keys import load_private_key
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.manifest_validation import validate_site_id
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.storage.files import write_file
 from parallax_walk.storage.state_directory import ensure_store_id
 
 

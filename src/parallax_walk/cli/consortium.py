@@ -51,7 +51,7 @@ def check_topology(
 ) -> None:
     """Propose links for a site list, or validate given ones. Nothing is signed."""
     from parallax_walk.admin import inventory, topology
-    from parallax_walk.admin.files import write_file
+    from parallax_walk.storage.files import write_file
 
     sites = inventory.load_sites(site_file)
     links = inventory.load_or_propose_links(sites, site_file, link_file)

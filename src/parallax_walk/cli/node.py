@@ -8,7 +8,7 @@ from parallax_walk.errors import ConfigurationError
 
 def start_node(config_file: ConfigArgument) -> None:
     """Run this site's node. SIGTERM or Ctrl-C hands the token on and then stops it."""
-    from parallax_walk.config.loading import load_node_config
+    from parallax_walk.config.loading import find_path_setting, load_node_config
     from parallax_walk.node.main import run_node
 
     config = load_node_config(config_file)
@@ -18,4 +18,10 @@ def start_node(config_file: ConfigArgument) -> None:
             f"missing {', '.join(missing_files)}; copy ca.crt, manifest.json and "
             f"certificates/{config.site_id}.crt from the authority"
         )
-    run_node(config)
+    try:
+        run_node(config)
+    except OSError as error:
+        if setting := find_path_setting(config, str(error.filename)):
+            message = f"cannot use {setting} {error.filename}: {error.strerror}"
+            raise ConfigurationError(message) from None
+        raise

@@ -60,7 +60,7 @@ def recover_walk(
     Run it again after an interruption: it continues where it stopped.
     """
     from parallax_walk.admin import distribution, recovery
-    from parallax_walk.admin.files import write_file
+    from parallax_walk.storage.files import write_file
 
     authority = None if request_file else open_authority(authority_directory)
     with create_client(urls, api_key, ca_file) as client:

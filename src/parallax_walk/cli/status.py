@@ -32,6 +32,8 @@ def format_sites(site_ids: list[str]) -> str:
 
 def format_status(status: NodeStatus) -> str:
     trainer_state = "ready" if status.is_trainer_ready else "loading the model"
+    expiry = status.certificate_expiry
+    validity = f"valid until {expiry:%Y-%m-%d}" if expiry else ""
     neighbor_count = len(status.live_neighbors) + len(status.down_neighbors)
     rows = {
         "site": f"{status.site_id}, {'caught up' if status.is_caught_up else 'catching up'}",
@@ -47,10 +49,11 @@ def format_status(status: NodeStatus) -> str:
         "neighbors": f"{len(status.live_neighbors)} of {neighbor_count} connected",
         "neighbors down": format_sites(status.down_neighbors),
         "hint": "" if status.live_neighbors else ISOLATION_HINT,
-        "trainer": status.trainer_error or trainer_state,
+        "trainer": status.trainer_error or status.training_idle_reason or trainer_state,
         "last visit": status.contribution and status.contribution.describe_steps(),
         "privacy": status.contribution and status.contribution.describe_budget(),
         "storage": status.storage_error or "ok",
+        "certificate": status.certificate_error or validity,
         "manifest": f"serial {status.manifest_serial}",
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items() if value)

@@ -31,3 +31,19 @@ def parse_address(text: str) -> tuple[str, int]:
     except ValueError as error:
         raise ConfigurationError(f"address {text!r} has an invalid host: {error}") from None
     return host, port
+
+
+def check_proxy_url(url: str) -> None:
+    """The message does not quote `url`, which can hold a password."""
+    scheme, _, authority = url.removesuffix("/").partition("://")
+    credentials, _, address = authority.rpartition("@")
+    if (
+        scheme != "http"
+        or not _ADDRESS_PATTERN.fullmatch(address)
+        or re.search(r"[/?#\[\]\s]", credentials)
+    ):
+        raise ConfigurationError(
+            "proxy_url must be http://HOST:PORT or http://USER:PASSWORD@HOST:PORT, with special "
+            "characters of the user and the password percent-encoded"
+        )
+    parse_address(address)

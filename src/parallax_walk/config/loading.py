@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from parallax_walk.config.addresses import parse_address
+from parallax_walk.config.addresses import check_proxy_url, parse_address
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 
@@ -75,6 +75,20 @@ def write_node_config(path: Path | str, config: NodeConfig) -> None:
     Path(path).write_bytes(msgspec.toml.encode(_drop_none_values(msgspec.to_builtins(config))))
 
 
+def find_path_setting(config: msgspec.Struct, path: str) -> str | None:
+    """Return the name of the setting that names `path`, or a directory that contains it."""
+    for name, value in msgspec.structs.asdict(config).items():
+        if isinstance(value, msgspec.Struct) and (inner_name := find_path_setting(value, path)):
+            return f"{name}.{inner_name}"
+        if _is_path_setting(name, value) and Path(path).is_relative_to(value):
+            return name
+    return None
+
+
+def _is_path_setting(name: str, value: object) -> bool:
+    return isinstance(value, str) and name.endswith(_PATH_SUFFIXES)
+
+
 def _validate_node_config(config: NodeConfig) -> None:
     addresses = (
         config.listen_address,
@@ -84,7 +98,10 @@ def _validate_node_config(config: NodeConfig) -> None:
     for address in addresses:
         if address is not None:
             parse_address(address)
-    if (config.notes.directory is None) == (config.notes.synthetic is None):
+    if config.proxy_url is not None:
+        check_proxy_url(config.proxy_url)
+    has_one_source = (config.notes.directory is None) != (config.notes.synthetic is None)
+    if config.participation.trains and not has_one_source:
         raise ConfigurationError("[notes] must set exactly one of `directory` and `synthetic`")
     for name in ("ledger_retention_slots", "retained_version_count"):
         if getattr(config, name) < 1:
@@ -96,7 +113,7 @@ def _resolve_paths(config: StructT, base_directory: Path) -> StructT:
     for name, value in msgspec.structs.asdict(config).items():
         if isinstance(value, msgspec.Struct):
             changes[name] = _resolve_paths(value, base_directory)
-        elif isinstance(value, str) and name.endswith(_PATH_SUFFIXES):
+        elif _is_path_setting(name, value):
             changes[name] = str(base_directory / os.path.expanduser(value))
     return msgspec.structs.replace(config, **changes)
 

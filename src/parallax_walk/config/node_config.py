@@ -4,6 +4,7 @@ import msgspec
 
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.worker_config import WorkerConfig
 
 
@@ -11,7 +12,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The contents of `node.toml`. Loading resolves paths against the file's directory."""
 
     site_id: str
-    notes: NotesConfig
+    notes: NotesConfig = NotesConfig()
     state_directory: str = "state"
     key_file: str = "site.key"
     certificate_file: str = "site.crt"
@@ -21,7 +22,12 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     listen_address: str | None = None
     # Addresses to dial instead of the advertised ones, by site id.
     neighbor_addresses: dict[str, str] = {}
+    # http://[USER:PASSWORD@]HOST:PORT of a proxy through which to dial neighbors.
+    proxy_url: str | None = None
+    # Ids of the sites to dial without the proxy.
+    direct_neighbors: tuple[str, ...] = ()
     ledger_retention_slots: int = 500_000
     retained_version_count: int = 4
     api: ApiConfig = ApiConfig()
     worker: WorkerConfig = WorkerConfig()
+    participation: ParticipationConfig = ParticipationConfig()

@@ -1,5 +1,6 @@
 """What a site reports about itself and the walk."""
 
+from datetime import datetime
 from enum import StrEnum
 
 import msgspec
@@ -73,6 +74,11 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # Counters since this process started.
     counters: dict[str, int]
     has_manifest_conflict: bool = False
+    # Why the site has chosen not to train now. It is no error.
+    training_idle_reason: str | None = None
+    # The earlier of the site's and the CA's expiry.
+    certificate_expiry: datetime | None = None
+    certificate_error: str | None = None
     # None before the first visit of this process.
     contribution: Contribution | None = None
     has_fork: bool = False

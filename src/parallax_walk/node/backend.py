@@ -4,8 +4,11 @@ import asyncio
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+import msgspec
+
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import reporting
 from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.engine.site import Site
@@ -13,6 +16,7 @@ from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError, ReadRefusedError
 from parallax_walk.node.asyncio_host import AsyncioHost
+from parallax_walk.node.certificate_monitor import CertificateMonitor
 from parallax_walk.protocol.records import LedgerRow, Record, Version
 
 T = TypeVar("T")
@@ -31,9 +35,10 @@ async def wait_for_callback(start: Callable[[Callable[[T | ParallaxError], None]
 class SiteBackend:
     """Implements `NodeBackend`."""
 
-    def __init__(self, site: Site, host: AsyncioHost) -> None:
+    def __init__(self, site: Site, host: AsyncioHost, config: NodeConfig) -> None:
         self._site = site
         self._host = host
+        self._certificates = CertificateMonitor(config)
 
     def get_manifest(self) -> Manifest:
         return self._site.context.manifest
@@ -44,7 +49,12 @@ class SiteBackend:
     def get_status(self) -> NodeStatus:
         status = reporting.get_node_status(self._site)
         status.counters.update(self._host.links.get_counters())
-        return status
+        return msgspec.structs.replace(
+            status,
+            training_idle_reason=self._host.trainer.consent.get_idle_reason(),
+            certificate_expiry=self._certificates.get_expiry()[0],
+            certificate_error=self._certificates.get_error(),
+        )
 
     def list_sites(self) -> list[SiteStatus]:
         return reporting.list_site_statuses(self._site)

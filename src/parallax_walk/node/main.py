@@ -15,6 +15,7 @@ from parallax_walk.engine import events
 from parallax_walk.engine.site import Site
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
+from parallax_walk.node.consent import Consent, record_enrolment
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
@@ -53,8 +54,9 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         signed_manifest = Path(config.manifest_file).read_bytes()
         site = Site(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
+        consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
-        host.trainer = WorkerTrainer(trainer_client, host.clock)
+        host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest)
         host.links = LinkLayer(
             config,
             manifest,
@@ -62,7 +64,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             partial(host.clock.invoke_callback, site.receive_frame),
             partial(host.clock.invoke_callback, site.set_link_state),
         )
-        api = ApiServer(config, SiteBackend(site, host))
+        api = ApiServer(config, SiteBackend(site, host, config))
         site.start()
         for service in (host.trainer, host.links, api):
             stack.push_async_callback(service.close)

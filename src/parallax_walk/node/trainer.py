@@ -5,7 +5,8 @@ from collections.abc import Callable
 
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import ParallaxError, WorkerError
+from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.update import TrainedUpdate
@@ -13,26 +14,34 @@ from parallax_walk.workers.trainer_client import TrainerClient
 
 
 class WorkerTrainer:
-    def __init__(self, client: TrainerClient, scheduler: Scheduler) -> None:
+    """Nothing reaches the worker without the site's consent."""
+
+    def __init__(
+        self, client: TrainerClient, scheduler: Scheduler, consent: Consent, manifest: Manifest
+    ) -> None:
+        self.consent = consent
+        self._manifest = manifest
         self._client = client
         self._scheduler = scheduler
         self._visit_task: asyncio.Task[None] | None = None
 
     async def start(self) -> None:
-        await self._client.start()
+        if self.consent.has_notes:
+            await self._client.start()
 
     async def close(self) -> None:
         self._cancel_visit()
         await self._client.close()
 
     def apply_manifest(self, manifest: Manifest) -> None:
+        self._manifest = manifest
         self._client.update_settings(manifest.training)
 
     def is_ready(self) -> bool:
-        return self._client.is_ready
+        return self._client.is_ready and self.consent.get_refusal(self._manifest) is None
 
     def get_error(self) -> str | None:
-        return self._client.error
+        return self.consent.get_privacy_objection(self._manifest) or self._client.error
 
     def get_contribution(self) -> Contribution | None:
         return self._client.contribution
@@ -41,7 +50,8 @@ class WorkerTrainer:
         return create_initial_weights(manifest.model, manifest.training)
 
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
-        self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
+        if self.consent.get_refusal(manifest) is None:
+            self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
     def start_visit(
         self,
@@ -55,6 +65,8 @@ class WorkerTrainer:
             settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
             result: TrainedUpdate | ParallaxError
             try:
+                if objection := self.consent.get_privacy_objection(manifest):
+                    raise WorkerError(objection)
                 result = await self._client.train(
                     weights, settings, step, data_position, deadline_s
                 )

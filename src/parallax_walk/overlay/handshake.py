@@ -10,9 +10,9 @@ import time
 from collections import Counter
 from typing import Protocol
 
-from parallax_walk.config.addresses import parse_address
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.connection import Connection, ConnectionHandler, LinkLostError
+from parallax_walk.overlay.dialing import open_connection
 from parallax_walk.overlay.link_messages import (
     Accept,
     Hello,
@@ -68,9 +68,9 @@ class Handshake(ConnectionHandler):
             LinkLostError(f"no handshake within {timeout_s:.1f} s"),
         )
 
-    async def dial_address(self, address: str) -> ParallaxError | None:
+    async def dial_address(self, address: str, proxy_url: str | None) -> ParallaxError | None:
         """Connect, and return the outcome. Cancellation closes an unfinished connection."""
-        connect_task = asyncio.create_task(self._connect_socket(address))
+        connect_task = asyncio.create_task(self._connect_socket(address, proxy_url))
         try:
             return await asyncio.shield(self.outcome)
         finally:
@@ -124,9 +124,8 @@ class Handshake(ConnectionHandler):
         self._hello_sent_at = time.monotonic()
         self.connection.send_link_message(self._owner.create_hello(self.peer))
 
-    async def _connect_socket(self, address: str) -> None:
+    async def _connect_socket(self, address: str, proxy_url: str | None) -> None:
         try:
-            host, port = parse_address(address)
-            await asyncio.get_running_loop().create_connection(lambda: self.connection, host, port)
+            await open_connection(self.connection, address, proxy_url)
         except (OSError, UnicodeError, ParallaxError) as error:
             self.connection.abort_connection(LinkLostError(f"cannot connect to {address}: {error}"))

@@ -328,7 +328,7 @@ class LinkLayer:
             handshake = self._create_handshake(
                 timeout_s + 4 * neighbor.spec.rtt_s, neighbor.spec.site
             )
-            error = await handshake.dial_address(address)
+            error = await handshake.dial_address(address, neighbor.spec.proxy_url)
             if neighbor.link is None:
                 self._record_outcome(neighbor.spec.site_id, error)
             delay_s = min(max(2 * delay_s, 0.1), 1.0 if attempt_count < 30 else 3.0)

@@ -14,6 +14,7 @@ class NeighborSpec(NamedTuple):
     address: str | None
     mbit_s: float | None
     rtt_s: float
+    proxy_url: str | None = None
 
 
 def list_neighbors(config: NodeConfig, manifest: Manifest, site: int) -> list[NeighborSpec]:
@@ -27,5 +28,8 @@ def list_neighbors(config: NodeConfig, manifest: Manifest, site: int) -> list[Ne
         if not (peer.removed or manifest.sites[site].removed):
             address = config.neighbor_addresses.get(peer.site_id, peer.address)
             mbit_s = min(filter(None, (link.mbit_s, peer.uplink_mbit_s)), default=None)
-            neighbors.append(NeighborSpec(index, peer.site_id, address, mbit_s, link.rtt_ms / 1000))
+            proxy_url = None if peer.site_id in config.direct_neighbors else config.proxy_url
+            neighbors.append(
+                NeighborSpec(index, peer.site_id, address, mbit_s, link.rtt_ms / 1000, proxy_url)
+            )
     return neighbors

@@ -1,6 +1,5 @@
 """Mutual TLS 1.3 under the consortium CA, and the manifest's checks on a peer's certificate."""
 
-import os
 import ssl
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -10,6 +9,7 @@ from cryptography import x509
 from parallax_walk.config.keys import get_certificate_serial, get_common_name, get_public_key
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError, ParallaxError
 
 _MAX_RECORD_SIZE = 16384
@@ -95,27 +95,24 @@ class Credentials:
 
     def __init__(self, config: NodeConfig) -> None:
         self._paths = (config.certificate_file, config.key_file, config.ca_file)
-        self._file_versions: list[tuple[int, int, int]] = []
-        self._contexts: dict[bool, ssl.SSLContext] = {}
-        self.reload_files()
+        self._contexts = ReloadedValue(self._paths, self._create_contexts)
 
     def reload_files(self) -> None:
         """Load the files if they changed. On ConfigurationError the old contexts stay in use."""
+        self._contexts.reload_value()
+
+    def create_session(self, server_side: bool) -> TlsSession:
+        return TlsSession(self._contexts.value[server_side], server_side)
+
+    def _create_contexts(self) -> dict[bool, ssl.SSLContext]:
         try:
-            stats = [os.stat(path) for path in self._paths]
-            versions = [(stat.st_ino, stat.st_ctime_ns, stat.st_size) for stat in stats]
-            if versions != self._file_versions:
-                self._contexts = {side: self._create_context(side) for side in (False, True)}
-                self._file_versions = versions
+            return {side: self._create_context(side) for side in (False, True)}
         except OSError as error:
             raise ConfigurationError(
                 "cannot load certificate_file {}, key_file {} and ca_file {}: {}".format(
                     *self._paths, error
                 )
             ) from error
-
-    def create_session(self, server_side: bool) -> TlsSession:
-        return TlsSession(self._contexts[server_side], server_side)
 
     def _create_context(self, server_side: bool) -> ssl.SSLContext:
         certificate_file, key_file, ca_file = self._paths

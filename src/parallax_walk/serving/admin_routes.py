@@ -20,17 +20,6 @@ class AdminRoutes:
     def __init__(self, backend: NodeBackend) -> None:
         self._backend = backend
 
-    async def check_health(self, request: web.Request) -> web.Response:
-        return build_json_response({"status": "ok"})
-
-    async def check_readiness(self, request: web.Request) -> web.Response:
-        """Report whether reads with `min_step` can be served. The reply needs no key."""
-        if not self._backend.get_status().is_caught_up:
-            raise ApiError(503, "not_ready", "the node is catching up")
-        if self._backend.get_version() is None:
-            raise ApiError(503, "not_ready", "the node stores no published version yet")
-        return build_json_response({"status": "ready"})
-
     async def get_status(self, request: web.Request) -> web.Response:
         return build_json_response(self._backend.get_status())
 

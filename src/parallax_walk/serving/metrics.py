@@ -1,8 +1,6 @@
 """Prometheus metrics. Node state is read at scrape time, so an idle node does no work."""
 
 from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
 
 from aiohttp import web
 from prometheus_client import (
@@ -15,15 +13,12 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from parallax_walk.config.keys import load_certificate
-from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.backend import NodeBackend
 
 
 class NodeCollector(Collector):
-    def __init__(self, backend: NodeBackend, certificate_path: Path) -> None:
+    def __init__(self, backend: NodeBackend) -> None:
         self._backend = backend
-        self._certificate_path = certificate_path
 
     def collect(self) -> Iterator[Metric]:
         status = self._backend.get_status()
@@ -39,6 +34,10 @@ class NodeCollector(Collector):
             "caught_up": (status.is_caught_up, "1 once the node has caught up."),
             "trainer_ready": (status.is_trainer_ready, "1 while the trainer can take a visit."),
             "trainer_failed": (status.trainer_error is not None, "1 after a trainer error."),
+            "training_declined": (
+                status.training_idle_reason is not None,
+                "1 while node.toml rules training out.",
+            ),
             "storage_failed": (status.storage_error is not None, "1 while disk writes fail."),
             "member_sites": (status.member_count, "Sites in the manifest."),
             "reachable_sites": (status.reachable_count, "Members reachable from this site."),
@@ -47,12 +46,10 @@ class NodeCollector(Collector):
         }
         if version := self._backend.get_version():
             gauges["served_step"] = (version.step, "Step of the newest version on this site.")
-        # An unreadable certificate omits one metric instead of failing the scrape.
-        with suppress(ConfigurationError):
-            certificate = load_certificate(self._certificate_path)
+        if status.certificate_expiry is not None:
             gauges["certificate_expiry_timestamp_seconds"] = (
-                certificate.not_valid_after_utc.timestamp(),
-                "Unix time at which the site certificate expires.",
+                status.certificate_expiry.timestamp(),
+                "Unix time at which the site or CA certificate expires.",
             )
         for name, (value, description) in gauges.items():
             yield GaugeMetricFamily(f"parallax_{name}", description, value)
@@ -63,9 +60,9 @@ class NodeCollector(Collector):
 
 
 class Metrics:
-    def __init__(self, backend: NodeBackend, certificate_path: Path) -> None:
+    def __init__(self, backend: NodeBackend) -> None:
         self._registry = CollectorRegistry()
-        self._registry.register(NodeCollector(backend, certificate_path))
+        self._registry.register(NodeCollector(backend))
         ProcessCollector(registry=self._registry)
         self._requests = Counter(
             "parallax_api_requests", "API requests.", ["route", "status"], registry=self._registry

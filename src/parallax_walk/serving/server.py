@@ -1,16 +1,12 @@
 """The node's HTTP server: routes, access control and lifecycle."""
 
 import logging
-import ssl
 import time
-from pathlib import Path
 from typing import Literal
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from parallax_walk.config.addresses import parse_address
-from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator, is_loopback_host
@@ -18,7 +14,9 @@ from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import CompletionRoutes
 from parallax_walk.serving.dashboard_routes import DashboardRoutes
+from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.serving.metrics import Metrics
+from parallax_walk.serving.readiness import ProbeRoutes
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import ApiError, convert_exception
 from parallax_walk.serving.version_routes import VersionRoutes
@@ -52,7 +50,7 @@ class ApiServer:
         self._host, self.port = parse_listen_address(config.api)
         self._authenticator = Authenticator(config.api)
         self._inference = InferenceClient(config, backend.get_manifest().model)
-        self._metrics = Metrics(backend, Path(config.certificate_file))
+        self._metrics = Metrics(backend)
         self._access_by_handler: dict[Handler, Access] = {}
         # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
         protocol_logger = logging.Logger("parallax_walk.serving.http", logging.CRITICAL)
@@ -92,10 +90,11 @@ class ApiServer:
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader)
         admin = AdminRoutes(self._backend)
+        probes = ProbeRoutes(self._backend)
         dashboard = DashboardRoutes(self._backend, self._authenticator)
         routes: list[tuple[str, str, Access, Handler]] = [
-            ("GET", "/healthz", "public", admin.check_health),
-            ("GET", "/readyz", "public", admin.check_readiness),
+            ("GET", "/healthz", "public", probes.check_health),
+            ("GET", "/readyz", "public", probes.check_readiness),
             ("GET", "/v1/models", "analyst", completions.list_models),
             ("GET", "/v1/models/{model}", "analyst", completions.get_model),
             ("POST", "/v1/completions", "analyst", completions.create_completion),
@@ -123,7 +122,7 @@ class ApiServer:
         application = web.Application(middlewares=[self._handle_request])
         application.on_response_prepare.append(add_security_headers)
         for method, path, access, handler in routes:
-            application.router.add_route(method, path, handler)
+            application.add_routes([web.route(method, path, handler)])
             self._access_by_handler[handler] = access
         return application
 
@@ -164,30 +163,3 @@ class ApiServer:
 
 async def add_security_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(SECURITY_HEADERS)
-
-
-def parse_listen_address(config: ApiConfig) -> tuple[str, int]:
-    host, port = parse_address(config.listen_address)
-    if not config.keys and not is_loopback_host(host):
-        raise ConfigurationError(
-            f"api.listen_address {config.listen_address} is not a loopback address, so api.keys "
-            "is required; create a key with `parallax api-key NAME`"
-        )
-    return host, port
-
-
-def create_tls_context(config: ApiConfig) -> ssl.SSLContext | None:
-    if config.tls_certificate_file is None and config.tls_key_file is None:
-        return None
-    if config.tls_certificate_file is None or config.tls_key_file is None:
-        raise ConfigurationError("set both api.tls_certificate_file and api.tls_key_file, or none")
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        # The empty password makes an encrypted key fail instead of prompting on the terminal.
-        context.load_cert_chain(config.tls_certificate_file, config.tls_key_file, password="")
-    except OSError as error:
-        raise ConfigurationError(
-            f"cannot load api.tls_certificate_file {config.tls_certificate_file} with "
-            f"api.tls_key_file {config.tls_key_file}: {error}"
-        ) from None
-    return context
