@@ -80,16 +80,15 @@ def judge_reports(
     if len(groups[Continuity.CONTINUOUS] & writable_sites) >= witness_count:
         return Verdict(Rule.WITNESSES)
     remembering = groups[Continuity.CONTINUOUS] | groups[Continuity.REBOOTED]
-    if committed.anchor.kind is Kind.GENESIS and len(remembering) >= get_quorum_size(
-        len(committee)
-    ):
+    quorum_size = get_quorum_size(len(committee))
+    if committed.anchor.kind is Kind.GENESIS and len(remembering & writable_sites) >= quorum_size:
         return Verdict(Rule.FIRST_START)
     receivers = find_receivers(committed, reports.values())
     intact = {site for site, report in reports.items() if not report.identity.has_lost_state}
     restored = frozenset(groups[Continuity.RESTORED] | (receivers & reports.keys() - intact))
     needed = acceptors | receivers
-    # These cannot promise now, and could still vote in an old ballot later.
-    unfenced = groups[Continuity.CONTINUOUS] - writable_sites
+    # These cannot promise now, and could still vote in an earlier ballot later.
+    unfenced = (acceptors & members) - writable_sites
     if not restored and needed <= members:
         return Verdict(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
     # One restore shows that this is no plain blackout, so a rebooted disk may be old as well.
@@ -133,9 +132,13 @@ def create_mandate(
         for site, _ in committee
         if site in reports and site in writable_sites
     )
-    has_majority = 2 * len(members & reports.keys()) > len(members)
-    if not has_majority or len(participants) < get_quorum_size(len(committee)):
+    quorum_size = get_quorum_size(len(committee))
+    if 2 * len(members & reports.keys()) <= len(members) or len(participants) < quorum_size:
         return None
+    if rule is Rule.WITNESSES:
+        # Without a spare participant, the certificate needs the vote of every witness.
+        ranked = sorted(participants, key=lambda voter: voter not in committee)
+        participants = tuple(ranked[:quorum_size])
     return Mandate(rule, participants, reports)
 
 
@@ -154,8 +157,7 @@ def select_resumed_chain(
         return None
     committee = committed.anchor.child_acceptors
     reports = mandate.reports
-    accepted = {site: reports[site].acceptor.accepted for site, _ in committee if site in reports}
-    accepted |= {voter.site: promises[voter].accepted for voter in mandate.participants}
+    accepted = {voter.site: promises[voter].accepted for voter in mandate.participants}
     usable = {
         site: proposal
         for site, proposal in accepted.items()
