@@ -1,0 +1,58 @@
+"""Restores of real state directories under real node processes."""
+
+import asyncio
+import shutil
+
+from parallax_walk.testbed.cluster import LocalCluster
+from parallax_walk.testbed.scenario import create_scenario
+
+
+def list_saved_steps(cluster):
+    return [event["step"] for event in cluster.events if event["event"] == "saved"]
+
+
+async def wait_for_saves(cluster, count):
+    expected_count = len(list_saved_steps(cluster)) + count
+    await cluster.wait_until(lambda: len(list_saved_steps(cluster)) >= expected_count, "saves")
+
+
+async def run_blackout(cluster, site_ids):
+    await asyncio.gather(*map(cluster.kill_node, site_ids))
+    for site_id in site_ids:
+        cluster.reboot_machine(site_id)
+
+
+def test_three_restored_sites_beside_a_stale_one_wait_for_the_fifth(tmp_path):
+    async def run_test():
+        scenario = create_scenario(5, train_ms=50)
+        async with LocalCluster(scenario, tmp_path / "cluster") as cluster:
+            stale, *restored, witness = site_ids = cluster.site_ids
+            await wait_for_saves(cluster, 5)
+            await run_blackout(cluster, site_ids)
+            for site_id in restored:
+                shutil.copytree(cluster.get_state_directory(site_id), tmp_path / site_id)
+            await asyncio.gather(*map(cluster.start_node, site_ids))
+            await wait_for_saves(cluster, 2)
+            await run_blackout(cluster, [stale])
+            await wait_for_saves(cluster, 10)
+            await run_blackout(cluster, [*restored, witness])
+            for site_id in restored:
+                cluster.restore_state(site_id, tmp_path / site_id)
+            await asyncio.gather(*map(cluster.start_node, [stale, *restored]))
+            await cluster.wait_for_event("restore_detected")
+            saved_steps = list_saved_steps(cluster)
+            async with asyncio.timeout(60):
+                while "lost state" not in ((await cluster.get_status(stale)).pause_reason or ""):
+                    await asyncio.sleep(0.2)
+            assert (await cluster.get_status(stale)).required_sites == [witness]
+            assert list_saved_steps(cluster) == saved_steps
+
+            await cluster.start_node(witness)
+            await wait_for_saves(cluster, 5)
+            assert min(list_saved_steps(cluster)[len(saved_steps) :]) > max(saved_steps)
+            rules = [
+                item["rule"] for item in cluster.events if item["event"] == "resumption_started"
+            ]
+            assert list(dict.fromkeys(rules)) == ["first_start", "blackout", "all_members"]
+
+    asyncio.run(run_test())

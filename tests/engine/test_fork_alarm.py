@@ -1,0 +1,79 @@
+"""Sites that meet a second history stop, and stay stopped until `parallax recover`."""
+
+import pytest
+
+from parallax_walk.errors import ReadRefusedError
+from parallax_walk.testbed.simulator.checker import Checker
+from tests.simulator.scripted import ScriptedSimulation
+
+
+@pytest.fixture
+def simulation(monkeypatch):
+    """Fork in the one way that looks like a blackout: restore disk images of all but one site."""
+    simulation = ScriptedSimulation(10)
+    simulation.loop.run_for(6)
+    newest = list(simulation.checker.proposed.values())[-1]
+    holders = {record.next_holder.site for record in (newest, *simulation.checker.chosen[-2:])}
+    simulation.witness = simulation.list_others([*simulation.list_acceptors(), *holders])[0]
+    others = simulation.list_others([simulation.witness])
+    backups = {site: simulation.machines[site].disk.create_backup() for site in others}
+    simulation.loop.run_for(12)
+    simulation.stop_sites(simulation.sites)
+    for name in ("check_event", "check_vote", "check_commit", "check_read"):
+        monkeypatch.setattr(Checker, name, lambda *arguments: None)
+    monkeypatch.setattr(Checker, "check_batch", lambda *arguments: arguments[-1])
+    for site, backup in backups.items():
+        backup.counter.values = None
+        simulation.machines[site].disk = backup
+    simulation.start_sites(others)
+    return simulation
+
+
+def read_version(simulation, site):
+    results = []
+    simulation.hosts[site].engine.reads.resolve_version(0, results.append)
+    assert simulation.loop.run_until(lambda: results, 10)
+    return results[0]
+
+
+@pytest.mark.parametrize("fork_age_s", [6, 40])
+def test_every_site_stops_and_keeps_both_histories(simulation, fork_age_s):
+    simulation.loop.run_for(fork_age_s)
+    own_anchor = simulation.hosts[simulation.witness].engine.replica.writer.list_states()[0].anchor
+    simulation.start_site(simulation.witness)
+    simulation.loop.run_for(5)
+    assert simulation.event_counts["fork_detected"] == len(simulation.sites)
+    assert simulation.hosts[simulation.witness].engine.replica.anchor == own_anchor
+
+    simulation.stop_sites(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    proposal_count = simulation.event_counts["proposed"]
+    simulation.loop.run_for(20)
+    assert simulation.event_counts["proposed"] == proposal_count
+    for site in simulation.sites:
+        status = simulation.get_status(site)
+        assert status.has_fork
+        assert "two histories" in status.pause_reason
+        assert isinstance(read_version(simulation, site), ReadRefusedError)
+
+
+def test_recover_ends_the_alarm_and_drops_the_versions_of_the_other_history(
+    simulation, monkeypatch
+):
+    simulation.loop.run_for(40)
+    abandoned = simulation.hosts[simulation.witness].engine.publisher.list_published()[-1]
+    simulation.start_site(simulation.witness)
+    simulation.loop.run_for(5)
+    plans = []
+    monkeypatch.setattr(Checker, "check_recovery", lambda checker, plan: plans.append(plan))
+    simulation.authority.start_recovery()
+    assert simulation.loop.run_until(lambda: plans, 60)
+    assert plans[0].may_have_lost_saved_updates
+    assert plans[0].entry.record.author != simulation.witness
+    engine = simulation.hosts[simulation.witness].engine
+    assert simulation.loop.run_until(lambda: engine.replica.anchor.generation == 1, 10)
+    assert abandoned not in engine.publisher.list_published()
+    saved_count = simulation.event_counts["saved"]
+    simulation.loop.run_for(10)
+    assert simulation.event_counts["saved"] > saved_count + 5
+    assert not any(simulation.get_status(site).pause_reason for site in simulation.sites)
