@@ -36,10 +36,14 @@ def test_three_restored_sites_beside_a_stale_one_wait_for_the_fifth(tmp_path):
             await run_blackout(cluster, [stale])
             await wait_for_saves(cluster, 10)
             await run_blackout(cluster, [*restored, witness])
+            event_count = len(cluster.events)
             for site_id in restored:
                 cluster.restore_state(site_id, tmp_path / site_id)
             await asyncio.gather(*map(cluster.start_node, [stale, *restored]))
             await cluster.wait_for_event("restore_detected")
+            await cluster.wait_for_event(
+                "caught_up", lambda event: event["site"] == stale, start_index=event_count
+            )
             saved_steps = list_saved_steps(cluster)
             async with asyncio.timeout(60):
                 while "lost state" not in ((await cluster.get_status(stale)).pause_reason or ""):

@@ -27,4 +27,12 @@ def is_conflict(first: Record, second: Record) -> bool:
         return newer.parent_hash != older.hash
     if older.epoch > newer.epoch or older.term > newer.term or older.step > newer.step:
         return True
-    return 0 < newer.election_slot <= older.slot and older.election_id != newer.election_id
+    return has_other_election(older, newer)
+
+
+def has_other_election(first: Record, second: Record) -> bool:
+    """Return whether the records' ancestors in some slot descend from different elections."""
+    newest_election_slot = max(first.election_slot, second.election_slot)
+    return first.election_id != second.election_id and newest_election_slot <= min(
+        first.slot, second.slot
+    )

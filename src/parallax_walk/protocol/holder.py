@@ -62,7 +62,7 @@ def create_child(
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,
     } | changes
-    if fields["ballot"] != parent.child_ballot or kind is Kind.RECOVER:
+    if fields["ballot"] != parent.child_ballot:
         digest = compute_hash(parent.hash + msgspec.msgpack.encode(fields["ballot"]))
         fields |= {"election_slot": parent.slot + 1, "election_id": int.from_bytes(digest[:4])}
     return Entry(parent.replace_fields(**fields), walk_state)

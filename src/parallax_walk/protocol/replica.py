@@ -131,8 +131,7 @@ def commit_chain(state: ReplicaState, committed: Chain) -> Ready:
     if is_conflict(state.anchor, anchor):
         own_row = LedgerRow(state.anchor, state.committed.certificate)
         return record_fork(state, Fork(own_row, anchor_row))
-    is_new_generation = anchor.generation > state.anchor.generation
-    if anchor.position <= state.anchor.position or (state.fork and not is_new_generation):
+    if anchor.position <= state.anchor.position:
         return Ready(state)
     records = _find_ancestors(state, anchor)
     # An audit needs the certificate of a record that closes a term. The ledger sync brings it.
@@ -150,7 +149,7 @@ def commit_chain(state: ReplicaState, committed: Chain) -> Ready:
     state = replace(
         state,
         acceptor=acceptor,
-        fork=None,
+        fork=state.fork if anchor.generation == state.anchor.generation else None,
         committed=committed,
         latest=latest if latest is not None and latest.rank >= accepted.rank else accepted,
         uncommitted=descendants,

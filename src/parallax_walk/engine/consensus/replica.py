@@ -15,7 +15,7 @@ from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol import replica as core
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
-from parallax_walk.protocol.forks import Fork, is_conflict
+from parallax_walk.protocol.forks import Fork, has_other_election, is_conflict
 from parallax_walk.protocol.records import Certificate, Entry, Kind, LedgerRow, Record
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.replica import Ready, ReplicaState
@@ -33,6 +33,8 @@ class Replica:
         self.is_caught_up = False
         # Whether a quorum of continuous acceptors has confirmed a read of this process.
         self.has_rejoined = False
+        # Whether the last recovery may have chosen another history than the one this site had.
+        self.has_left_fork = False
         self.committed_at = context.get_time()
         # The slot of the first certificate that this process saw with the current step.
         self.step_slot = self.anchor.slot
@@ -93,6 +95,8 @@ class Replica:
         if ready.committed_records:
             if self.anchor.step != old.anchor.step:
                 self.step_slot = self.anchor.slot
+            if self.anchor.generation != old.anchor.generation:
+                self.has_left_fork = bool(old.fork) or has_other_election(old.anchor, self.anchor)
             self.committed_at = self._context.get_time()
             for listener in self.commit_listeners:
                 listener(list(ready.committed_records))
@@ -102,7 +106,7 @@ class Replica:
     def learn(self, chain: Chain) -> bool:
         """Adopt the anchor of a peer's `chain` if it is newer.
 
-        Return False if the chain needs a newer manifest, or if there are two histories.
+        Return False if the chain needs a newer manifest, or belongs to another history.
         """
         manifest = self._context.manifest
         if chain.entries and chain.tail.manifest_serial > manifest.serial:
@@ -114,7 +118,9 @@ class Replica:
         anchor = chain.anchor
         if anchor.position > self.anchor.position or is_conflict(anchor, self.anchor):
             # Only a manifest commits a recovery record.
-            if anchor.kind is Kind.RECOVER or self.state.fork is not None:
+            if anchor.kind is Kind.RECOVER or (
+                self.state.fork and is_conflict(anchor, self.anchor)
+            ):
                 return False
             self.verify_certificate(anchor, chain.certificate)
             self.commit(chain.get_prefix(1))
