@@ -16,6 +16,8 @@ from pathlib import Path
 import numpy as np
 
 from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.update import apply_update
+from parallax_walk.adapter.update_codec import encode_segments, encode_trailer
 from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
@@ -58,13 +60,15 @@ async def measure_visits(config, model, settings, arguments):
         await asyncio.sleep(arguments.prepare_s)
         start = time.perf_counter()
         result = await trainer.train(weights, settings, step, position, 300.0)
+        child = apply_update(weights, result.update)
+        diff = b"".join(encode_segments(weights, result.update)) + encode_trailer(child)
         trained = time.perf_counter()
-        decode_weights(result.diff, weights)
+        decode_weights(diff, weights)
         decode_s = time.perf_counter() - trained
         overhead_s = trained - start - result.visit.train_s
-        bits = 8 * len(result.diff) / model.parameter_count
+        bits = 8 * len(diff) / model.parameter_count
         rows.append((result.visit.train_s, overhead_s, decode_s, bits, result.visit.loss))
-        weights = result.weights
+        weights = child
     await trainer.close()
     train_s, overhead_s, decode_s, bits, losses = zip(*rows, strict=True)
     return weights, {

@@ -27,12 +27,12 @@ class InterruptedHandoff:
         receive_chunk = DiffInbox.receive_chunk
 
         def filter_chunk(inbox, author, chunk):
-            if self.record is None:
-                tail = simulation.hosts[author].engine.replica.latest.chain.tail
-                self.record = tail if tail.step == 10 else None
+            tail = simulation.hosts[author].engine.replica.latest.chain.tail
+            if self.record is None and tail.step == 10 and tail.author == author:
+                self.record, self.diff_id = tail, chunk.diff_id
             if (
                 self.record is not None
-                and chunk.weights_hash == self.record.weights_hash
+                and (author, chunk.diff_id) == (self.record.author, self.diff_id)
                 and chunk.index > 0
                 and is_dropped_at(inbox._context.site, self.record)
             ):

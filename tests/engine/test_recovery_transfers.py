@@ -5,7 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.messages import Message, WeightsMissing, decode_message, encode_message
+from parallax_walk.engine.messages import (
+    Message,
+    WeightsChunk,
+    WeightsMissing,
+    decode_message,
+    encode_message,
+)
 from parallax_walk.engine.weights.cache import WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.server import WeightServer
@@ -67,19 +73,20 @@ def test_update_in_transit_survives_the_stop_of_its_receiver(monkeypatch, seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_slow_author_sends_a_lost_diff_once_per_priority(monkeypatch, seed):
-    slow_site = 5
-    simulation = start_simulation(seed, slow_sites=[slow_site])
+    slow_site, lost_authors = 5, set()
     receive_chunk = DiffInbox.receive_chunk
     monkeypatch.setattr(
         DiffInbox,
         "receive_chunk",
-        lambda inbox, author, chunk: author == slow_site or receive_chunk(inbox, author, chunk),
+        lambda inbox, author, chunk: author in lost_authors or receive_chunk(inbox, author, chunk),
     )
+    simulation = start_simulation(seed, slow_sites=[slow_site])
+    lost_authors.add(slow_site)
     network, sent_hashes = simulation.hosts[slow_site].engine.context.network, []
     send_on_tree = network.send_on_tree
 
     def record_reply(tree, header, chunks):
-        if header is None:
+        if chunks and isinstance(chunks[0], WeightsChunk):
             sent_hashes.append(chunks[0].weights_hash)
         send_on_tree(tree, header, chunks)
 

@@ -7,7 +7,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.update import apply_update
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
@@ -45,9 +45,9 @@ def test_visit_matches_the_cpu_up_to_rounding(trained_weights):
 
     result = asyncio.run(run_visit())
     expected = replay_visit(trained_weights, MODEL, SETTINGS, NOTES, 1, 4, 4)
-    assert decode_weights(result.diff, trained_weights) == result.weights
+    weights = apply_update(trained_weights, result.update)
     update_size = np.abs(expected.values - trained_weights.values).sum()
-    assert np.abs(result.weights.values - expected.values).sum() < 0.05 * update_size
+    assert np.abs(weights.values - expected.values).sum() < 0.05 * update_size
 
 
 def test_clipped_gradients_match_the_cpu(trained_weights):
@@ -116,4 +116,4 @@ def test_trainer_recovers_from_exhausted_gpu_memory():
             await wait_until(lambda: trainer.is_ready)
             return await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
 
-    assert asyncio.run(run_visits()).weights != INITIAL_WEIGHTS
+    assert asyncio.run(run_visits()).update.deltas.any()

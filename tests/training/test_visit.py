@@ -52,14 +52,14 @@ def test_rounding_keeps_the_length_of_small_and_large_updates(deviation):
     torch.manual_seed(0)
     parent = torch.randint(-500, 500, (300_000,), dtype=torch.int16)
     update = torch.randn(len(parent)) * deviation
-    rounded = torch.from_numpy(round_update(parent + update, parent, 10)).float()
+    rounded = torch.from_numpy(round_update(parent + update, 1.0, parent.numpy(), 10)).float()
     assert rounded.dot(update) / update.dot(update) == pytest.approx(1, abs=0.15)
     assert (rounded - update).abs().quantile(0.999) < 1
 
 
 def test_rounding_leaves_unchanged_weights_alone():
     parent = torch.arange(-5000, 5000, dtype=torch.int16)
-    assert not round_update(parent * 0.003 / 0.003, parent, 1).any()
+    assert not round_update(parent * 0.003, 0.003, parent.numpy(), 1).any()
 
 
 def test_gradient_accumulation_equals_a_larger_batch():

@@ -3,6 +3,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.update import apply_update
 from parallax_walk.config.notes_config import SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
@@ -25,9 +26,11 @@ def test_worker_is_not_ready_from_a_spent_budget_until_the_limit_is_raised(fork_
 
     async def run():
         async with start_trainer(config) as trainer:
-            first, second = await train_once(trainer), await train_once(trainer)
+            first = await train_once(trainer)
+            first_weights = apply_update(INITIAL_WEIGHTS, first.update)
+            second = await train_once(trainer)
             assert 0.4 < trainer.contribution.spent_share <= 1
-        assert first.weights != second.weights
+        assert first_weights != apply_update(INITIAL_WEIGHTS, second.update)
         assert (first.visit.loss, first.visit.held_out_loss) == (None, None)
         async with start_trainer(config) as trainer:
             with pytest.raises(WorkerError, match="budget is spent"):

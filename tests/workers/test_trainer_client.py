@@ -2,18 +2,19 @@ import asyncio
 import subprocess
 import sys
 
+import numpy as np
 import psutil
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.training.replay import evaluate_loss, replay_visit
 from parallax_walk.waiting import wait_until
-from parallax_walk.workers import trainer_client
+from parallax_walk.workers import trainer_client, visit_runner
 from tests.workers.worker_setup import (
     INITIAL_WEIGHTS,
     MODEL,
@@ -35,8 +36,7 @@ async def train_and_replay(trainer, weights, settings=SETTINGS, step=0, deadline
     expected = replay_visit(
         weights, MODEL, settings, NOTES, step, 4 * step, result.visit.step_count
     )
-    assert result.weights == expected != weights
-    assert decode_weights(result.diff, weights) == expected
+    assert apply_update(weights, result.update) == expected != weights
     return result
 
 
@@ -68,14 +68,49 @@ def test_visits_learn_and_replay_bit_for_bit(fork_server, is_forked):
                     trainer.prepare(settings, 4 * step + step % 3 - 1)
                     await asyncio.sleep(0.05)
                 result = await train_and_replay(trainer, weights, settings, step)
-                weights = result.weights
-            return result
+                weights = apply_update(weights, result.update)
+            return result, weights
 
-    result = asyncio.run(run())
+    result, weights = asyncio.run(run())
     initial_loss = evaluate_loss(INITIAL_WEIGHTS, MODEL, SETTINGS, NOTES)
-    assert evaluate_loss(result.weights, MODEL, SETTINGS, NOTES) < 0.8 * initial_loss
+    assert evaluate_loss(weights, MODEL, SETTINGS, NOTES) < 0.8 * initial_loss
     assert result.visit.held_out_loss < 0.9 * initial_loss
     assert result.visit.step_count == result.visit.planned_step_count == 4
+
+
+@pytest.mark.parametrize("max_inline_size", [0, 1 << 30])
+def test_visit_from_a_sparse_child_of_preloaded_weights_replays(
+    fork_server, monkeypatch, max_inline_size
+):
+    monkeypatch.setattr(visit_runner, "_MAX_INLINE_COPY_BYTES", max_inline_size)
+    random = np.random.default_rng(0)
+
+    def create_child(parent, magnitude=3):
+        indices = np.arange(count_blocks(MODEL.parameter_count))[::-3][::-1]
+        deltas = random.integers(-3, 4, count_block_values(indices, MODEL.parameter_count))
+        deltas[0] = magnitude
+        return apply_update(parent, Update(deltas, parent.grid_step, indices))
+
+    async def run():
+        async with start_trainer(fork_server.create_config()) as trainer:
+            first = create_child(INITIAL_WEIGHTS)
+            second, wide = create_child(first), create_child(first, 40_000)
+            cases = [
+                ([INITIAL_WEIGHTS], first),
+                ([], second),
+                ([INITIAL_WEIGHTS, first], second),
+                ([INITIAL_WEIGHTS], second),
+                ([second], second),
+                ([first], wide),
+            ]
+            for index, (preloaded, weights) in enumerate(cases):
+                trainer.prepare(SETTINGS, 0)
+                for item in preloaded:
+                    trainer.preload_weights(item)
+                    await asyncio.sleep(0.05 * (index % 2))
+                await train_and_replay(trainer, weights)
+
+    asyncio.run(run())
 
 
 def test_deadline_returns_the_completed_steps(fork_server):

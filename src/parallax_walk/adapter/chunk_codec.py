@@ -20,7 +20,7 @@ CHUNK_LENGTH = 480 * 1024
 # A digit of radius r has 2r + 1 values, and (2r + 1) ** digit_count must fit in a byte.
 _DIGITS_PER_BYTE = {1: 5, 2: 3, 7: 2, 127: 1}
 # Outliers cost few extra bits but much more time than digits.
-_MAX_OUTLIER_SHARE = 1 / 64
+_MAX_OUTLIER_SHARE = 1 / 512
 # The radius of a chunk that is stored as byte planes instead of digits.
 _NO_RADIUS = 0
 _NO_DIGITS = memoryview(b"")
@@ -97,27 +97,28 @@ def encode_chunk(difference: IntegerArray, dtype: np.dtype) -> Chunk:
     return chunk
 
 
-def decode_chunk(chunk: Chunk, output: IntegerArray, base: IntegerArray | int = 0) -> None:
-    """Write `base` plus the chunk's values to `output`, which may be `base`. Sums wrap around."""
+def decode_chunk(chunk: Chunk, length: int, dtype: np.dtype) -> IntegerArray:
+    """Return a new array of `length` values, whose type is `dtype` or int8."""
     if chunk.radius == _NO_RADIUS:
-        np.add(base, _decompress_planes(chunk.values, output.size, output.dtype), out=output)
-        return
+        return _decompress_planes(chunk.values, length, dtype)
     if chunk.radius not in _DIGITS_PER_BYTE:
         raise CorruptDataError(f"a chunk of weights has the unknown radius {chunk.radius}")
     digit_count, radix = _DIGITS_PER_BYTE[chunk.radius], 2 * chunk.radius + 1
-    rows = np.empty((digit_count, -(-output.size // digit_count)), np.uint8)
+    rows = np.empty((digit_count, -(-length // digit_count)), np.uint8)
     rows[-1] = _decompress_bytes(chunk.digits, rows.shape[1])
     for index in range(digit_count - 1, 0, -1):
         np.floor_divide(rows[index], radix, out=rows[index - 1])
     rows[1:] -= rows[:-1] * np.uint8(radix)
     rows -= chunk.radius
-    np.add(base, rows.reshape(-1).view(np.int8)[: output.size], out=output)
+    values: IntegerArray = rows.reshape(-1).view(np.int8)[:length]
     if chunk.outlier_count:
         gaps = _decompress_planes(chunk.outlier_gaps, chunk.outlier_count, _GAP_TYPE)
         indices = np.cumsum(gaps, dtype=np.int64)
-        if indices[-1] >= output.size:
+        if indices[-1] >= length:
             raise CorruptDataError(f"outlier index {indices[-1]} is outside its chunk of weights")
-        output[indices] += _decompress_planes(chunk.values, chunk.outlier_count, output.dtype)
+        values = values.astype(dtype)
+        values[indices] = _decompress_planes(chunk.values, chunk.outlier_count, dtype)
+    return values
 
 
 def _compress_planes(array: NDArray[Any]) -> list[memoryview]:

@@ -2,8 +2,9 @@
 
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,9 @@ from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
 from parallax_walk.errors import CorruptDataError
 
 IntegerArray = NDArray[np.signedinteger[Any]]
+
+# The bytes of a hash that an encoding carries, to detect a wrong base.
+CHECKSUM_SIZE = 8
 
 _HASH_TRAILER = struct.Struct("<8sdQB")
 _INT16, _INT32 = np.dtype("<i2"), np.dtype("<i4")
@@ -33,6 +37,7 @@ class Weights:
     `values` is int16 if every element fits, and int32 otherwise. The constructor takes any
     integer sequence. It takes ownership of a contiguous array of the right type without a copy,
     and makes that array read-only. `origin` is set if a sparse update produced the weights.
+    `hasher` has already been given all of `values`.
     """
 
     values: IntegerArray
@@ -41,7 +46,11 @@ class Weights:
     origin: SparseOrigin | None
 
     def __init__(
-        self, values: ArrayLike, grid_step: float = 1.0, origin: SparseOrigin | None = None
+        self,
+        values: ArrayLike,
+        grid_step: float = 1.0,
+        origin: SparseOrigin | None = None,
+        hasher: "WeightsHasher | None" = None,
     ) -> None:
         if not 0 < grid_step < math.inf:
             raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
@@ -50,7 +59,10 @@ class Weights:
         object.__setattr__(self, "values", array)
         object.__setattr__(self, "origin", origin)
         object.__setattr__(self, "grid_step", float(grid_step))
-        object.__setattr__(self, "weights_hash", compute_weights_hash([array], grid_step))
+        if hasher is None or hasher.item_size != array.itemsize:
+            hasher = WeightsHasher()
+            hasher.add_values(array)
+        object.__setattr__(self, "weights_hash", hasher.compute_hash(grid_step))
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Weights) and self.weights_hash == other.weights_hash
@@ -62,15 +74,46 @@ class Weights:
     def nbytes(self) -> int:
         return self.values.nbytes
 
+    @cached_property
+    def magnitude(self) -> int:
+        return get_magnitude(self.values)
 
-def compute_weights_hash(blocks: Iterable[IntegerArray], grid_step: float) -> bytes:
-    """Return the hash of the concatenation of `blocks`, which are contiguous and of one type."""
-    hasher, parameter_count, item_size = blake3(), 0, 0
-    for block in blocks:
-        hasher.update(block.data.cast("B"))
-        parameter_count, item_size = parameter_count + block.size, block.itemsize
-    hasher.update(_HASH_TRAILER.pack(b"weights1", grid_step, parameter_count, item_size))
-    return hasher.digest()
+
+class WeightsHasher:
+    """Hashes the concatenation of contiguous arrays of one type."""
+
+    def __init__(self) -> None:
+        self.item_size = 0
+        self._hasher = blake3()
+        self._parameter_count = 0
+
+    def add_values(self, values: IntegerArray) -> None:
+        self._hasher.update(values.data.cast("B"))
+        self._parameter_count += values.size
+        self.item_size = values.itemsize
+
+    def compute_hash(self, grid_step: float) -> bytes:
+        trailer = _HASH_TRAILER.pack(b"weights1", grid_step, self._parameter_count, self.item_size)
+        return self._hasher.copy().update(trailer).digest()
+
+
+def get_magnitude(values: IntegerArray) -> int:
+    return max(int(values.max(initial=0)), -int(values.min(initial=0)))
+
+
+def check_base_size(base_count: int, parameter_count: int) -> None:
+    if base_count != parameter_count:
+        raise CorruptDataError(
+            f"base has {base_count} weights, but the target has {parameter_count}"
+        )
+
+
+def check_checksum(weights: Weights, checksum: bytes) -> Weights:
+    if weights.weights_hash[:CHECKSUM_SIZE] != checksum:
+        raise CorruptDataError(
+            "the decoded weights fail their checksum: wrong base or damaged data"
+        )
+    return weights
 
 
 def convert_to_canonical_type(array: NDArray[Any]) -> IntegerArray:

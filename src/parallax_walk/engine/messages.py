@@ -35,11 +35,20 @@ class ManifestUpdate(Message, frozen=True, tag=3):
     signed_manifest: bytes
 
 
+class DiffEnd(msgspec.Struct, frozen=True, array_like=True):
+    """The sender's diff `diff_id` consists of `chunk_count` chunks, followed by `trailer`."""
+
+    diff_id: int
+    chunk_count: int
+    trailer: bytes
+
+
 class Propose(Message, frozen=True, tag=4):
-    """The tail's diff follows the first transmission. A repeat is also a sign of life."""
+    """The first transmission ends the tail's diff. A repeat is also a sign of life."""
 
     proposal: Proposal
     is_repeat: bool
+    diff_end: DiffEnd | None = None
 
 
 class Votes(Message, frozen=True, tag=5):
@@ -104,13 +113,22 @@ class WeightsMissing(Message, frozen=True, tag=14):
 
 
 class WeightsChunk(Message, frozen=True, tag=15):
-    """Part of an encoded blob. `request_id` is None for the diff that follows a proposal."""
+    """Part of the reply to a request for weights."""
 
-    request_id: int | None
+    request_id: int
     weights_hash: bytes
     base_hash: bytes | None
     index: int
     count: int
+    data: memoryview
+
+
+class DiffChunk(Message, frozen=True, tag=29):
+    """Part of an update's diff, which its author sends before it knows the resulting hash."""
+
+    diff_id: int
+    base_hash: bytes
+    index: int
     data: memoryview
 
 
@@ -171,6 +189,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | WeightsRequest
     | WeightsMissing
     | WeightsChunk
+    | DiffChunk
     | ReadIndexRequest
     | ReadIndexReply
     | LedgerRequest

@@ -194,10 +194,11 @@ class Site:
         replica, chain = self.replica, message.proposal.chain
         if not replica.learn(chain):
             return
+        self.weights.expect_diff(origin, message)
         proposal = replica.observe(message.proposal)
         is_behind = chain.anchor.position < replica.anchor.position
         if is_behind and (message.is_repeat or proposal is None):
             self.context.network.send(origin, Commit(replica.committed))
         if proposal is not None:
-            self.weights.observe_proposal(origin, message, replica.latest.chain)
+            self.weights.observe_proposal(message, replica.latest.chain)
             self._acceptor.answer_proposal(origin, proposal, message.is_repeat)

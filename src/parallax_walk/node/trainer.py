@@ -1,13 +1,13 @@
 """The engine's Trainer on a real training worker."""
 
-import asyncio
 from collections.abc import Callable
+from functools import partial
 
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.node.consent import Consent
-from parallax_walk.node.scheduler import Scheduler, convert_error
+from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient
@@ -23,14 +23,13 @@ class WorkerTrainer:
         self._manifest = manifest
         self._client = client
         self._scheduler = scheduler
-        self._visit_task: asyncio.Task[None] | None = None
 
     async def start(self) -> None:
         if self.consent.has_notes:
             await self._client.start()
 
     async def close(self) -> None:
-        self._cancel_visit()
+        self._client.cancel_visit()
         await self._client.close()
 
     def apply_manifest(self, manifest: Manifest) -> None:
@@ -53,6 +52,9 @@ class WorkerTrainer:
         if self.consent.get_refusal(manifest) is None:
             self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
+    def preload_weights(self, weights: Weights) -> None:
+        self._client.preload_weights(weights)
+
     def start_visit(
         self,
         manifest: Manifest,
@@ -61,22 +63,10 @@ class WorkerTrainer:
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
     ) -> None:
-        async def run_visit() -> None:
-            settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
-            result: TrainedUpdate | ParallaxError
-            try:
-                if objection := self.consent.get_privacy_objection(manifest):
-                    raise WorkerError(objection)
-                result = await self._client.train(
-                    weights, settings, step, data_position, deadline_s
-                )
-            except Exception as error:
-                result = convert_error(error)
-            self._scheduler.invoke_callback(callback, result)
-
-        self._cancel_visit()
-        self._visit_task = asyncio.create_task(run_visit())
-
-    def _cancel_visit(self) -> None:
-        if self._visit_task is not None:
-            self._visit_task.cancel()
+        finish_visit = partial(self._scheduler.invoke_callback, callback)
+        if objection := self.consent.get_privacy_objection(manifest):
+            self._client.cancel_visit()
+            self._scheduler.call_later(0, partial(callback, WorkerError(objection)))
+            return
+        settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
+        self._client.start_visit(weights, settings, step, data_position, deadline_s, finish_visit)

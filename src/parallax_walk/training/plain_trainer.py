@@ -48,7 +48,13 @@ class PlainTrainer:
         if scale == 0:
             raise TooFewNotesError(contribution)
         state = VisitState(
-            self._model, request.values, request.grid_step, settings, request.step, scale
+            self._model,
+            request.values,
+            request.grid_step,
+            settings,
+            request.step,
+            scale,
+            request.is_loaded,
         )
         planned_count = settings.get_planned_step_count(note_count)
         for index in range(planned_count):

@@ -1,11 +1,14 @@
 """Rounds a visit's update to the grid without shrinking it. See journal/update-rounding.md."""
 
+import functools
 import math
+import warnings
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
-from parallax_walk.adapter.weights import IntegerArray
+from parallax_walk.adapter.weights import IntegerArray, get_magnitude
 from parallax_walk.errors import WorkerError
 
 # Slices of this length stay in the CPU cache, and bound the temporary memory on a GPU.
@@ -18,53 +21,75 @@ _MIN_THRESHOLD = 0.05
 _VALUE_LIMIT = 2**24
 
 
-def round_update(points: torch.Tensor, parent: torch.Tensor, max_size: float) -> IntegerArray:
-    """Return the rounded difference from `parent`, and overwrite `points`. All are in grid steps.
+def round_update(
+    weights: torch.Tensor, grid_step: float, parent: IntegerArray, max_size: float
+) -> IntegerArray:
+    """Return the rounded difference of `weights` from `parent`, and overwrite `weights`.
 
     Raises WorkerError if the update is not finite, or its root mean square exceeds `max_size`.
+    `parent`, `max_size` and the result are in grid steps.
     """
-    # Multiples of the golden ratio spread evenly over any tensor layout.
-    positions = np.arange(_SAMPLE_SIZE) * ((math.sqrt(5) - 1) / 2) % 1 * len(points)
-    indices = torch.from_numpy(positions.astype(np.int64)).to(points.device)
-    magnitudes = (points[indices] - parent[indices]).abs_().nan_to_num_(0, 0).cpu()
+    with warnings.catch_warnings(action="ignore", category=UserWarning):
+        # torch warns about read-only arrays, but this one is only read.
+        origins = torch.from_numpy(parent).to(weights.device)
+    indices = _get_sample_indices(len(weights), weights.device)
+    sample = weights[indices].div_(grid_step).sub_(origins[indices])
+    magnitudes = sample.abs_().nan_to_num_(0, 0).cpu().numpy()
     threshold = _select_threshold(magnitudes)
     # Changes too rare to be in the sample are clamped: listing them slows the codec by a half.
-    limit = max(1.0, (magnitudes.max() + (1 - threshold)).floor().item())
-    length = _CPU_SLICE_LENGTH if points.device.type == "cpu" else _GPU_SLICE_LENGTH
-    squared_norm = torch.zeros((), device=points.device)
-    for update, origin in zip(points.split(length), parent.split(length), strict=True):
-        update.sub_(origin)
+    limit = max(1.0, float(np.floor(magnitudes.max() + np.float32(1 - threshold))))
+    length = _CPU_SLICE_LENGTH if weights.device.type == "cpu" else _GPU_SLICE_LENGTH
+    deltas = torch.empty_like(weights, dtype=_select_type(limit))
+    squared_norm = torch.zeros((), device=weights.device)
+    slices = (tensor.split(length) for tensor in (weights, origins, deltas))
+    for update, origin, output in zip(*slices, strict=True):
+        update.div_(grid_step).sub_(origin)
         squared_norm += update.dot(update)
-        update.add_(update.sign(), alpha=1 - threshold).trunc_()
-        update.clamp_(-limit, limit)
-    size = math.sqrt(squared_norm.item() / len(points))
+        # The conversion to integers truncates, several times faster than `trunc_`.
+        output.copy_(update.add_(update.sign(), alpha=1 - threshold).clamp_(-limit, limit))
+    size = math.sqrt(squared_norm.item() / len(weights))
     if not size <= max_size:
         raise WorkerError(
             f"the update is refused: its root mean square is {size:.3g} grid steps, "
             f"and the limit is {max_size:.3g}"
         )
-    magnitude = max(abs(bound.item()) for bound in parent.aminmax()) + limit
+    magnitude = limit + (2**15 if parent.itemsize == 2 else get_magnitude(parent))
     if magnitude >= _VALUE_LIMIT:
         raise WorkerError(
             f"a weight is {magnitude:.3g} grid steps from zero, and the limit is "
             f"{_VALUE_LIMIT}; raise training.learning_rate"
         )
-    return convert_to_integers(points, limit)
+    return deltas.cpu().numpy()
 
 
 def convert_to_integers(deltas: torch.Tensor, magnitude: float) -> IntegerArray:
     """Return whole-numbered `deltas` in the narrowest type that holds `magnitude`."""
-    dtype = torch.int8 if magnitude < 2**7 else torch.int16 if magnitude < 2**15 else torch.int32
-    return deltas.to(dtype).cpu().numpy()
+    return deltas.to(_select_type(magnitude)).cpu().numpy()
 
 
-def _select_threshold(magnitudes: torch.Tensor) -> float:
+def _select_type(magnitude: float) -> torch.dtype:
+    return torch.int8 if magnitude < 2**7 else torch.int16 if magnitude < 2**15 else torch.int32
+
+
+@functools.lru_cache(maxsize=1)
+def _get_sample_indices(weight_count: int, device: torch.device) -> torch.Tensor:
+    # Multiples of the golden ratio spread evenly over any tensor layout.
+    positions = np.arange(_SAMPLE_SIZE) * ((math.sqrt(5) - 1) / 2) % 1 * weight_count
+    return torch.from_numpy(positions.astype(np.int64)).to(device)
+
+
+def _select_threshold(magnitudes: NDArray[np.float32]) -> float:
     """Return the fraction above which to round away from zero.
 
     At that threshold, the projection of the rounded update on the exact one has its full length.
     A fixed threshold of 0.5 would erase the update of a visit that was cut short.
     """
-    fractions, order = magnitudes.frac().sort(descending=True, stable=True)
-    gains = magnitudes[order].cumsum(0)
-    index = torch.searchsorted(gains, fractions.dot(magnitudes[order])).clamp(max=len(gains) - 1)
-    return max(_MIN_THRESHOLD, fractions[index].item())
+    fractions = magnitudes - np.floor(magnitudes)
+    # A stable descending sort. Unique integer keys sort ten times faster than with `stable`.
+    keys = -fractions.view(np.int32).astype(np.int64) * _SAMPLE_SIZE + np.arange(_SAMPLE_SIZE)
+    order = np.sort(keys) % _SAMPLE_SIZE
+    fractions, magnitudes = fractions[order], magnitudes[order]
+    gains = magnitudes.cumsum(dtype=np.float64).astype(np.float32)
+    exact_gain = torch.from_numpy(fractions).dot(torch.from_numpy(magnitudes)).item()
+    index = min(int(gains.searchsorted(np.float32(exact_gain))), _SAMPLE_SIZE - 1)
+    return max(_MIN_THRESHOLD, float(fractions[index]))

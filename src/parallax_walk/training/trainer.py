@@ -21,6 +21,8 @@ class VisitRequest(NamedTuple):
     step: int
     data_position: int
     deadline: float
+    # Whether the model's adapter already equals the parent's weights.
+    is_loaded: bool = False
 
     def has_time_for_step(self, previous_start: float) -> bool:
         """Return whether a step as long as the one that began at `previous_start` would fit."""

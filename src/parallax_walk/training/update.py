@@ -2,11 +2,12 @@
 
 from typing import NamedTuple
 
-from parallax_walk.adapter.weights import Weights
+from parallax_walk.adapter.update import Update
 from parallax_walk.protocol.records import Visit
 
 
 class TrainedUpdate(NamedTuple):
-    weights: Weights
-    diff: bytes
+    """The deltas of `update` may be in memory that the site's next visit overwrites."""
+
+    update: Update
     visit: Visit

@@ -78,6 +78,7 @@ class VisitState:
         settings: TrainingSettings,
         step: int,
         step_scale: float = 1.0,
+        is_loaded: bool = False,
     ) -> None:
         factor = settings.get_schedule_factor(step)
         self.grid_step = settings.peak_grid_step * factor
@@ -86,8 +87,9 @@ class VisitState:
         self._learning_rate = settings.learning_rate * factor * step_scale
         self._optimizer = GramOptimizer(model, self._learning_rate)
         self._losses: list[float] = []
-        values = change_grid(values, grid_step, self.grid_step)
-        self._parent = model.load_values(values, self.grid_step)
+        self._parent = change_grid(values, grid_step, self.grid_step)
+        if not is_loaded or grid_step != self.grid_step:
+            model.load_values(self._parent, self.grid_step)
 
     @property
     def mean_loss(self) -> float | None:
@@ -106,8 +108,8 @@ class VisitState:
         self._model.clear_gradients()
         # Step t of the optimizer has a root mean square of at most sqrt(t) * learning_rate.
         max_size = 2 * self._learning_rate * self.step_count**1.5 / self.grid_step
-        points = self._model.flat_weights.div_(self.grid_step)
-        return Update(round_update(points, self._parent, max_size), self.grid_step)
+        deltas = round_update(self._model.flat_weights, self.grid_step, self._parent, max_size)
+        return Update(deltas, self.grid_step)
 
 
 def warm_up_training(model: AdapterModel, settings: TrainingSettings) -> None:

@@ -1,6 +1,7 @@
 """The part of the token that describes the walk: the route, the round and the data positions."""
 
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import Annotated
 
 import msgspec
@@ -91,6 +92,7 @@ def encode_walk_state(state: WalkState) -> bytes:
     )
 
 
+@lru_cache(maxsize=4)
 def decode_walk_state(data: bytes) -> WalkState:
     """Invert `encode_walk_state`. Empty `data` is the initial state."""
     if not data:

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any
 
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
@@ -19,13 +19,11 @@ from parallax_walk.workers.messages import (
     Readiness,
     Role,
     Started,
-    WeightBuffer,
     encode_frame,
     get_pid_namespace,
     pop_message,
 )
-
-T = TypeVar("T")
+from parallax_walk.workers.weight_buffer import WeightBuffer
 
 _READ_SIZE = 1 << 16
 
@@ -150,15 +148,6 @@ def _spawn_worker(connection: socket.socket, role: Role) -> subprocess.Popen[byt
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
-
-
-async def call_by_size(
-    size: int, max_inline_size: int, function: Callable[..., T], *args: Any
-) -> T:
-    """Call `function` in a thread, unless `size` is so small that the thread would cost more."""
-    if size <= max_inline_size:
-        return function(*args)
-    return await asyncio.to_thread(function, *args)
 
 
 def ignore_exception(future: asyncio.Future[Any]) -> None:

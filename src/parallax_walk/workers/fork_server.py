@@ -31,6 +31,7 @@ def run_fork_server(
     os.environ["TOKENIZERS_PARALLELISM"] = "false"
     from parallax_walk.inference.generation import warm_up_generation
     from parallax_walk.model.adapter_model import AdapterModel
+    from parallax_walk.training.privacy.step import create_clipper
     from parallax_walk.training.visit import warm_up_training
     from parallax_walk.workers.main import serve_connection
 
@@ -38,6 +39,8 @@ def run_fork_server(
     preloaded = AdapterModel(model, config)
     warm_up_training(preloaded, settings)
     warm_up_generation(preloaded)
+    if settings.privacy.enabled:
+        create_clipper(preloaded)
     gc.collect()
     gc.freeze()
     release_free_memory()

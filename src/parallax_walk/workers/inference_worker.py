@@ -19,8 +19,8 @@ from parallax_walk.workers.messages import (
     LoadVersion,
     Message,
     VersionLoaded,
-    WeightBuffer,
 )
+from parallax_walk.workers.weight_buffer import WeightBuffer
 
 # The time spent tokenizing one client's requests before the next step, beyond one request.
 _TOKENIZATION_SLICE_S = 0.02

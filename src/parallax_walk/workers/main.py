@@ -14,10 +14,10 @@ from parallax_walk.workers.messages import (
     Hello,
     Readiness,
     Started,
-    WeightBuffer,
     get_pid_namespace,
 )
 from parallax_walk.workers.trainer_worker import TrainerWorker
+from parallax_walk.workers.weight_buffer import WeightBuffer
 
 _INFERENCE_NICENESS = 10
 _PR_SET_PDEATHSIG = 1

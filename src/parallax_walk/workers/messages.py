@@ -1,18 +1,15 @@
-"""The messages between a node and its workers, and the memory through which weights pass.
+"""The messages between a node and its workers.
 
 A connection starts with one byte that carries the file descriptor of the shared memory. Frames
 follow: a 32-bit length and a MessagePack message. Times are `time.monotonic()` values.
 """
 
-import mmap
 import os
 import struct
 from typing import Literal
 
 import msgspec
-import numpy as np
 
-from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
@@ -21,6 +18,7 @@ from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.records import Visit
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.training.contribution import Contribution
+from parallax_walk.workers.weight_buffer import SharedUpdate, SharedWeights
 
 Role = Literal["trainer", "inference"]
 
@@ -49,17 +47,16 @@ class Readiness(Message, frozen=True):
     error: str | None
 
 
-class SharedWeights(msgspec.Struct, frozen=True, array_like=True):
-    """Describes the weights that are in the shared memory."""
-
-    item_size: int
-    grid_step: float
-
-
 class Prepare(Message, frozen=True):
     settings: TrainingSettings
     data_position: int
     limit_s: float
+
+
+class Load(Message, frozen=True):
+    """Load weights from which those of the next visit will differ little."""
+
+    weights: SharedWeights
 
 
 class Train(Message, frozen=True):
@@ -71,13 +68,15 @@ class Train(Message, frozen=True):
 
 
 class Trained(Message, frozen=True):
-    weights: SharedWeights
+    update: SharedUpdate
     visit: Visit
     contribution: Contribution
 
 
-class HeldOutLoss(Message, frozen=True):
-    loss: float | None
+class Finished(Message, frozen=True):
+    """Follows the reply to `Train`. The worker no longer reads the shared weights."""
+
+    held_out_loss: float | None
 
 
 class LoadVersion(Message, frozen=True):
@@ -132,9 +131,10 @@ _decoder = msgspec.msgpack.Decoder(
     | Started
     | Readiness
     | Prepare
+    | Load
     | Train
     | Trained
-    | HeldOutLoss
+    | Finished
     | LoadVersion
     | VersionLoaded
     | Generate
@@ -165,23 +165,3 @@ def pop_message(buffer: bytearray) -> Message | None:
     message = _decoder.decode(buffer[_FRAME_HEADER.size : end])
     del buffer[:end]
     return message
-
-
-class WeightBuffer:
-    """Shared memory for one adapter. Its upper half is allocated only if int32 weights use it."""
-
-    def __init__(self, descriptor: int, parameter_count: int) -> None:
-        os.ftruncate(descriptor, 4 * parameter_count)
-        self._memory = mmap.mmap(descriptor, 4 * parameter_count)
-        self._parameter_count = parameter_count
-
-    def get_values(self, item_size: int) -> IntegerArray:
-        return np.frombuffer(self._memory, f"<i{item_size}", self._parameter_count)
-
-    def write_values(self, values: IntegerArray, grid_step: float) -> SharedWeights:
-        np.copyto(self.get_values(values.itemsize), values)
-        return SharedWeights(values.itemsize, grid_step)
-
-    def prefault_pages(self) -> None:
-        """Map the pages of int16 weights into this process, without changing their contents."""
-        self.get_values(2)[:: mmap.PAGESIZE // 2].max()

@@ -7,31 +7,17 @@ import time
 from collections.abc import Callable
 
 import msgspec
-import numpy as np
 
-from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.weights import IntegerArray, Weights
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import WorkerError
+from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.update import TrainedUpdate
-from parallax_walk.workers.connection import (
-    WorkerConnection,
-    call_by_size,
-    ignore_exception,
-)
-from parallax_walk.workers.messages import (
-    Cancel,
-    Failed,
-    HeldOutLoss,
-    Message,
-    Prepare,
-    Readiness,
-    Train,
-    Trained,
-)
+from parallax_walk.workers.connection import WorkerConnection
+from parallax_walk.workers.messages import Failed, Finished, Message, Prepare, Readiness, Trained
+from parallax_walk.workers.visit_runner import PendingVisit, VisitRunner
 
 logger = logging.getLogger(__name__)
 
@@ -46,9 +32,8 @@ PREPARED_TIMEOUT_S = 15.0
 IDLE_TIMEOUT_S = 3.0
 # `prepare` is called once per handoff, so its timeout is extended by this many padded visits.
 PREPARED_TIMEOUT_VISIT_COUNT = 5
-# Up to these sizes a copy, or hashing and coding, blocks the event loop for under a millisecond.
-_MAX_INLINE_COPY_BYTES = 8 << 20
-_MAX_INLINE_ENCODE_BYTES = 1 << 20
+
+VisitCallback = Callable[[TrainedUpdate | ParallaxError], None]
 
 
 class TrainerClient:
@@ -61,11 +46,10 @@ class TrainerClient:
         self._config = config
         self._model = model
         self._on_change = on_change
-        self._connection: WorkerConnection | None = None
+        self._runner: VisitRunner | None = None
         self._prepared: Prepare | None = None
-        self._output: asyncio.Future[IntegerArray] | None = None
-        self._reply: asyncio.Future[Trained] | None = None
-        self._visit_lock = asyncio.Lock()
+        self._callback: VisitCallback | None = None
+        self._watchdog: asyncio.TimerHandle | None = None
         self._held_out_loss: float | None = None
         self._restart_delay_s = MIN_RESTART_DELAY_S
         self._restart_timer: asyncio.TimerHandle | None = None
@@ -93,16 +77,55 @@ class TrainerClient:
         self, settings: TrainingSettings, data_position: int, deadline_s: float = math.inf
     ) -> None:
         """Get a worker, its memory and its batches ready for a visit. Idempotent."""
-        if not self.is_ready or (connection := self._start_worker()) is None:
+        if not self.is_ready or (runner := self._start_worker()) is None:
             return
         self._schedule_release(self._prepared_timeout_s)
         message = Prepare(settings, data_position, deadline_s)
         if message != self._prepared:
             self._prepared = message
-            connection.send(message)
-        if self._output is None:
+            runner.connection.send(message)
             loop = asyncio.get_running_loop()
-            self._output = loop.run_in_executor(None, self._allocate_output, connection)
+            loop.run_in_executor(None, runner.connection.buffer.prefault_pages)
+
+    def preload_weights(self, weights: Weights) -> None:
+        """Load the parent of a prepared visit's weights, so that only their diff remains."""
+        if self._runner is not None and self._prepared is not None:
+            self._runner.preload_weights(weights)
+
+    def start_visit(
+        self,
+        weights: Weights,
+        settings: TrainingSettings,
+        step: int,
+        data_position: int,
+        deadline_s: float,
+        callback: VisitCallback,
+    ) -> None:
+        """Run the visit that follows `step`, for at most `deadline_s`, in place of any other."""
+        self.cancel_visit()
+        loop, count = asyncio.get_running_loop(), self._model.parameter_count
+        if weights.values.size != count:
+            error = WorkerError(f"expected {count} weights, got {weights.values.size}")
+            loop.call_soon(callback, error)
+        elif (runner := self._start_worker()) is None:
+            loop.call_soon(callback, WorkerError(self.error or "the trainer is closed"))
+        else:
+            deadline = time.monotonic() + deadline_s
+            runner.start_visit(PendingVisit(weights, settings, step, data_position, deadline))
+            self._callback, self._visit_privacy, self._prepared = callback, settings.privacy, None
+            self._watchdog = loop.call_later(
+                deadline_s + DEADLINE_GRACE_S,
+                runner.connection.fail,
+                f"the trainer worker was killed {DEADLINE_GRACE_S} s after the visit deadline; "
+                "if this repeats, raise walk.visit_deadline_s, or lower training.batch_size or "
+                "training.sequence_length",
+            )
+
+    def cancel_visit(self) -> None:
+        if self._runner is not None and self._callback is not None:
+            self._runner.cancel_visit()
+            self._callback = None
+            self._finish_visit(WorkerError("the visit was cancelled"))
 
     async def train(
         self,
@@ -112,31 +135,18 @@ class TrainerClient:
         data_position: int,
         deadline_s: float,
     ) -> TrainedUpdate:
-        """Run the visit that follows `step`, for at most `deadline_s` seconds.
-
-        Raises WorkerError if no valid update results. The call may be cancelled.
-        """
-        if weights.values.size != self._model.parameter_count:
-            raise WorkerError(
-                f"expected {self._model.parameter_count} weights, got {weights.values.size}"
-            )
-        deadline = time.monotonic() + deadline_s
-        await self._visit_lock.acquire()
-        reply = self._reply = asyncio.get_running_loop().create_future()
-        reply.add_done_callback(ignore_exception)
-        is_cancelled = asyncio.Event()
-        # The task outlives a cancellation, and holds the lock until the shared memory is free.
-        task = asyncio.create_task(
-            self._run_visit(weights, settings, step, data_position, deadline, reply, is_cancelled)
-        )
-        task.add_done_callback(ignore_exception)
+        """Await `start_visit`. Raises WorkerError if no valid update results."""
+        results: asyncio.Queue[TrainedUpdate | ParallaxError] = asyncio.Queue()
+        callback = results.put_nowait
+        self.start_visit(weights, settings, step, data_position, deadline_s, callback)
         try:
-            return await asyncio.shield(task)
-        except asyncio.CancelledError:
-            is_cancelled.set()
-            if self._connection is not None and not reply.done():
-                self._connection.send(Cancel())
-            raise
+            result = await results.get()
+        finally:
+            if self._callback is callback:
+                self.cancel_visit()
+        if isinstance(result, ParallaxError):
+            raise result
+        return result
 
     async def close(self) -> None:
         self._is_closed = True
@@ -147,109 +157,62 @@ class TrainerClient:
                 timer.cancel()
         self._drop_worker("the trainer is closed")
 
-    async def _run_visit(
-        self,
-        weights: Weights,
-        settings: TrainingSettings,
-        step: int,
-        data_position: int,
-        deadline: float,
-        reply: asyncio.Future[Trained],
-        is_cancelled: asyncio.Event,
-    ) -> TrainedUpdate:
-        try:
-            connection = self._start_worker()
-            if connection is None:
-                raise WorkerError(self.error or "the trainer is closed")
-            shared = await call_by_size(
-                weights.nbytes,
-                _MAX_INLINE_COPY_BYTES,
-                connection.buffer.write_values,
-                weights.values,
-                weights.grid_step,
-            )
-            if is_cancelled.is_set():
-                raise WorkerError("the visit was cancelled")
-            self._visit_privacy = settings.privacy
-            connection.send(Train(shared, settings, step, data_position, deadline))
-            self._prepared = None
-            watchdog = asyncio.get_running_loop().call_later(
-                deadline + DEADLINE_GRACE_S - time.monotonic(),
-                connection.fail,
-                f"the trainer worker was killed {DEADLINE_GRACE_S} s after the visit deadline; "
-                "if this repeats, raise walk.visit_deadline_s, or lower training.batch_size or "
-                "training.sequence_length",
-            )
+    def _start_worker(self) -> VisitRunner | None:
+        if self._runner is None and not self._is_closed:
             try:
-                trained = await reply
-            finally:
-                watchdog.cancel()
-            self._restart_delay_s = MIN_RESTART_DELAY_S
-            return await self._collect_result(connection, trained, weights)
-        finally:
-            self._reply = None
-            self._visit_lock.release()
-            self._schedule_release(self._prepared_timeout_s if self._prepared else IDLE_TIMEOUT_S)
-
-    async def _collect_result(
-        self, connection: WorkerConnection, trained: Trained, parent: Weights
-    ) -> TrainedUpdate:
-        source = connection.buffer.get_values(trained.weights.item_size)
-        allocation, self._output = self._output, None
-        if allocation is not None and allocation.done() and source.dtype == np.int16:
-            output = allocation.result()
-        else:
-            output = np.empty_like(source)
-        visit = trained.visit
-        self.contribution = trained.contribution
-        if trained.contribution.epsilon is not None:
-            fields = msgspec.structs.asdict(trained.contribution)
-            logger.info("privacy_charged", extra={"fields": fields})
-        if visit.held_out_loss is None:
-            visit = msgspec.structs.replace(visit, held_out_loss=self._held_out_loss)
-        self._held_out_loss = None
-
-        def encode_result() -> TrainedUpdate:
-            np.copyto(output, source)
-            weights = Weights(output, trained.weights.grid_step)
-            return TrainedUpdate(weights, encode_weights(weights, parent), visit)
-
-        return await call_by_size(source.nbytes, _MAX_INLINE_ENCODE_BYTES, encode_result)
-
-    def _allocate_output(self, connection: WorkerConnection) -> IntegerArray:
-        """Take the page faults of the shared memory and the result before the visit."""
-        connection.buffer.prefault_pages()
-        return np.ones(self._model.parameter_count, np.int16)
-
-    def _start_worker(self) -> WorkerConnection | None:
-        if self._connection is None and not self._is_closed:
-            try:
-                self._connection = WorkerConnection(
+                connection = WorkerConnection(
                     self._config, self._model, "trainer", self._handle_message, self._handle_failure
                 )
+                self._runner = VisitRunner(connection)
             except WorkerError as error:
                 self._handle_failure(str(error))
-        return self._connection
+        return self._runner
 
     def _handle_message(self, message: Message) -> None:
+        runner = self._runner
+        assert runner is not None
         if isinstance(message, Readiness):
             if not self.is_ready:
                 self._release_worker()
             self._set_state(True, None)
-        elif isinstance(message, HeldOutLoss):
-            self._held_out_loss = message.loss
-        elif self._reply is not None and not self._reply.done():
+        elif isinstance(message, Finished):
+            self._held_out_loss = message.held_out_loss
+            runner.release_memory()
+        elif runner.visit is not None and runner.visit.is_sent:
+            runner.visit = None
             if isinstance(message, Trained):
-                self._reply.set_result(message)
+                self._handle_result(runner, message)
             elif isinstance(message, Failed):
-                self._reply.set_exception(WorkerError(message.error))
-                # A refusal under settings that a new manifest has replaced is obsolete.
-                if message.is_budget_spent and self._privacy in (None, self._visit_privacy):
-                    self._set_refusal(message.error)
-                elif message.contribution is not None:
-                    self.contribution = message.contribution
-                    self._set_refusal(message.error)
-                    asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._set_refusal, None)
+                self._handle_error(message)
+
+    def _handle_result(self, runner: VisitRunner, trained: Trained) -> None:
+        self._restart_delay_s = MIN_RESTART_DELAY_S
+        self.contribution = trained.contribution
+        visit = msgspec.structs.replace(trained.visit, held_out_loss=self._held_out_loss)
+        self._finish_visit(
+            TrainedUpdate(runner.connection.buffer.get_update(trained.update), visit)
+        )
+        if trained.contribution.epsilon is not None:
+            fields = msgspec.structs.asdict(trained.contribution)
+            logger.info("privacy_charged", extra={"fields": fields})
+
+    def _handle_error(self, message: Failed) -> None:
+        # A refusal under settings that a new manifest has replaced is obsolete.
+        if message.is_budget_spent and self._privacy in (None, self._visit_privacy):
+            self._set_refusal(message.error)
+        elif message.contribution is not None:
+            self.contribution = message.contribution
+            self._set_refusal(message.error)
+            asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._set_refusal, None)
+        self._finish_visit(WorkerError(message.error))
+
+    def _finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
+        callback, self._callback = self._callback, None
+        if self._watchdog is not None:
+            self._watchdog.cancel()
+        if callback is not None:
+            callback(result)
+        self._schedule_release(self._prepared_timeout_s if self._prepared else IDLE_TIMEOUT_S)
 
     def _set_refusal(self, refusal: str | None) -> None:
         """Set why the site takes no visits although its worker runs."""
@@ -285,15 +248,20 @@ class TrainerClient:
 
     def _release_worker(self) -> None:
         """Free the memory of an idle node. A spawned worker is kept, as it is slow to replace."""
-        if self._visit_lock.locked():
+        runner = self._runner
+        if runner is None or self._config.worker.fork_server_socket is None:
             return
-        self._output = None
-        if self._config.worker.fork_server_socket is not None:
+        if runner.visit is not None or runner.is_memory_busy:
+            self._schedule_release(IDLE_TIMEOUT_S)
+        else:
             self._drop_worker("the trainer was released")
 
     def _drop_worker(self, reason: str) -> None:
-        if self._connection is not None:
-            self._connection.close()
-        self._connection = self._prepared = self._output = None
-        if self._reply is not None and not self._reply.done():
-            self._reply.set_exception(WorkerError(reason))
+        if self._runner is not None:
+            self._runner.connection.close()
+        self._runner = self._prepared = None
+        if self._watchdog is not None:
+            self._watchdog.cancel()
+        if self._callback is not None:
+            asyncio.get_running_loop().call_soon(self._callback, WorkerError(reason))
+            self._callback = None

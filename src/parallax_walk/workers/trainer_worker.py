@@ -4,13 +4,12 @@ import contextlib
 import time
 from pathlib import Path
 
-from parallax_walk.adapter.update import add_deltas
-from parallax_walk.adapter.weights import change_grid, convert_to_canonical_type
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.contribution import store_slow_contribution
+from parallax_walk.training.loading import load_blocks
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.plain_trainer import PlainTrainer
 from parallax_walk.training.privacy.budget import PrivacyBudget
@@ -20,14 +19,15 @@ from parallax_walk.workers.channel import WorkerChannel
 from parallax_walk.workers.messages import (
     Cancel,
     Failed,
-    HeldOutLoss,
+    Finished,
     Hello,
+    Load,
     Message,
     Prepare,
     Train,
     Trained,
-    WeightBuffer,
 )
+from parallax_walk.workers.weight_buffer import SharedWeights, WeightBuffer, decode_indices
 
 _HANDOFF_DELAY_S = 0.01
 
@@ -44,6 +44,8 @@ class TrainerWorker:
         if self._notes.training_note_count == 0:
             raise ConfigurationError("the site has no training notes; run `parallax data prepare`")
         self._requested: Prepare | None = None
+        # Describes the shared weights if the model's adapter equals them.
+        self._loaded: SharedWeights | None = None
         self._budget_path = Path(hello.notes.privacy_budget_file)
         self._plain_trainer = PlainTrainer(model, self._notes)
         self._private_trainer: PrivateTrainer | None = None
@@ -56,6 +58,8 @@ class TrainerWorker:
                 self._requested = None
                 with self._notes.hold_snapshot():
                     self._handle_train(message)
+            elif isinstance(message, Load):
+                self._load_weights(message.weights)
             elif isinstance(message, Prepare):
                 self._requested = message
             elif message is None and (request := self._requested) is not None:
@@ -65,6 +69,10 @@ class TrainerWorker:
                     self._buffer.prefault_pages()
                     trainer = self._get_trainer(request.settings)
                     trainer.prepare_visit(request.settings, request.data_position, request.limit_s)
+                # A warm-up overwrites the adapter.
+                loaded, self._loaded = self._loaded, None
+                if loaded is not None:
+                    self._load_weights(loaded)
 
     def _get_trainer(self, settings: TrainingSettings) -> SiteTrainer:
         if not settings.privacy.enabled:
@@ -74,15 +82,26 @@ class TrainerWorker:
             self._private_trainer = PrivateTrainer(self._model, self._notes, budget)
         return self._private_trainer
 
+    def _load_weights(self, shared: SharedWeights) -> None:
+        values = self._buffer.get_values(shared.item_size)
+        indices = decode_indices(shared.changed_blocks)
+        if self._loaded is None or indices is None:
+            self._model.load_values(values, shared.grid_step)
+        else:
+            load_blocks(self._model, values, shared.grid_step, indices)
+        self._loaded = shared
+
     def _handle_train(self, message: Train) -> None:
-        # The result overwrites the shared memory, and the held-out loss is measured later.
+        self._load_weights(message.weights)
+        self._loaded = None
         request = VisitRequest(
-            self._buffer.get_values(message.weights.item_size).copy(),
+            self._buffer.get_values(message.weights.item_size),
             message.weights.grid_step,
             message.settings,
             message.step,
             message.data_position,
             message.deadline,
+            is_loaded=True,
         )
         try:
             reply = self._run_visit(request)
@@ -95,14 +114,16 @@ class TrainerWorker:
                 contribution=error.contribution if isinstance(error, TooFewNotesError) else None,
             )
             self._channel.send(failure)
+            self._channel.send(Finished(None))
             return
         self._channel.send(reply)
+        # The kernel tends to wake the node on this CPU, so the node's handoff goes first.
+        time.sleep(_HANDOFF_DELAY_S)
         if request.settings.privacy.enabled:
             store_slow_contribution(self._budget_path, reply.contribution)
+            self._channel.send(Finished(None))
         else:
-            # The kernel tends to wake the node on this CPU, so the node's handoff goes first.
-            time.sleep(_HANDOFF_DELAY_S)
-            self._channel.send(HeldOutLoss(self._plain_trainer.measure_held_out_loss(request)))
+            self._channel.send(Finished(self._plain_trainer.measure_held_out_loss(request)))
 
     def _run_visit(self, request: VisitRequest) -> Trained:
         planned_count = request.settings.get_planned_step_count(self._notes.training_note_count)
@@ -111,9 +132,7 @@ class TrainerWorker:
             self._wait_until(request.deadline)
             raise WorkerError("the visit deadline passed before the first step was complete")
         update, visit, contribution = self._get_trainer(request.settings).run_visit(request, timer)
-        parent = change_grid(request.values, request.grid_step, update.grid_step)
-        weights = convert_to_canonical_type(add_deltas(parent, update))
-        return Trained(self._buffer.write_values(weights, update.grid_step), visit, contribution)
+        return Trained(self._buffer.write_update(update), visit, contribution)
 
     def _wait_until(self, deadline: float) -> None:
         message: Message | None

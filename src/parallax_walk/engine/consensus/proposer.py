@@ -1,13 +1,17 @@
 """Sending a proposal and its diff to the receiver, the acceptors and the upcoming sites."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
+from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.diff_sender import DiffSender
+from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY, Branch
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.records import Record, Voter
@@ -23,6 +27,7 @@ class Proposer:
     def __init__(self, context: Context, replica: Replica) -> None:
         self._context = context
         self._replica = replica
+        self._diff_sender = DiffSender(context)
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
@@ -55,18 +60,28 @@ class Proposer:
         self._planned_key, self._planned_tree = key, tree
         return tree
 
+    def plan_handoff(self, route: Sequence[int]) -> list[Branch]:
+        """Return the tree for the child of the latest record, unless that child closes a term."""
+        chain = self._replica.latest.chain
+        return self.plan_tree(chain.tail, chain.get_voters(), route)
+
+    def push_update(
+        self,
+        parent: Weights,
+        update: Update,
+        route: Sequence[int],
+        callback: Callable[[CachedWeights | ParallaxError], None],
+    ) -> None:
+        """Start sending `update`, and pass its result to `callback`, possibly before returning."""
+        self._diff_sender.push_update(parent, update, self.plan_handoff(route), callback)
+
     def send_proposal(
         self, proposal: Proposal, route: Sequence[int], update: CachedWeights | None = None
     ) -> None:
         """Send `proposal`, and repeat it until it is committed or superseded."""
         context, record = self._context, proposal.chain.tail
         tree = self.plan_tree(record, proposal.chain.get_voters(), route)
-        chunks = []
-        if update is not None and update.diff is not None:
-            chunks = context.network.split_blob(
-                tree, update.diff, record.weights_hash, update.base_hash
-            )
-        context.network.send_on_tree(tree, Propose(proposal, is_repeat=False), chunks)
+        self._diff_sender.send_proposal(proposal, tree, update)
         self._planned_key = None
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         context.log_event(

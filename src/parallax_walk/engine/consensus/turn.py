@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.adapter.update import prepare_result
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.proposer import Proposer
@@ -147,19 +149,27 @@ class Turn:
         context, parent = self._context, self.parent
 
         def finish_visit(result: TrainedUpdate | ParallaxError) -> None:
+            if isinstance(result, ParallaxError):
+                finish_update(None, result)
+            elif not self.is_ended and self._outcome is None:
+                route = walk.route if (walk := self._plan_walk()) else ()
+                callback = partial(finish_update, result.visit)
+                self._proposer.push_update(base.weights, result.update, route, callback)
+
+        def finish_update(visit: Visit | None, result: CachedWeights | ParallaxError) -> None:
             if self.is_ended or self._outcome is not None:
                 return
             if isinstance(result, ParallaxError):
                 context.log_event(events.VisitFailed(slot=parent.slot + 1, cause=str(result)))
                 self._outcome = Outcome(Kind.SKIP)
             else:
-                update = CachedWeights(result.weights, parent.weights_hash, result.diff)
-                self._outcome = Outcome(Kind.UPDATE, update, result.visit)
+                self._outcome = Outcome(Kind.UPDATE, result, visit)
             self._on_outcome()
 
         def plan_handoff() -> None:
             if not self.is_ended and (walk := self._plan_walk()):
-                self._proposer.plan_tree(parent, parent.child_acceptors, walk.route)
+                self._proposer.plan_handoff(walk.route)
+                context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
 
         self._is_working = True
         position = get_data_position(self.walk, context.site)

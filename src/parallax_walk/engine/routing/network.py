@@ -1,13 +1,13 @@
 """Sending messages and blobs to any reachable site, and dispatching what arrives."""
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import events
 from parallax_walk.engine.host import Host
-from parallax_walk.engine.messages import Message, WeightsChunk, decode_message, encode_message
+from parallax_walk.engine.messages import Message, decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, choose_distributor
@@ -98,7 +98,7 @@ class Network:
         return create_tree(paths)
 
     def send_on_tree(
-        self, tree: list[Branch], header: Message | None, chunks: list[WeightsChunk]
+        self, tree: list[Branch], header: Message | None, chunks: Sequence[Message]
     ) -> None:
         """Send `header` as control and `chunks` as bulk data, one branch after the other."""
         header_payload = None if header is None else encode_message(header)
@@ -111,25 +111,12 @@ class Network:
             for payload in payloads:
                 self._router.send(branch, payload, is_control=False)
 
-    def split_blob(
-        self,
-        tree: list[Branch],
-        blob: bytes,
-        weights_hash: bytes,
-        base_hash: bytes | None,
-        request_id: int | None = None,
-    ) -> list[WeightsChunk]:
+    def split_blob(self, tree: list[Branch], blob: bytes) -> list[memoryview]:
         rate = self._get_slowest_rate(self.site, tree)
         has_relay = any(branch.children for branch in tree)
         duration_s = CHUNK_DURATION_S if has_relay else DIRECT_CHUNK_DURATION_S
         size = int(max(MIN_CHUNK_SIZE, min(rate * duration_s, MAX_CHUNK_SIZE)))
-        offsets, view = range(0, len(blob), size), memoryview(blob)
-        return [
-            WeightsChunk(
-                request_id, weights_hash, base_hash, index, len(offsets), view[start : start + size]
-            )
-            for index, start in enumerate(offsets)
-        ]
+        return [memoryview(blob)[start : start + size] for start in range(0, len(blob), size)]
 
     def get_path(self, destination: int, size: int) -> Path | None:
         return self._get_tree(size, None).get_path(destination)

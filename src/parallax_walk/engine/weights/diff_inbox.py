@@ -1,68 +1,85 @@
-"""The diffs that authors push after their proposals, applied as soon as their base is here."""
+"""The diffs that authors push, applied segment by segment as soon as their base is here."""
 
 from dataclasses import dataclass, field
-from functools import partial
 
+from parallax_walk.adapter.codec import is_encoded_update
+from parallax_walk.adapter.update_codec import UpdateDecoder
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import WeightsChunk
-from parallax_walk.engine.weights.cache import CachedWeights, WeightCache, decode_and_verify
+from parallax_walk.engine.messages import DiffChunk, DiffEnd
+from parallax_walk.engine.weights.cache import (
+    CachedWeights,
+    WeightCache,
+    decode_and_verify,
+    run_weights_job,
+    verify_weights,
+)
 from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.records import Record
 
 MAX_DIFF_COUNT = 64
 STALL_TIMEOUT_S = 1.0
 # Applies once the author, or any site that may have been a relay, has become unreachable.
 LOST_SITE_TIMEOUT_S = 0.2
 UNUSED_TIMEOUT_S = 30.0
-# Weights up to this size decode in under a millisecond, to which a thread would add a half.
-MAX_INLINE_DECODE_BYTES = 1 << 20
 
 
 @dataclass(slots=True)
 class Assembly:
-    """The chunks of one blob, which may arrive repeated or out of order."""
+    """The chunks of one blob, which may arrive repeated, out of order, or before their count."""
 
-    count: int = 0
-    chunks: dict[int, memoryview] = field(default_factory=dict)
+    count: int | None = None
+    # The chunks from the first up to the first missing one, and those beyond it by index.
+    prefix: list[memoryview] = field(default_factory=list)
+    later_chunks: dict[int, memoryview] = field(default_factory=dict)
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(self.prefix or self.later_chunks)
 
     @property
     def is_complete(self) -> bool:
-        return len(self.chunks) == self.count > 0
+        return self.count is not None and len(self.prefix) >= self.count
 
-    def add_chunk(self, chunk: WeightsChunk) -> None:
-        if self.count in (0, chunk.count) and 0 <= chunk.index < chunk.count:
-            self.count = chunk.count
-            self.chunks[chunk.index] = chunk.data
-
-    def join_chunks(self) -> bytes:
-        return b"".join([self.chunks[index] for index in range(self.count)])
+    def add_chunk(self, index: int, data: memoryview) -> None:
+        if index >= len(self.prefix):
+            self.later_chunks[index] = data
+        while len(self.prefix) in self.later_chunks:
+            self.prefix.append(self.later_chunks.pop(len(self.prefix)))
 
 
 @dataclass(slots=True)
 class IncomingDiff:
     base_hash: bytes
     author: int
-    size: int
     updated_at: float
-    # The sites that were reachable when the diff was announced.
+    # The sites that were reachable when the diff began.
     reachable: frozenset[int]
     assembly: Assembly = field(default_factory=Assembly)
+    # These three come with the proposal.
+    weights_hash: bytes | None = None
+    size: int = 0
+    trailer: bytes = b""
+    decoder: UpdateDecoder | None = None
+    decoded_chunk_count: int = 0
 
 
 class DiffInbox:
     def __init__(self, context: Context, cache: WeightCache) -> None:
         self._context = context
         self._cache = cache
-        # By the hash of the resulting weights, in order of announcement.
-        self._diffs: dict[bytes, IncomingDiff] = {}
+        # By author and diff id, in order of arrival.
+        self._diffs: dict[tuple[int, int], IncomingDiff] = {}
         self._is_decoding = False
         self._progress_at = -UNUSED_TIMEOUT_S
+        context.network.subscribe(DiffChunk, self.receive_chunk)
 
     def get_progress_time(self) -> float:
         """Return when bytes of the token last arrived at this site."""
         return self._context.get_time() if self._is_decoding else self._progress_at
 
-    def note_progress(self, up_to: IncomingDiff | None = None) -> None:
+    def record_progress(self, up_to: IncomingDiff | None = None) -> None:
         """Restart the stall timeouts of `up_to` and of the diffs that may be queued behind it.
 
         Only its own bytes revive a stalled diff. Otherwise the first chunk of the fetch that
@@ -75,30 +92,19 @@ class DiffInbox:
             if diff is up_to:
                 break
 
-    def expect_diff(self, weights_hash: bytes, base_hash: bytes, author: int, size: int) -> None:
-        """Expect a new transmission. A visit that is repeated produces the same `weights_hash`."""
-        if self.has_stalled_diff(weights_hash):
-            del self._diffs[weights_hash]
-        self._add_diff(weights_hash, base_hash, author, size)
+    def expect_diff(self, author: int, end: DiffEnd, parent: Record, record: Record) -> None:
+        """Name the diff that leads from `parent` to `record`. Its chunks may have arrived."""
+        diff = self._get_diff(author, end.diff_id, parent.weights_hash)
+        diff.weights_hash, diff.size = record.weights_hash, record.diff_size
+        diff.assembly.count, diff.trailer = end.chunk_count, end.trailer
+        diff.updated_at = self._context.get_time()
+        self.poll()
 
-    def _add_diff(self, weights_hash: bytes, base_hash: bytes, author: int, size: int) -> None:
-        if weights_hash not in self._diffs and weights_hash not in self._cache:
-            now, reachable = self._context.get_time(), self._context.topology.get_view().reachable
-            self._diffs[weights_hash] = IncomingDiff(base_hash, author, size, now, reachable)
-            if len(self._diffs) > MAX_DIFF_COUNT:
-                del self._diffs[next(iter(self._diffs))]
-
-    def receive_chunk(self, author: int, chunk: WeightsChunk) -> None:
-        if chunk.base_hash is None:
-            return
-        self._add_diff(chunk.weights_hash, chunk.base_hash, author, chunk.count * len(chunk.data))
-        diff = self._diffs.get(chunk.weights_hash)
-        if diff is None or (diff.author, diff.base_hash) != (author, chunk.base_hash):
-            return
-        diff.assembly.add_chunk(chunk)
-        self.note_progress(diff)
-        if diff.assembly.is_complete:
-            self.poll()
+    def receive_chunk(self, author: int, chunk: DiffChunk) -> None:
+        diff = self._get_diff(author, chunk.diff_id, chunk.base_hash)
+        diff.assembly.add_chunk(chunk.index, chunk.data)
+        self.record_progress(diff)
+        self.poll()
 
     def get_lineage(self, weights_hash: bytes) -> list[bytes]:
         """Return the versions from which the diffs here or on their way lead to `weights_hash`.
@@ -107,30 +113,44 @@ class DiffInbox:
         """
         lineage = [weights_hash]
         while lineage[-1] not in self._cache:
-            diff = self._diffs.get(lineage[-1])
-            if diff is None or diff.base_hash in lineage or self._is_stalled(diff):
+            diff = self._find_live_diff(lineage[-1])
+            if diff is None or diff.base_hash in lineage:
                 break
             lineage.append(diff.base_hash)
         return lineage
 
     def is_expecting(self, weights_hash: bytes) -> bool:
-        diff = self._diffs.get(weights_hash)
-        return diff is not None and not diff.assembly.is_complete and not self._is_stalled(diff)
+        diff = self._find_live_diff(weights_hash)
+        return diff is not None and not diff.assembly.is_complete
 
     def has_stalled_diff(self, weights_hash: bytes) -> bool:
-        diff = self._diffs.get(weights_hash)
-        return diff is not None and self._is_stalled(diff)
+        is_known = any(diff.weights_hash == weights_hash for diff in self._diffs.values())
+        return is_known and self._find_live_diff(weights_hash) is None
 
     def poll(self) -> None:
-        if self._is_decoding or not self._diffs:
-            return
         deadline = self._context.get_time() - UNUSED_TIMEOUT_S
-        for weights_hash, diff in list(self._diffs.items()):
-            if weights_hash in self._cache or diff.updated_at < deadline:
-                del self._diffs[weights_hash]
-            elif (base := self._cache.get(diff.base_hash)) and diff.assembly.is_complete:
-                self._apply_diff(weights_hash, diff, base)
+        for key, diff in list(self._diffs.items()):
+            if self._is_decoding or key not in self._diffs:
                 return
+            if (diff.weights_hash or b"") in self._cache or diff.updated_at < deadline:
+                del self._diffs[key]
+            elif base := self._cache.get(diff.base_hash):
+                self._decode_new_chunks(key, diff, base.weights)
+
+    def _get_diff(self, author: int, diff_id: int, base_hash: bytes) -> IncomingDiff:
+        if (author, diff_id) not in self._diffs:
+            now, reachable = self._context.get_time(), self._context.topology.get_view().reachable
+            self._diffs[author, diff_id] = IncomingDiff(base_hash, author, now, reachable)
+            if len(self._diffs) > MAX_DIFF_COUNT:
+                del self._diffs[next(iter(self._diffs))]
+        return self._diffs[author, diff_id]
+
+    def _find_live_diff(self, weights_hash: bytes) -> IncomingDiff | None:
+        """A visit that is repeated without privacy gives a second diff for the same hash."""
+        for diff in self._diffs.values():
+            if diff.weights_hash == weights_hash and not self._is_stalled(diff):
+                return diff
+        return None
 
     def _is_stalled(self, diff: IncomingDiff) -> bool:
         if diff.assembly.is_complete:
@@ -146,26 +166,39 @@ class DiffInbox:
         transfer_s = self._context.network.estimate_transfer_s(diff.author, diff.size)
         return idle_s > STALL_TIMEOUT_S + 3 * transfer_s
 
-    def _apply_diff(self, weights_hash: bytes, diff: IncomingDiff, base: CachedWeights) -> None:
-        def finish_decoding(result: CachedWeights | ParallaxError) -> None:
+    def _decode_new_chunks(self, key: tuple[int, int], diff: IncomingDiff, base: Weights) -> None:
+        chunks, is_complete = diff.assembly.prefix[:], diff.assembly.is_complete
+        if diff.decoder is None and chunks and is_encoded_update(chunks[0]):
+            diff.decoder = UpdateDecoder(base)
+        decoder, new_chunks = diff.decoder, chunks[diff.decoded_chunk_count :]
+        if not is_complete and (
+            decoder is None or sum(map(len, new_chunks)) < max(1, decoder.missing_size)
+        ):
+            return
+
+        def decode_chunks() -> CachedWeights | None:
+            if decoder is not None:
+                decoder.feed_bytes(b"".join([*new_chunks, diff.trailer if is_complete else b""]))
+            if not is_complete or diff.weights_hash is None:
+                return None
+            blob = b"".join([*chunks, diff.trailer])
+            if decoder is None:
+                return decode_and_verify(blob, base, diff.weights_hash)
+            return verify_weights(decoder.get_result(), blob, base, diff.weights_hash)
+
+        def finish_decoding(result: CachedWeights | ParallaxError | None) -> None:
             self._is_decoding = False
+            if result is None:
+                self.poll()
+                return
             self._progress_at = self._context.get_time()
-            self._diffs.pop(weights_hash, None)
+            self._diffs.pop(key, None)
             if isinstance(result, ParallaxError):
                 self._context.log_event(events.DiffRejected(cause=str(result)))
             else:
                 self._cache.add(result)
             self._context.request_poll()
 
-        self._is_decoding = True
-        blob = diff.assembly.join_chunks()
-        decode_diff = partial(decode_and_verify, blob, base.weights, weights_hash)
-        if base.weights.nbytes > MAX_INLINE_DECODE_BYTES:
-            self._context.host.run_compute(decode_diff, finish_decoding)
-            return
-        result: CachedWeights | ParallaxError
-        try:
-            result = decode_diff()
-        except ParallaxError as error:
-            result = error
-        finish_decoding(result)
+        self._is_decoding, diff.decoded_chunk_count = True, len(chunks)
+        # The trailer alone takes no time, and must not wait for a thread.
+        run_weights_job(self._context, base if new_chunks else None, decode_chunks, finish_decoding)

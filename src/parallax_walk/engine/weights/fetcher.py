@@ -132,7 +132,7 @@ class Fetcher:
         return any(
             fetch.incoming_hash in weights_hashes
             for fetch in self._fetches.values()
-            if fetch.is_busy or (fetch.request and fetch.request.assembly.chunks)
+            if fetch.is_busy or (fetch.request and fetch.request.assembly.has_begun)
         )
 
     def has_failed_source(self, purpose: str) -> bool:
@@ -154,7 +154,7 @@ class Fetcher:
         reachable = self._context.topology.get_view().reachable
         if request.source in reachable:
             # An older version is still a useful base, so a running transfer may finish.
-            if not request.assembly.chunks and set(lineage).isdisjoint(request.weights_hashes):
+            if not request.assembly.has_begun and set(lineage).isdisjoint(request.weights_hashes):
                 fetch.request = None
                 return False
             idle_s = self._context.get_time() - request.updated_at
@@ -220,22 +220,20 @@ class Fetcher:
             self._context.request_poll()
 
     def _receive_chunk(self, origin: int, chunk: WeightsChunk) -> None:
-        if chunk.request_id is None:
-            self._inbox.receive_chunk(origin, chunk)
-            return
         found = self._find_fetch(chunk.request_id)
         if found is None:
             return
         fetch, request = found
         request.updated_at, fetch.incoming_hash = self._context.get_time(), chunk.weights_hash
-        request.assembly.add_chunk(chunk)
+        request.assembly.count = chunk.count
+        request.assembly.add_chunk(chunk.index, chunk.data)
         if request.priority < PUBLICATION_PRIORITY:
-            self._inbox.note_progress()
+            self._inbox.record_progress()
         if request.assembly.is_complete:
             fetch.request = None
             # A source that sent damaged bytes is not asked again. Success ends the fetch.
             fetch.failed_sources.add(origin)
-            blob, base_hash = request.assembly.join_chunks(), chunk.base_hash
+            blob, base_hash = b"".join(request.assembly.prefix), chunk.base_hash
             base = request.bases.get(base_hash or b"")
             fetch.is_busy = True
 
@@ -290,7 +288,7 @@ class Fetcher:
             self._finish_job(fetch, result)
             if isinstance(result, CachedWeights):
                 if priority < PUBLICATION_PRIORITY:
-                    self._inbox.note_progress()
+                    self._inbox.record_progress()
                 self._cache.add(result)
 
         fetch.is_busy = True

@@ -1,18 +1,22 @@
 """Keeping up with the token's weights, as an acceptor or as an upcoming site."""
 
+import math
+
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
-from parallax_walk.engine.weights.cache import WeightCache
+from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.walk.state import decode_walk_state, get_data_position
+from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
 
 # Beyond this backlog an acceptor skips versions and stores a later one as a snapshot.
 MAX_WRITE_BACKLOG = 4
+# Time for a trainer to sample and tokenize notes, draw noise and warm up.
+PREPARATION_LEAD_MS = 3000
 
 
 class Follower:
@@ -32,27 +36,34 @@ class Follower:
         # The newest record that was pushed to this site with this site on its route.
         self._upcoming_hash = b""
         self._distance = 0
+        # The newest records whose route was examined, and whose weights the trainer was given.
+        self._examined_hash = self._preloaded_hash = b""
 
-    def observe_proposal(self, origin: int, message: Propose, latest: Chain) -> None:
-        chain = message.proposal.chain
-        if message.is_repeat or not chain.uncommitted_count:
-            return
-        context, record, parent = self._context, chain.tail, chain.entries[-2].record
-        if record.weights_hash != parent.weights_hash and origin == record.author:
+    def expect_diff(self, origin: int, message: Propose) -> None:
+        entries = message.proposal.chain.entries
+        if message.diff_end is not None and len(entries) > 1:
             self._inbox.expect_diff(
-                record.weights_hash, parent.weights_hash, origin, record.diff_size
+                origin, message.diff_end, entries[-2].record, entries[-1].record
             )
-        if record.hash == latest.tail.hash:
+
+    def observe_proposal(self, message: Propose, latest: Chain) -> None:
+        chain, site = message.proposal.chain, self._context.site
+        if (
+            not message.is_repeat
+            and chain.uncommitted_count
+            and chain.tail.hash == latest.tail.hash
+        ):
             state = decode_walk_state(chain.entries[-1].walk_state)
-            if context.site in state.route:
-                self._upcoming_hash, self._distance = record.hash, state.route.index(context.site)
-                context.host.trainer.prepare_visit(
-                    context.manifest, get_data_position(state, context.site)
-                )
+            if site in state.route:
+                self._upcoming_hash, self._distance = chain.tail.hash, state.route.index(site)
+                self._prepare_visit(state)
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
         tail, site = chain.tail, self._context.site
         self._fetcher.observe_versions(tail.staged.weights_hash, tail.published.weights_hash)
+        if tail.hash not in (self._examined_hash, self._upcoming_hash):
+            self._examined_hash = tail.hash
+            self._prepare_early(chain)
         priorities = []
         if tail.next_holder == self._context.holder:
             priorities.append(TOKEN_PRIORITY)
@@ -63,10 +74,27 @@ class Follower:
         if is_acceptor and is_caught_up:
             priorities.append(ACCEPTOR_PRIORITY)
             self._store_weights(chain)
-        if priorities:
-            self._require_tail("token", chain, min(priorities))
+        if not priorities:
+            return
+        entry = self._require_tail("token", chain, min(priorities))
+        is_next = tail.hash == self._upcoming_hash and self._distance == 1
+        if is_next and entry is not None and tail.hash != self._preloaded_hash:
+            self._preloaded_hash = tail.hash
+            self._context.host.trainer.preload_weights(entry.weights)
 
-    def _require_tail(self, purpose: str, chain: Chain, priority: int) -> None:
+    def _prepare_early(self, chain: Chain) -> None:
+        """Commits reach the whole route, so a site hears of its visit before it needs weights."""
+        state = decode_walk_state(chain.entries[-1].walk_state)
+        max_distance = math.ceil(PREPARATION_LEAD_MS / max(1, chain.tail.typical_visit_ms))
+        site = self._context.site
+        if site in state.route[: max_distance + 1] and site != state.route[0]:
+            self._prepare_visit(state)
+
+    def _prepare_visit(self, state: WalkState) -> None:
+        context = self._context
+        context.host.trainer.prepare_visit(context.manifest, get_data_position(state, context.site))
+
+    def _require_tail(self, purpose: str, chain: Chain, priority: int) -> CachedWeights | None:
         def find_sources() -> list[list[int]]:
             acceptors, holders = get_acceptor_sites(chain), get_recent_holder_sites(chain)
             tail, inbox, fetcher = chain.tail, self._inbox, self._fetcher
@@ -78,7 +106,7 @@ class Follower:
             # Sites that carry the token keep their uplinks free unless the token itself waits.
             return [acceptors + holders] if priority == TOKEN_PRIORITY else [acceptors, holders]
 
-        self._fetcher.require(purpose, chain.tail.weights_hash, find_sources, priority)
+        return self._fetcher.require(purpose, chain.tail.weights_hash, find_sources, priority)
 
     def _store_weights(self, chain: Chain) -> None:
         cache, files = self._cache, self._files

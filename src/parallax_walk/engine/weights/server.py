@@ -5,7 +5,7 @@ from itertools import product
 
 from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import WeightsMissing, WeightsRequest
+from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
 from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher
@@ -181,7 +181,11 @@ class WeightServer:
             return
         self._record_upload(origin, request, weights_hash, len(blob))
         tree = network.plan_multicast({origin: request.priority}, len(blob))
-        chunks = network.split_blob(tree, blob, weights_hash, base_hash, request.request_id)
+        pieces = network.split_blob(tree, blob)
+        chunks = [
+            WeightsChunk(request.request_id, weights_hash, base_hash, index, len(pieces), piece)
+            for index, piece in enumerate(pieces)
+        ]
         network.send_on_tree(tree, None, chunks)
 
     def _find_redirect_site(
@@ -210,6 +214,6 @@ class WeightServer:
             request.priority < PUBLICATION_PRIORITY
             and uplinks[origin] >= MIN_REDIRECT_UPLINK_RATIO * rate
         ):
-            self._upload = Upload(
-                origin, weights_hash, request.priority, context.get_time() + size / rate
-            )
+            # The upload shares the uplink with one that is still running.
+            start = max(context.get_time(), self._upload.ends_at if self._upload else 0.0)
+            self._upload = Upload(origin, weights_hash, request.priority, start + size / rate)

@@ -102,9 +102,13 @@ class WeightStore:
         """Return how long a transfer of complete weights may wait for its first byte."""
         return self._fetcher.get_stall_timeout_s()
 
-    def observe_proposal(self, origin: int, message: Propose, latest: Chain) -> None:
-        """Expect the diff of a first transmission, and get ready for a visit on its route."""
-        self._follower.observe_proposal(origin, message, latest)
+    def expect_diff(self, origin: int, message: Propose) -> None:
+        """Name the diff that `message` ends. Also an outdated record's diff may be needed."""
+        self._follower.expect_diff(origin, message)
+
+    def observe_proposal(self, message: Propose, latest: Chain) -> None:
+        """Get ready for a visit if this site is on the route of a valid proposal."""
+        self._follower.observe_proposal(message, latest)
 
     def follow_chain(self, latest: Chain, is_caught_up: bool) -> None:
         """Keep up with the weights of `latest`, as an acceptor or as an upcoming site."""

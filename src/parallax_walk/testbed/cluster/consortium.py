@@ -5,13 +5,16 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from parallax_walk.admin.bootstrap import create_local_consortium
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.spec import create_tiny_model_spec, create_tiny_training_settings
 from parallax_walk.testbed.scenario import MAX_SITE_COUNT, Scenario
+from parallax_walk.training.defaults import create_default_training
 
 SCENARIO_FILE_NAME = "scenario.json"
 # Never dialed: every node.toml overrides the address of each neighbor.
@@ -31,12 +34,28 @@ def create_walk_settings(scenario: Scenario, overrides: Mapping[str, Any]) -> Wa
         raise ConfigurationError(f"invalid walk setting: {error}") from error
 
 
+def create_training_settings(scenario: Scenario) -> TrainingSettings:
+    """A private scenario has the defaults of `consortium init`, with fewer and shorter notes."""
+    plain = create_tiny_training_settings(scenario.adapter_mb, scenario.train_ms / 1000)
+    if not scenario.private:
+        return plain
+    defaults = create_default_training(is_private=True, noise_tolerance=None)
+    # Padded shapes and the gradients per note take up to twice the time of plain passes.
+    unit_count = max(1, plain.steps_per_visit * plain.batch_size // 2)
+    return replace(
+        defaults,
+        batch_size=plain.batch_size,
+        sequence_length=plain.sequence_length,
+        privacy=replace(defaults.privacy, expected_batch_size=unit_count),
+    )
+
+
 def enrol_sites(scenario: Scenario, directory: Path, walk: WalkSettings) -> Manifest:
     indexes = {site.id: index for index, site in enumerate(scenario.sites)}
     sites = [Site(s.id, s.region, (), ADVERTISED_ADDRESS, s.uplink_mbit_s) for s in scenario.sites]
     links = [Link(indexes[x.a], indexes[x.b], x.mbit_s, x.rtt_ms) for x in scenario.links]
     model = create_tiny_model_spec(scenario.adapter_mb)
-    training = create_tiny_training_settings(scenario.adapter_mb, scenario.train_ms / 1000)
+    training = create_training_settings(scenario)
     manifest = create_local_consortium(directory, sites, links, model, training, walk)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.encode(scenario))
     return manifest

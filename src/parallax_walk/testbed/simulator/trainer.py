@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from blake3 import blake3
 
-from parallax_walk.adapter.codec import encode_weights
+from parallax_walk.adapter.update import Update, apply_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError, WorkerError
@@ -19,14 +19,18 @@ if TYPE_CHECKING:
 
 TRAINER_RESTART_S = 2.0
 # Maps a random byte to a change of -1, 0 or 1 grid steps, which codes to about 1.6 bits.
-_CHANGE_BY_BYTE = (np.arange(256) % 3 - 1).astype(np.int16)
+_CHANGE_BY_BYTE = (np.arange(256) % 3 - 1).astype(np.int8)
 
 
-def train_weights(weights: Weights, site: int, data_position: int) -> Weights:
+def create_update(weights: Weights, site: int, data_position: int) -> Update:
     """The stand-in for training: a pseudorandom change that depends on all three inputs."""
     key = b"%b %d %d" % (weights.weights_hash, site, data_position)
     stream = np.frombuffer(blake3(key).digest(length=weights.values.size), np.uint8)
-    return Weights(weights.values + _CHANGE_BY_BYTE.take(stream))
+    return Update(_CHANGE_BY_BYTE.take(stream), weights.grid_step)
+
+
+def train_weights(weights: Weights, site: int, data_position: int) -> Weights:
+    return apply_update(weights, create_update(weights, site, data_position))
 
 
 class SimulatedTrainer:
@@ -53,6 +57,9 @@ class SimulatedTrainer:
 
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
         """The simulated trainer has no batches to prepare."""
+
+    def preload_weights(self, weights: Weights) -> None:
+        """The simulated trainer has no model to load."""
 
     def start_visit(
         self,
@@ -81,11 +88,9 @@ class SimulatedTrainer:
                 self._ready_at = self._loop.now + TRAINER_RESTART_S
                 callback(WorkerError("the trainer did not answer by visit_deadline_s"))
                 return
-            trained, loss = (
-                train_weights(weights, self._host.site, data_position),
-                self._random.random(),
-            )
+            update = create_update(weights, self._host.site, data_position)
+            loss = self._random.random()
             visit = Visit(data_position, step_count, planned_count, train_s, loss, loss)
-            callback(TrainedUpdate(trained, encode_weights(trained, weights), visit))
+            callback(TrainedUpdate(update, visit))
 
         self._loop.call_later(train_s, self._host, finish_visit)

@@ -10,7 +10,7 @@ import torch
 from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.batches import Batch, check_sequence_length
-from parallax_walk.training.padding import sleep_until
+from parallax_walk.training.padding import PassTimer, sleep_until
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, BlockIndices, RowClipper
 from parallax_walk.training.privacy.layout import (
     LengthHistogram,
@@ -89,8 +89,11 @@ class PrivateSteps:
         if self._noise is None or len(self._noise) != weight_count:
             self._noise = sample_gaussian_noise(weight_count, self._model.device)
 
-    def compute_noisy_sum(self, plan: StepPlan, block_indices: BlockIndices = None) -> torch.Tensor:
+    def compute_noisy_sum(
+        self, plan: StepPlan, block_indices: BlockIndices = None, timer: PassTimer | None = None
+    ) -> torch.Tensor:
         """Return the float32 sum on the selected blocks, at the model's current weights."""
+        timer = timer or PassTimer()
         self.prepare_step(plan, block_indices)
         batches, noise = self._batches, self._noise
         assert noise is not None
@@ -102,7 +105,10 @@ class PrivateSteps:
             token_count = sum(batch.labels.numel() for batch in batches)
             min_duration_s = _ROUTED_TIME_MARGIN * token_count * self._measure_token_s()
         release_time = time.monotonic() + min_duration_s
-        clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
+        with timer.measure_pass():
+            clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
+            # Reading a value waits for the device.
+            clipped_sum[0].item()
         noisy_sum = noise.mul_(plan.noise_multiplier * CLIPPING_NORM).add_(clipped_sum).float()
         if min_duration_s:
             self._wait_until(release_time)

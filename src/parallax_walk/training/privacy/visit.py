@@ -90,7 +90,8 @@ class PrivateTrainer:
     def run_visit(self, request: VisitRequest, timer: PassTimer) -> VisitResult:
         plan = self._take_plan(request)
         settings = plan.settings
-        self._model.load_values(request.values, request.grid_step)
+        if not request.is_loaded:
+            self._model.load_values(request.values, request.grid_step)
         rate = plan.size.rate * step_size.get_rate_factor(
             settings, self._count_parameters(), request.step, plan.site.signal
         )
@@ -131,8 +132,8 @@ class PrivateTrainer:
             charge = executor.submit(
                 self._budget.charge_release, mechanism, plan.settings.privacy, end_position
             )
+            noisy_sum = self._steps.compute_noisy_sum(plan.step, plan.block_indices, timer)
             with timer.measure_pass():
-                noisy_sum = self._steps.compute_noisy_sum(plan.step, plan.block_indices)
                 limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
                 norm = noisy_sum.clamp_(-limit, limit).norm().item()
             timer.finish_step()

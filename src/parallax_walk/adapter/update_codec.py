@@ -1,0 +1,130 @@
+"""The encoding of one visit's update, as a stream that is sent and applied while it is produced.
+
+After its format version, the stream is a series of frames, each a 32-bit length and a MessagePack
+value: a header, one segment for each CHUNK_LENGTH weights, and the start of the result's hash. A
+sparse segment has a bitmap of its blocks. See journal/weight-codec.md.
+"""
+
+import struct
+from collections.abc import Iterator
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+import numpy as np
+
+from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH, Chunk, decode_chunk, encode_chunk
+from parallax_walk.adapter.update import (
+    Update,
+    WeightsBuilder,
+    count_block_values,
+    count_blocks,
+    select_sum_type,
+    split_update,
+)
+from parallax_walk.adapter.weights import CHECKSUM_SIZE, Weights, check_base_size, check_checksum
+from parallax_walk.errors import CorruptDataError
+
+T = TypeVar("T")
+
+UPDATE_FORMAT_VERSION = 2
+
+_LENGTH = struct.Struct("<I")
+
+
+class _Header(msgspec.Struct, array_like=True):
+    parameter_count: int
+    # The size of the type in which the sums are computed.
+    item_size: Literal[2, 4, 8]
+    grid_step: Annotated[float, msgspec.Meta(gt=0)]
+
+
+class _Segment(msgspec.Struct, array_like=True):
+    block_bitmap: bytes | None
+    chunk: Chunk
+
+
+def encode_segments(parent: Weights, update: Update) -> Iterator[bytes]:
+    """Yield the stream up to its trailer. The first item includes the header."""
+    count, dtype = parent.values.size, select_sum_type(parent, update)
+    header = _Header(count, dtype.itemsize, update.grid_step)  # type: ignore[arg-type]
+    prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(header)
+    for index, (deltas, block_indices) in enumerate(split_update(update, count)):
+        bitmap = None
+        if block_indices is not None:
+            is_changed = np.zeros(count_blocks(_get_segment_length(count, index)), bool)
+            is_changed[block_indices] = True
+            bitmap = np.packbits(is_changed).tobytes()
+        yield prefix + _encode_frame(_Segment(bitmap, encode_chunk(deltas, dtype)))
+        prefix = b""
+
+
+def encode_trailer(result: Weights) -> bytes:
+    return _encode_frame(result.weights_hash[:CHECKSUM_SIZE])
+
+
+class UpdateDecoder:
+    """Applies a stream to `parent` as its bytes arrive. The methods raise CorruptDataError."""
+
+    def __init__(self, parent: Weights) -> None:
+        # The number of further bytes without which `feed_bytes` cannot decode anything.
+        self.missing_size = 0
+        self._parent = parent
+        self._pending = memoryview(b"")
+        self._has_version = False
+        self._builder: WeightsBuilder | None = None
+        self._checksum: bytes | None = None
+
+    def feed_bytes(self, data: bytes) -> None:
+        pending = memoryview(b"".join((self._pending, data)) if self._pending else data)
+        if pending and not self._has_version:
+            if pending[0] != UPDATE_FORMAT_VERSION:
+                raise CorruptDataError(f"an update has the unknown format version {pending[0]}")
+            pending, self._has_version = pending[1:], True
+        while True:
+            end = _LENGTH.size
+            if len(pending) >= end:
+                end += _LENGTH.unpack_from(pending)[0]
+            if len(pending) < end:
+                self._pending, self.missing_size = pending, end - len(pending)
+                return
+            self._decode_frame(pending[_LENGTH.size : end])
+            pending = pending[end:]
+
+    def get_result(self) -> Weights:
+        if self._builder is None or self._checksum is None or self._pending:
+            raise CorruptDataError("the encoded update does not end with its trailer")
+        return check_checksum(self._builder.get_result(), self._checksum)
+
+    def _decode_frame(self, frame: memoryview) -> None:
+        builder, count = self._builder, self._parent.values.size
+        if builder is None:
+            header = _decode_value(frame, _Header)
+            check_base_size(count, header.parameter_count)
+            dtype = np.dtype(f"<i{header.item_size}")
+            self._builder = WeightsBuilder(self._parent, header.grid_step, dtype)
+        elif (length := _get_segment_length(count, builder.segment_count)) > 0:
+            segment, block_indices = _decode_value(frame, _Segment), None
+            if segment.block_bitmap is not None:
+                bitmap = np.frombuffer(segment.block_bitmap, np.uint8)
+                is_changed = np.unpackbits(bitmap, count=count_blocks(length))
+                block_indices = np.flatnonzero(is_changed)
+                length = count_block_values(block_indices, length)
+            builder.add_segment(decode_chunk(segment.chunk, length, builder.dtype), block_indices)
+        else:
+            self._checksum = _decode_value(frame, bytes)
+
+
+def _get_segment_length(parameter_count: int, index: int) -> int:
+    return min(CHUNK_LENGTH, parameter_count - index * CHUNK_LENGTH)
+
+
+def _encode_frame(value: object) -> bytes:
+    body = msgspec.msgpack.encode(value)
+    return _LENGTH.pack(len(body)) + body
+
+
+def _decode_value(frame: memoryview, value_type: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(frame, type=value_type)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise CorruptDataError(f"the encoded update is malformed: {error}") from error

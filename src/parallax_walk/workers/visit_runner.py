@@ -1,0 +1,82 @@
+"""Passes visits and their weights to one training worker. This module does not import torch."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.workers.connection import WorkerConnection
+from parallax_walk.workers.messages import Cancel, Load, Train
+from parallax_walk.workers.weight_buffer import SharedWeights
+
+# A copy of this size blocks the event loop for under a millisecond.
+_MAX_INLINE_COPY_BYTES = 8 << 20
+
+
+@dataclass(slots=True)
+class PendingVisit:
+    weights: Weights
+    settings: TrainingSettings
+    step: int
+    data_position: int
+    deadline: float
+    is_sent: bool = False
+
+
+class VisitRunner:
+    """Writes to the shared memory only while the worker is not in a visit."""
+
+    def __init__(self, connection: WorkerConnection) -> None:
+        self.visit: PendingVisit | None = None
+        self.is_memory_busy = False
+        self.connection = connection
+        self._preloaded: Weights | None = None
+
+    def preload_weights(self, weights: Weights) -> None:
+        self._preloaded = weights
+        self._send_next()
+
+    def start_visit(self, visit: PendingVisit) -> None:
+        self.visit, self._preloaded = visit, None
+        self._send_next()
+
+    def cancel_visit(self) -> None:
+        if self.visit is not None and self.visit.is_sent:
+            self.connection.send(Cancel())
+        self.visit = None
+
+    def release_memory(self) -> None:
+        self.is_memory_busy = False
+        self._send_next()
+
+    def _send_next(self) -> None:
+        if self.is_memory_busy:
+            return
+        if (visit := self.visit) is not None and not visit.is_sent:
+            self._write_weights(visit.weights, lambda shared: self._send_visit(visit, shared))
+        elif (weights := self._preloaded) is not None:
+            self._preloaded = None
+            self._write_weights(weights, self._send_load)
+
+    def _write_weights(self, weights: Weights, send: Callable[[SharedWeights], None]) -> None:
+        self.is_memory_busy, buffer = True, self.connection.buffer
+        if weights.nbytes <= _MAX_INLINE_COPY_BYTES:
+            send(buffer.write_weights(weights))
+        else:
+            job = asyncio.get_running_loop().run_in_executor(None, buffer.write_weights, weights)
+            job.add_done_callback(lambda _: None if job.cancelled() else send(job.result()))
+
+    def _send_load(self, shared: SharedWeights) -> None:
+        """The worker may read during the next write, because a message will list that write."""
+        self.connection.send(Load(shared))
+        self.release_memory()
+
+    def _send_visit(self, visit: PendingVisit, shared: SharedWeights) -> None:
+        if visit is not self.visit:
+            self._send_load(shared)
+            return
+        visit.is_sent = True
+        self.connection.send(
+            Train(shared, visit.settings, visit.step, visit.data_position, visit.deadline)
+        )
