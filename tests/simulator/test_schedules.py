@@ -35,7 +35,7 @@ def test_each_fault_kind_fires_and_violates_nothing(kind):
 @pytest.mark.parametrize("site_count", [1, 2, 5, 20])
 def test_walk_without_faults_never_regenerates(site_count):
     result = run_schedule(replace(draw_schedule(3, site_count), faults=()))
-    assert (result.violation, result.is_paused, result.regeneration_count) == (None, False, 0)
+    assert (result.violation, result.pause_causes, result.regeneration_count) == (None, [], 0)
     assert result.update_count >= site_count
     assert result.read_count > 0
 

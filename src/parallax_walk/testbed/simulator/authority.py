@@ -10,6 +10,7 @@ from parallax_walk.admin import changes
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.simulation import Simulation
 
@@ -33,9 +34,18 @@ class SimulatedAuthority:
         self._set_paused(True)
         return partial(self._set_paused, False)
 
-    def remove_site(self, site: int) -> None:
+    def remove_site(self, site: int) -> bool:
+        """Remove `site`, unless half would be gone or the others would not stay connected."""
         simulation = self._simulation
-        self._push_manifest(changes.remove_site(simulation.manifest, simulation.get_site_id(site)))
+        sites = simulation.manifest.sites
+        if sites[site].removed or 2 * (1 + sum(item.removed for item in sites)) >= len(sites):
+            return False
+        changed = changes.remove_site(simulation.manifest, simulation.get_site_id(site))
+        members = [str(index) for index, item in enumerate(changed.sites) if not item.removed]
+        pairs = [(str(link.a), str(link.b)) for link in changed.links]
+        if is_connected := len(find_components(members, pairs)) == 1:
+            self._push_manifest(changed)
+        return is_connected
 
     def add_site(self) -> bool:
         """Enrol and start the scenario's next site. Return False if there is none."""
@@ -49,6 +59,8 @@ class SimulatedAuthority:
             for link in simulation.all_links
             if max(link.a, link.b) == site and not sites[min(link.a, link.b)].removed
         ]
+        if not links:
+            return False
         self._push_manifest(replace(manifest, sites=sites, links=(*manifest.links, *links)))
         simulation.add_machine()
         simulation.start_site(site)

@@ -1,11 +1,11 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
@@ -21,20 +21,21 @@ from parallax_walk.protocol.records import (
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.history import History
+from parallax_walk.testbed.simulator.excuses import (
+    Excuse,
+    Resumption,
+    find_excuse,
+    observe_resumption,
+)
+from parallax_walk.testbed.simulator.history import History, get_required_vote_count
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.walk.bounds import get_max_gap_updates
 
 if TYPE_CHECKING:
-    from parallax_walk.adapter.weights import Weights
+    from parallax_walk.testbed.simulator.simulation import Simulation
 
 _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
-
-
-def get_required_vote_count(committee: Sequence[Voter]) -> int:
-    """Return four, or all of fewer. It is independent of the protocol's rule, which it checks."""
-    return min(len(committee), 4)
 
 
 def has_synced_weights(disk: SimulatedDisk, weights_hash: bytes) -> bool:
@@ -56,8 +57,15 @@ def has_synced_weights(disk: SimulatedDisk, weights_hash: bytes) -> bool:
 class Checker:
     """A record is chosen once a quorum has signed it, even if no site collects the votes."""
 
-    def __init__(self, manifest: Manifest, initial_weights: "Weights", site_count: int) -> None:
-        self.history = History(manifest, initial_weights)
+    def __init__(self, simulation: "Simulation") -> None:
+        manifest, site_count = simulation.manifest, len(simulation.all_sites)
+        self._simulation = simulation
+        self.history = History(manifest, simulation.initial_weights)
+        # Set by a conflict that no protocol could have prevented. It ends all further checks.
+        self.excuse: Excuse | None = None
+        self._resumptions: list[Resumption] = []
+        # The incarnation of its machine in which each voter first signed.
+        self._incarnations: dict[Voter, int] = {}
         self.proposed = self.history.proposed
         # By site, the position of its newest chosen update.
         self.last_update_positions = [(0, 0)] * site_count
@@ -79,8 +87,16 @@ class Checker:
     def check_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
         if event == "proposed":
             self._note_records(host)
+        elif self.excuse is not None:
+            return
         elif event == "saved":
-            self._check_save(host, fields["slot"], fields["weights_hash"])
+            with self._excuse_conflicts():
+                self._check_save(host, fields["slot"], fields["weights_hash"])
+        elif event == "resumption_started":
+            if resumption := observe_resumption(self._simulation, host.site):
+                self._resumptions.append(resumption)
+        elif event == "fork_detected":
+            raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
         elif event == "message_rejected":
             raise ViolationError(f"site {host.site} rejected a peer's message: {fields['cause']}")
 
@@ -88,9 +104,16 @@ class Checker:
         _, record_hash, ballot = _VOTE_DECODER.decode(data)
         if record_hash not in self.proposed:
             self._note_records(host)
-        record = self.proposed[record_hash]
+        if self.excuse is not None:
+            return
+        record, voter = self.proposed[record_hash], host.engine.context.voter
+        incarnation = self._simulation.machines[host.site].incarnation
+        if self._incarnations.setdefault(voter, incarnation) != incarnation:
+            raise ViolationError(
+                f"P1: site {host.site} kept its voter id after a reboot or restore"
+            )
         is_resumption = record.closes_term and host.engine.replica.state.resumption is not None
-        if host.engine.context.voter not in record.acceptors and not is_resumption:
+        if voter not in record.acceptors and not is_resumption:
             raise ViolationError(
                 f"P1: site {host.site} voted in slot {record.slot}, which does not name its store"
             )
@@ -99,15 +122,16 @@ class Checker:
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)
         if len(voters) >= get_required_vote_count(record.acceptors):
-            for child in self.history.choose_record(record):
-                if child.kind is Kind.UPDATE:
-                    self.last_update_positions[child.author] = child.position
-                if child in self.history.newest:
-                    self._check_waits(child)
+            with self._excuse_conflicts():
+                for child in self.history.choose_record(record):
+                    if child.kind is Kind.UPDATE:
+                        self.last_update_positions[child.author] = child.position
+                    if child in self.history.newest:
+                        self._check_waits(child)
 
     def check_commit(self, site: int, records: Sequence[Record]) -> None:
         for record in records:
-            if self.history.is_chosen(record):
+            if self.excuse is not None or self.history.is_chosen(record):
                 continue
             if record.slot >= len(self.history.lineages[record.generation].records):
                 raise ViolationError(
@@ -119,6 +143,8 @@ class Checker:
         self, site: int, disk: SimulatedDisk, values: Mapping[str, bytes], rows: Sequence[LedgerRow]
     ) -> list[LedgerRow]:
         """Check a write, and return its rows as objects that all disks share, to save memory."""
+        if self.excuse is not None:
+            return list(rows)
         for row in rows:
             slot = row.record.slot
             if not self.history.is_chosen(row.record):
@@ -139,12 +165,13 @@ class Checker:
 
     def check_read(self, site: int, version: Version, previous: Version | None) -> None:
         """`previous` is the newest version that the reader may have seen when its read began."""
+        if self.excuse is not None:
+            return
         if all(version not in lineage.published for lineage in self.history.lineages.values()):
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
         if previous is not None and version.step < previous.step:
             raise ViolationError(
-                f"P3: site {site} served step {version.step} after {previous.step}",
-                next((r for r in self.chosen if r.published.step > version.step), None),
+                f"P3: site {site} served step {version.step} after {previous.step}"
             )
 
     def is_abandoned(self, version: Version) -> bool:
@@ -155,8 +182,10 @@ class Checker:
 
     def check_recovery(self, plan: RecoveryPlan) -> bool:
         """Start the generation of `plan`, and return whether it loses a saved update."""
+        if self.excuse is not None:
+            return True
         previous = self.history.newest
-        lineage = self.history.start_generation(plan.entry.record)
+        lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
         self.plans.append(plan)
         self._wait_start_steps = [plan.entry.record.step] * len(self._wait_start_steps)
         lost = [
@@ -172,15 +201,22 @@ class Checker:
         if not any(plan.may_have_lost_saved_updates for plan in plans):
             raise ViolationError(
                 f"P2: recover reported no loss, and the saved slot {record.slot} is lost",
-                self.history.lineages[record.generation].records[
-                    min(record.slot, plans[0].entry.record.slot)
-                ],
+                plans[0].entry.record,
             )
+
+    @contextmanager
+    def _excuse_conflicts(self) -> Iterator[None]:
+        try:
+            yield
+        except ViolationError as error:
+            self.excuse = find_excuse(self.history, self._resumptions, error.conflicting_records)
+            if self.excuse is None:
+                raise
 
     def _note_records(self, host: SimulatedHost) -> None:
         for record_hash, entry in host.engine.replica.state.uncommitted.items():
             if record_hash not in self.proposed:
-                self.proposed[record_hash] = entry.record
+                self.history.add_proposal(entry.record, self._simulation.loop.now)
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
                     self._trainable_by_record[record_hash] = view.trainable

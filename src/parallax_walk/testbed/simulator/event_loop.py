@@ -13,12 +13,12 @@ MAX_SIMULTANEOUS_EVENT_COUNT = 200_000
 class ViolationError(Exception):
     """A promise or an invariant does not hold. It ends the schedule.
 
-    `lost_record` is the oldest chosen record that the violating sites acted without, if any.
+    `conflicting_records` are the first records of two histories, if the violation is a conflict.
     """
 
-    def __init__(self, message: str, lost_record: Record | None = None) -> None:
+    def __init__(self, message: str, *conflicting_records: Record) -> None:
         super().__init__(message)
-        self.lost_record = lost_record
+        self.conflicting_records = conflicting_records
 
 
 class ProcessCrash(BaseException):

@@ -1,25 +1,22 @@
-"""Applies the faults of a schedule, within the limits of the fault model."""
+"""Applies the faults of a schedule. No count of wipes or restores is ruled out."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cache, partial
 from typing import Any
 
 from msgspec.structs import replace
 
-from parallax_walk.protocol.records import Record, Voter
 from parallax_walk.testbed.simulator.authority import SimulatedAuthority
-from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.links import Endpoint, MessageFaults
-from parallax_walk.testbed.simulator.schedule import SimulatedFault, Target
-from parallax_walk.testbed.simulator.simulation import CrashPoint, Simulation
-from parallax_walk.walk.state import decode_walk_state
+from parallax_walk.testbed.simulator.machine import CrashPoint
+from parallax_walk.testbed.simulator.restores import Restorer
+from parallax_walk.testbed.simulator.schedule import SimulatedFault
+from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.targets import resolve_target
 
-MAX_DAMAGED_SITE_COUNT = 2
-DAMAGING_KINDS = ("wipe", "restore", "corrupt_database", "corrupt_blobs")
 CUT_KINDS = ("partition", "one_way_partition", "partial_partition", "flapping_partition")
 ORDER_KINDS = ("pause_walk", "add_site", "rollback", "recover")
-BACKUP_INTERVAL_S = 2.0
 DRAIN_TIMEOUT_S = 5.0
 
 # Ends a fault.
@@ -35,10 +32,9 @@ class FaultInjector:
         self._armed: list[SimulatedFault] = []
         self._undos: list[Undo] = []
         self._is_ended = False
-        self._backups: dict[int, list[SimulatedDisk]] = {}
-        # For each site that lost data: the newest slot proposed by then, and its former store.
-        self._damage: dict[int, tuple[int, Voter]] = {}
-        self._permanent_targets: set[int] = set()
+        self._restorer = Restorer(simulation)
+        # Each permanent fault that has not been repaired: the sites that it affects, and its end.
+        self._repairs: list[tuple[set[int], Undo]] = []
         # Sites whose permanent fault keeps them from training.
         self.failed_sites: set[int] = set()
         self.fired_counts: Counter[str] = Counter()
@@ -49,49 +45,70 @@ class FaultInjector:
         for fault in faults:
             callback = self._armed.append if fault.trigger else self.fire_fault
             self._loop.call_later(fault.at_s, None, callback, fault)
-        if any(fault.kind == "restore" for fault in faults):
-            self._create_backups()
+        if any(fault.kind in ("restore", "outage") for fault in faults):
+            self._loop.run_script(self._restorer.create_backups())
 
     def end_faults(self) -> None:
         """End every fault that is not permanent, and fire no more."""
         self._is_ended = True
+        self._restorer.stop()
         for undo in self._undos:
             undo()
+
+    def repair_sites(self, sites: Iterable[int]) -> bool:
+        """End the permanent faults that affect `sites`. Return False if there is none."""
+        sites = set(sites)
+        repairs = [repair for repair in self._repairs if repair[0] & sites]
+        self.failed_sites -= sites
+        for repair in repairs:
+            self._repairs.remove(repair)
+            repair[1]()
+        return bool(repairs)
 
     def fire_fault(self, fault: SimulatedFault, holder: int | None = None) -> None:
         if self._is_ended:
             return
-        sites = self._resolve_target(fault.target, holder)
-        is_permanent = fault.duration_s is None or fault.kind == "remove_site"
-        if fault.kind in DAMAGING_KINDS:
-            sites = [site for site in sites if self._admit_damage(site)]
-        elif fault.kind == "remove_site":
-            sites = sites[:1]
-        if is_permanent:
-            sites = sites if self._admit_permanent_fault(sites) else []
+        kind, all_sites = fault.kind, range(len(self._simulation.machines))
+        sites = resolve_target(
+            self._simulation, "all" if kind == "blackout" else fault.target, holder
+        )
+        if fault.duration_s is None and 2 * len(self.failed_sites.union(sites)) >= len(all_sites):
+            return
         # A later fault would end the permanent one.
         sites = [site for site in sites if site not in self.failed_sites]
-        if not sites:
+        if not sites or (kind == "remove_site" and not self.authority.remove_site(sites[0])):
             return
-        self.fired_counts[fault.kind] += 1
-        fields = {"kind": fault.kind, "sites": sites, "duration_s": fault.duration_s}
+        self.fired_counts[kind] += 1
+        fields = {"kind": kind, "sites": sites, "duration_s": fault.duration_s}
         self._simulation.record_event(sites[0], "fault", fields)
-        if fault.kind in CUT_KINDS:
-            undos = [self._cut_links(fault.kind, sites)]
-        elif fault.kind in ORDER_KINDS:
-            undos = [self._issue_order(fault.kind, sites[0])]
+        if kind in CUT_KINDS:
+            self._schedule_end(fault, all_sites, self._cut_links(kind, sites))
+        elif kind in ORDER_KINDS:
+            self._schedule_end(fault, (), self._issue_order(kind, sites[0]))
+        elif kind == "outage":
+            self._loop.run_script(self._restorer.run_outage())
+        elif kind != "remove_site":
+            for site in sites:
+                undo = self._apply(kind, site)
+                if fault.duration_s is None:
+                    self.failed_sites.add(site)
+                else:
+                    undo = partial(self._undo_if_live, site, undo)
+                self._schedule_end(fault, [site], undo)
+
+    def _schedule_end(self, fault: SimulatedFault, sites: Iterable[int], undo: Undo) -> None:
+        undo = cache(undo)
+        if fault.duration_s is None:
+            self._repairs.append((set(sites), undo))
         else:
-            undos = [
-                partial(self._undo_if_live, site, self._apply(fault.kind, site)) for site in sites
-            ]
-            self.failed_sites.update(sites if is_permanent else ())
-        if fault.duration_s is not None:
-            for undo in map(cache, undos):
-                self._undos.append(undo)
-                self._loop.call_later(fault.duration_s * self._random.uniform(0.8, 1), None, undo)
+            self._undos.append(undo)
+            self._loop.call_later(fault.duration_s * self._random.uniform(0.8, 1), None, undo)
 
     def _undo_if_live(self, site: int, undo: Undo) -> None:
-        if site not in self.failed_sites:
+        """Leave `undo` to the repair if it could end a permanent fault of the same kind."""
+        if site in self.failed_sites:
+            self._repairs.append(({site}, undo))
+        else:
             undo()
 
     def _fire_triggered_faults(self, now: float, site: int, event: str, fields: Mapping) -> None:
@@ -109,83 +126,6 @@ class FaultInjector:
             delay_s = self._random.choice([0, 0.01, 0.1]) * self._random.random()
             self._loop.call_later(delay_s, None, self.fire_fault, fault, site)
 
-    def _get_newest_record(self) -> Record:
-        return next(reversed(self._simulation.checker.proposed.values()))
-
-    def _resolve_target(self, target: Target, holder: int | None) -> list[int]:
-        random, record = self._random, self._get_newest_record()
-        regions = self._simulation.static_view.regions[: len(self._simulation.machines)]
-        all_sites = range(len(regions))
-        acceptors = [voter.site for voter in record.child_acceptors]
-        if holder is None:
-            holder = record.next_holder.site if record.next_holder else acceptors[-1]
-        entry = self._simulation.hosts[holder].engine.replica.latest.chain.entries[-1]
-        route = [
-            site
-            for site in dict.fromkeys(decode_walk_state(entry.walk_state).route)
-            if site != holder
-        ]
-        match target:
-            case "holder":
-                return [holder]
-            case "receiver":
-                return route[:1] or [holder]
-            case "route":
-                return [holder, *route[: random.randint(1, 4)]]
-            case "previous":
-                return [record.author]
-            case "acceptor":
-                return [random.choice(acceptors)]
-            case "acceptors":
-                sites = random.sample(
-                    acceptors, random.randint(min(2, len(acceptors)), len(acceptors))
-                )
-                return list(dict.fromkeys([holder] * random.randint(0, 1) + sites))
-            case "site":
-                return [random.choice(all_sites)]
-            case "sites":
-                return random.sample(all_sites, random.randint(1, (len(regions) + 1) // 2))
-            case "region":
-                return [site for site in all_sites if regions[site] == regions[holder]]
-            case "all":
-                return random.sample(all_sites, len(regions))
-
-    def _admit_damage(self, site: int) -> bool:
-        """Count a site as damaged until its ledger is past all it lost and its store can vote."""
-        simulation = self._simulation
-        committee = simulation.checker.chosen[-1].child_acceptors
-        for damaged, (slot, voter) in list(self._damage.items()):
-            disk = simulation.machines[damaged].disk
-            is_usable = (
-                voter == simulation.hosts[damaged].engine.context.voter or voter not in committee
-            )
-            if is_usable and disk.ledger_end > slot and disk.values is disk.synced_values:
-                del self._damage[damaged]
-        lost_sites = {site, *self._damage, *self._permanent_targets.intersection(dict(committee))}
-        if len(lost_sites) > MAX_DAMAGED_SITE_COUNT:
-            return False
-        newest_slot = max(record.slot for record in simulation.checker.proposed.values())
-        voter = simulation.hosts[site].engine.context.voter
-        self._damage[site] = (newest_slot, self._damage.get(site, (0, voter))[1])
-        return True
-
-    def _admit_permanent_fault(self, sites: list[int]) -> bool:
-        simulation = self._simulation
-        lost_sites = self._permanent_targets.union(sites, self._damage)
-        for record in (simulation.checker.chosen[-1], self._get_newest_record()):
-            if len(lost_sites.intersection(dict(record.child_acceptors))) > MAX_DAMAGED_SITE_COUNT:
-                return False
-        if 2 * len(lost_sites) >= len(simulation.machines):
-            return False
-        self._permanent_targets.update(sites)
-        return True
-
-    def _create_backups(self) -> None:
-        if not self._is_ended:
-            for machine in self._simulation.machines:
-                self._backups.setdefault(machine.site, []).append(machine.disk.create_backup())
-            self._loop.call_later(BACKUP_INTERVAL_S, None, self._create_backups)
-
     def _apply(self, kind: str, site: int) -> Undo:
         simulation, random = self._simulation, self._random
         machine, host = simulation.machines[site], simulation.hosts[site]
@@ -197,9 +137,10 @@ class FaultInjector:
                 return partial(simulation.set_paused, site, False)
             case "corrupt_blobs":
                 machine.disk.corrupt_blobs(random)
-                return self._stop_site(site, False) if random.random() < 0.5 else lambda: None
+                return simulation.hold_site(site, False) if random.random() < 0.5 else lambda: None
             case "disk_full":
-                return _set_attribute(machine.disk, "is_full", True, False)
+                machine.disk.is_full = True
+                return lambda: setattr(machine.disk, "is_full", False)
             case "slow_disk":
                 return _set_attribute(machine, "disk_slowdown", random.choice([30, 300, 2000]), 1)
             case "message_faults":
@@ -218,34 +159,24 @@ class FaultInjector:
                 self._loop.call_later(0, host, host.engine.drain)
                 self._loop.call_later(0, host, self._restart_when_drained, site, self._loop.now)
                 return lambda: None
-            case "remove_site":
-                self.authority.remove_site(site)
-                return lambda: None
-        undo = self._stop_site(site, is_silent=kind == "power_loss")
-        if kind == "restore":
-            machine.disk = random.choice(self._backups.get(site, [machine.disk])).create_backup()
+        is_power_loss = kind in ("power_loss", "blackout", "permanent_loss")
+        undo = simulation.hold_site(site, is_silent=is_power_loss)
+        if is_power_loss:
+            machine.reboot()
+        elif kind == "restore":
+            self._restorer.restore_site(site)
         elif kind in ("wipe", "corrupt_database"):
             # A store that finds its database damaged starts empty, but keeps the weight files.
             blobs = machine.disk.blobs if kind == "corrupt_database" else {}
-            machine.disk = simulation.create_disk()
+            machine.wipe_disk(simulation.create_disk(), self._loop.now)
             machine.disk.blobs = blobs
         return undo
-
-    def _stop_site(self, site: int, is_silent: bool) -> Undo:
-        machine = self._simulation.machines[site]
-        machine.stop_count += 1
-        self._simulation.stop_site(site, is_silent)
-
-        def restart_site() -> None:
-            machine.stop_count -= 1
-            self._simulation.start_site(site)
-
-        return restart_site
 
     def _restart_when_drained(self, site: int, started_at: float) -> None:
         host = self._simulation.hosts[site]
         if host.engine.is_drained or self._loop.now - started_at > DRAIN_TIMEOUT_S:
-            self._loop.call_later(self._random.random(), None, self._stop_site(site, False))
+            restart = self._simulation.hold_site(site, False)
+            self._loop.call_later(self._random.random(), None, restart)
         else:
             self._loop.call_later(0.1, host, self._restart_when_drained, site, started_at)
 

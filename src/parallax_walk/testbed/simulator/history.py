@@ -1,16 +1,22 @@
 """The true history of a simulation: the chosen records of each recovery generation, replayed."""
 
 from collections import Counter
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.protocol.records import Kind, Record, Version
+from parallax_walk.protocol.records import Kind, Record, Version, Voter
 from parallax_walk.testbed.checks.checker import check_chain
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.trainer import train_weights
 
 if TYPE_CHECKING:
     from parallax_walk.adapter.weights import Weights
+
+
+def get_required_vote_count(committee: Sequence[Voter]) -> int:
+    """Return four, or all of fewer. It is independent of the protocol's rule, which it checks."""
+    return min(len(committee), 4)
 
 
 class Lineage:
@@ -67,10 +73,27 @@ class History:
 
     def __init__(self, manifest: Manifest, initial_weights: "Weights") -> None:
         self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
+        self.proposal_times = {manifest.genesis.hash: 0.0}
         self.rollbacks: dict[int, Version] = {}
         self.newest = Lineage(manifest.genesis, initial_weights)
         self.lineages = {0: self.newest}
         self._initial_weights = initial_weights
+
+    def add_proposal(self, record: Record, now: float) -> None:
+        self.proposed[record.hash], self.proposal_times[record.hash] = record, now
+
+    def is_ancestor(self, ancestor: Record, record: Record) -> bool:
+        """A record counts as its own ancestor."""
+        while record.slot > ancestor.slot:
+            record = self.proposed[record.parent_hash]
+        return record.hash == ancestor.hash
+
+    def get_term_start_time(self, anchor: Record) -> float:
+        """Return when the oldest voter id of the committee after `anchor` was first named."""
+        record, voters = anchor, set(anchor.child_acceptors)
+        while record.slot and not voters.isdisjoint(record.acceptors):
+            record = self.proposed[record.parent_hash]
+        return self.proposal_times[record.hash]
 
     def is_chosen(self, record: Record) -> bool:
         """A recovery record also commits the uncommitted records that it adopts."""
@@ -81,8 +104,8 @@ class History:
         lineage = self.lineages[record.generation]
         return self._extend_lineage(lineage, record)
 
-    def start_generation(self, record: Record) -> Lineage:
-        self.proposed[record.hash] = record
+    def start_generation(self, record: Record, now: float) -> Lineage:
+        self.add_proposal(record, now)
         self.newest = Lineage(self.newest.records[0], self._initial_weights)
         self.lineages[record.generation] = self.newest
         self._extend_lineage(self.newest, record)
@@ -97,6 +120,7 @@ class History:
                 ancestor = self.proposed[ancestor.parent_hash]
             raise ViolationError(
                 f"P4: two records were chosen in slot {ancestor.slot}",
+                ancestor,
                 lineage.records[ancestor.slot],
             )
         line.reverse()

@@ -12,7 +12,8 @@ from parallax_walk.testbed.simulator.event_loop import Process, ProcessCrash
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 
 if TYPE_CHECKING:
-    from parallax_walk.testbed.simulator.simulation import Machine, Simulation
+    from parallax_walk.testbed.simulator.machine import Machine
+    from parallax_walk.testbed.simulator.simulation import Simulation
 
 DISK_LATENCY_RANGE_S = (0.0002, 0.003)
 COMPUTE_S_PER_PARAMETER = 2e-9

@@ -13,7 +13,7 @@ import msgspec
 
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
-from parallax_walk.testbed.simulator.liveness import check_liveness
+from parallax_walk.testbed.simulator.interventions import check_fork_alarm, resolve_pauses
 from parallax_walk.testbed.simulator.schedule import Schedule, draw_schedule
 from parallax_walk.testbed.simulator.simulation import EventListener, Simulation
 
@@ -23,12 +23,14 @@ GC_THRESHOLD = 200_000
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
-    """`is_paused` means that the permanent faults left no quorum or no majority."""
+    """`pause_causes` are the true pauses that the simulated operator had to end, in order."""
 
     seed: int
     site_count: int
     violation: str | None
-    is_paused: bool
+    excuse: str | None
+    pause_causes: list[str]
+    recovery_counts: dict[str, int]
     head_hash: str
     update_count: int
     regeneration_count: int
@@ -44,14 +46,16 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
     if listener is not None:
         simulation.listeners.append(listener)
     injector = FaultInjector(simulation)
-    violation, is_paused = None, False
+    violation, pause_causes = None, list[str]()
     try:
         simulation.start()
         simulation.loop.run_for(STARTUP_S_PER_SITE * len(simulation.machines))
         injector.start()
         simulation.loop.run_for(schedule.scenario.duration_s)
         injector.end_faults()
-        is_paused = not check_liveness(simulation, injector.failed_sites)
+        pause_causes.extend(resolve_pauses(simulation, injector))
+        if simulation.checker.excuse is not None:
+            check_fork_alarm(simulation, injector)
     except ViolationError as error:
         violation = str(error)
     except Exception:
@@ -61,7 +65,9 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         seed=schedule.seed,
         site_count=len(simulation.machines),
         violation=violation,
-        is_paused=is_paused,
+        excuse=simulation.checker.excuse and simulation.checker.excuse.value,
+        pause_causes=pause_causes,
+        recovery_counts=dict(injector.authority.recovery_counts),
         head_hash=head.hash.hex(),
         update_count=head.step,
         regeneration_count=head.epoch,
@@ -88,19 +94,25 @@ def _run_seed(site_count: int | None, seed: int) -> SimulationResult:
 
 def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
     totals: Counter[str] = Counter()
-    fault_counts: Counter[str] = Counter()
+    counts: dict[str, Counter[str]] = {
+        name: Counter() for name in ("faults", "pauses", "recoveries", "excused")
+    }
     violations = []
     for result in results:
         totals.update(
             schedules=1,
-            paused_schedules=int(result.is_paused),
+            paused_schedules=int(bool(result.pause_causes)),
             updates=result.update_count,
             regenerations=result.regeneration_count,
             reads=result.read_count,
             simulated_s=round(result.simulated_s),
             cpu_ms=round(1000 * result.cpu_s),
         )
-        fault_counts.update(result.fault_counts)
+        counts["faults"].update(result.fault_counts)
+        counts["pauses"].update(result.pause_causes)
+        counts["recoveries"].update(result.recovery_counts)
+        counts["excused"].update([result.excuse] if result.excuse else [])
         if result.violation is not None:
             violations.append({"seed": result.seed, "violation": result.violation})
-    return {**totals, "faults": dict(sorted(fault_counts.items())), "violations": violations}
+    sorted_counts = {name: dict(sorted(items.items())) for name, items in counts.items()}
+    return {**totals, **sorted_counts, "violations": violations}

@@ -36,6 +36,9 @@ FaultKind = Literal[
     "add_site",
     "rollback",
     "recover",
+    "blackout",
+    "outage",
+    "permanent_loss",
 ]
 Target = Literal[
     "holder",
@@ -44,6 +47,8 @@ Target = Literal[
     "route",
     "acceptor",
     "acceptors",
+    "three_acceptors",
+    "two_regions",
     "site",
     "sites",
     "region",
@@ -56,6 +61,7 @@ PERMANENT_KINDS = (
 )
 # Every schedule includes two of these, so that its other faults meet regenerations.
 TOKEN_LOSS_KINDS: tuple[FaultKind, ...] = ("kill", "crash_point", "partition", "message_faults")
+RESTORE_KINDS: tuple[FaultKind, ...] = ("restore", "blackout", "outage")
 TARGET_WEIGHTS: dict[Target, int] = {
     "holder": 5,
     "receiver": 2,
@@ -201,23 +207,28 @@ def _draw_faults(
     kinds = kinds or (
         *random.sample(FAULT_KINDS, random.randint(2, 8)),
         *random.sample(TOKEN_LOSS_KINDS, 2),
+        *random.sample(RESTORE_KINDS, random.choice([0, 0, 1, 2])),
     )
     faults: list[SimulatedFault] = []
     for _ in range(random.randint(3, 16)):
         kind = random.choice(kinds)
         target = random.choices(list(TARGET_WEIGHTS), list(TARGET_WEIGHTS.values()))[0]
-        at_s = random.uniform(0, duration_s)
+        if kind == "permanent_loss":
+            target = random.choice(("three_acceptors", "two_regions"))
+        at_s = random.uniform(0, duration_s * (0.4 if kind == "outage" else 1))
         if faults and random.random() < 0.4:
             # Bursts put a fault into the recovery from the previous one.
             at_s = min(
                 duration_s, faults[-1].at_s + random.choice([0.05, 0.5, 3]) * random.random()
             )
-        is_permanent = kind in PERMANENT_KINDS and random.random() < 0.08
+        is_permanent = kind == "permanent_loss" or (
+            kind in PERMANENT_KINDS and random.random() < 0.08
+        )
         length_s = random.choice([0.1, 0.5, 2, 4, 8]) * random.uniform(0.3, 1.2)
         trigger = random.choice(TRIGGERS) if random.random() < 0.5 else None
         if trigger is not None:
             at_s *= 0.7
-        is_repeatable = trigger is not None and length_s < 6 and kind != "recover"
+        is_repeatable = trigger is not None and length_s < 6 and kind not in ("recover", "outage")
         repeat_count = random.choice([0, 0, 2, 6]) if is_repeatable else 0
         faults.append(
             SimulatedFault(

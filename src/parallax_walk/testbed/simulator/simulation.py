@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
 from functools import partial
 from random import Random
 from typing import Any
@@ -21,39 +20,13 @@ from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import EventLoop
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.links import SimulatedLinks
+from parallax_walk.testbed.simulator.machine import Machine
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.walk.placement import choose_initial_acceptors
 from parallax_walk.walk.static_view import create_static_view
 
 # Arguments: simulated time, site index, event name, fields.
 EventListener = Callable[[float, int, str, Mapping[str, Any]], None]
-
-
-@dataclass(slots=True)
-class CrashPoint:
-    """A crash at a future `operation`. `successor` then applies to the restarted process."""
-
-    operation: str
-    remaining_count: int
-    downtime_s: float
-    successor: "CrashPoint | None"
-
-
-@dataclass(slots=True)
-class Machine:
-    """The part of a site that outlives its processes."""
-
-    site: int
-    disk: SimulatedDisk
-    clock_rate: float
-    # The manifest file. It is no part of the state directory, so a restore leaves it alone.
-    signed_manifest: bytes = b""
-    disk_slowdown: float = 1.0
-    # The number of faults that keep the process from starting.
-    stop_count: int = 0
-    crash_point: CrashPoint | None = None
-    crashes_on_token: bool = False
-    is_trainer_hung: bool = False
 
 
 class Simulation:
@@ -73,7 +46,7 @@ class Simulation:
         )
         self.links = SimulatedLinks(self.loop, self.static_view, random)
         self.hosts = self.links.hosts
-        self.checker = Checker(self.manifest, self.initial_weights, len(self.all_sites))
+        self.checker = Checker(self)
         self._reader_versions = [self.manifest.genesis.published] * schedule.scenario.readers.count
         self._newest_read_version = self.manifest.genesis.published
 
@@ -137,6 +110,18 @@ class Simulation:
             self.record_event(site, "node_stopped", {"is_silent": is_silent})
             host.store.lose_unsynced_writes(self.random)
             self.links.update_site(site, is_silent)
+
+    def hold_site(self, site: int, is_silent: bool) -> Callable[[], None]:
+        """Stop the site, and keep it from starting until the returned function is called."""
+        machine = self.machines[site]
+        machine.stop_count += 1
+        self.stop_site(site, is_silent)
+
+        def release_site() -> None:
+            machine.stop_count -= 1
+            self.start_site(site)
+
+        return release_site
 
     def set_paused(self, site: int, is_paused: bool) -> None:
         host = self.hosts[site]

@@ -15,7 +15,8 @@ from parallax_walk.training.update import TrainedUpdate
 
 if TYPE_CHECKING:
     from parallax_walk.testbed.simulator.host import SimulatedHost
-    from parallax_walk.testbed.simulator.simulation import Machine, Simulation
+    from parallax_walk.testbed.simulator.machine import Machine
+    from parallax_walk.testbed.simulator.simulation import Simulation
 
 TRAINER_RESTART_S = 2.0
 # Maps a random byte to a change of -1, 0 or 1 grid steps, which codes to about 1.6 bits.

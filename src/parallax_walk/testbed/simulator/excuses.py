@@ -1,0 +1,96 @@
+"""The two conflicts that no protocol can prevent while it still resumes without an operator.
+
+Both are judged from the true state of the machines at the moment of a resumption, and never from
+the rule that the engine says it applied.
+"""
+
+from collections.abc import Iterable
+from enum import StrEnum
+from typing import TYPE_CHECKING, NamedTuple
+
+from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.testbed.simulator.history import History, get_required_vote_count
+
+if TYPE_CHECKING:
+    from parallax_walk.testbed.simulator.simulation import Simulation
+
+
+class Excuse(StrEnum):
+    # Every reachable site is in a state that a plain power loss could have left it in, apart from
+    # fewer than a quorum of acceptors that show damage.
+    BLACKOUT = "indistinguishable_from_blackout"
+    # A quorum of acceptors shows damage, every member is reachable, and none has any trace.
+    NO_TRACE = "no_trace_at_any_member"
+
+
+class Resumption(NamedTuple):
+    """`traces` are the records that some reachable site could have shown to the candidate."""
+
+    anchor: Record
+    time: float
+    excuse: Excuse
+    traces: set[bytes]
+    manifest_generation: int
+
+
+def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None:
+    """Describe the resumption that `site` starts, or return None if it can excuse nothing."""
+    engine, history = simulation.hosts[site].engine, simulation.checker.history
+    anchor, view = engine.replica.anchor, engine.context.topology.get_view()
+    committee = anchor.child_acceptors
+    acceptors, quorum_size = {voter.site for voter in committee}, get_required_vote_count(committee)
+    started_at = history.get_term_start_time(anchor)
+    damages = {
+        site: machine.last_damage
+        for site in acceptors & view.reachable
+        if (machine := simulation.machines[site]).is_damaged_since(started_at)
+    }
+    visible = {site for site, damage in damages.items() if damage and not damage.is_hidden}
+    has_all_members = view.members <= view.reachable
+    if anchor.kind is Kind.GENESIS and len(damages) > len(visible):
+        is_plain = len(acceptors & view.reachable - visible) >= quorum_size
+    elif len(damages) >= quorum_size:
+        is_plain = acceptors <= view.reachable and not visible
+    else:
+        return None
+    if not (is_plain or has_all_members) or not view.has_majority:
+        return None
+    engines = [simulation.hosts[site].engine for site in view.reachable]
+    stored_hashes = {item for engine in engines for item in engine.weights.list_file_hashes()}
+    traces = {engine.replica.anchor.hash for engine in engines} | {
+        record_hash
+        for engine in engines
+        for record_hash, entry in engine.replica.state.uncommitted.items()
+        if entry.record.weights_hash in stored_hashes
+    }
+    return Resumption(
+        anchor,
+        simulation.loop.now,
+        Excuse.BLACKOUT if is_plain or len(visible) < quorum_size else Excuse.NO_TRACE,
+        traces,
+        max(engine.context.manifest.generation for engine in engines),
+    )
+
+
+def find_excuse(
+    history: History, resumptions: Iterable[Resumption], records: Iterable[Record]
+) -> Excuse | None:
+    """Return why a resumption could not know of one of `records`, the sides of a conflict."""
+    for record in records:
+        for resumption in resumptions:
+            if _has_missed(history, resumption, record):
+                return resumption.excuse
+    return None
+
+
+def _has_missed(history: History, resumption: Resumption, record: Record) -> bool:
+    if record.kind is Kind.RECOVER:
+        return resumption.manifest_generation < record.generation
+    return (
+        history.is_ancestor(resumption.anchor, record)
+        and history.proposal_times[record.hash] < resumption.time
+        and not any(
+            trace in history.proposed and history.is_ancestor(record, history.proposed[trace])
+            for trace in resumption.traces
+        )
+    )

@@ -1,0 +1,77 @@
+"""An operator who does what each pause asks for and no more, until the walk runs again."""
+
+from collections.abc import Iterator
+
+from parallax_walk.engine.status import PauseCause
+from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.faults import FaultInjector
+from parallax_walk.testbed.simulator.liveness import STALL_TIMEOUT_S, wait_for_recovery
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+MAX_PAUSE_COUNT = 8
+ALARM_TIMEOUT_S = 30.0
+ALL_WEIGHTS_LOST = "all_weights_lost"
+
+
+def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[str]:
+    """Yield the cause of each pause. Repair the sites that it names, or else run `recover`."""
+    authority, all_sites = injector.authority, range(len(simulation.machines))
+    for _ in range(MAX_PAUSE_COUNT):
+        pause = wait_for_recovery(simulation, injector.failed_sites)
+        if pause is None or simulation.checker.excuse is not None:
+            return
+        yield pause.cause.value
+        simulation.record_event(0, "pause_resolved", {"cause": pause.cause, "sites": pause.sites})
+        if injector.repair_sites(simulation.random.sample(pause.sites, pause.site_count)):
+            continue
+        if pause.cause not in (PauseCause.NEEDS_RECOVERY, PauseCause.NO_WEIGHTS):
+            raise ViolationError(f"liveness: no site that {pause} names has a fault")
+        authority.start_recovery()
+        if _wait_for_recovery_plan(simulation, injector):
+            continue
+        if injector.repair_sites(all_sites) and _wait_for_recovery_plan(simulation, injector):
+            continue
+        if _has_published_weights(simulation):
+            raise ViolationError(f"liveness: recover fails: {authority.recovery_error}")
+        yield ALL_WEIGHTS_LOST
+        return
+    raise ViolationError(f"liveness: the walk is still paused after {MAX_PAUSE_COUNT} repairs")
+
+
+def _wait_for_recovery_plan(simulation: Simulation, injector: FaultInjector) -> bool:
+    return simulation.loop.run_until(lambda: not injector.authority.is_recovering, STALL_TIMEOUT_S)
+
+
+def _has_published_weights(simulation: Simulation) -> bool:
+    return any(
+        has_synced_weights(machine.disk, version.weights_hash)
+        for machine in simulation.machines
+        if not simulation.manifest.sites[machine.site].removed
+        for version in simulation.hosts[machine.site].engine.publisher.list_published()
+    )
+
+
+def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
+    """After an excused conflict, every member must stop if the disks still hold two histories."""
+    injector.repair_sites(range(len(simulation.machines)))
+    members = [site for site, item in enumerate(simulation.manifest.sites) if not item.removed]
+
+    def have_all_stopped() -> bool:
+        return all(simulation.hosts[site].engine.replica.state.fork for site in members)
+
+    if (
+        simulation.loop.run_until(have_all_stopped, ALARM_TIMEOUT_S)
+        or simulation.manifest.generation
+    ):
+        return
+    history = simulation.checker.history
+    anchors = [simulation.hosts[site].engine.replica.anchor for site in members]
+    newest = max(anchors, key=lambda record: record.slot)
+    for site in members:
+        for slot, row in simulation.machines[site].disk.rows.items():
+            if not history.is_ancestor(row.record, newest):
+                raise ViolationError(
+                    f"P4: site {site} holds slot {slot} of another history, and not every site "
+                    "has raised the alarm"
+                )

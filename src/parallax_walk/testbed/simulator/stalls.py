@@ -1,0 +1,93 @@
+"""Checks the pause that each site reports against the true state of the simulation."""
+
+from parallax_walk.engine.pauses import Pause, get_pause
+from parallax_walk.engine.status import PauseCause
+from parallax_walk.testbed.scenario import find_components
+from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.history import get_required_vote_count
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+
+def find_largest_component(simulation: Simulation, failed_sites: set[int]) -> set[int]:
+    """Return the members that stay connected. A site with a full disk or hung trainer relays."""
+
+    def is_relaying(site: int) -> bool:
+        machine, host = simulation.machines[site], simulation.hosts[site]
+        is_down = machine.stop_count or host.backlog is not None or machine.crashes_on_token
+        return not (simulation.manifest.sites[site].removed or (site in failed_sites and is_down))
+
+    sites = [str(site) for site in simulation.hosts if is_relaying(site)]
+    pairs = [
+        (str(link.a), str(link.b))
+        for link in simulation.manifest.links
+        if not (endpoint := simulation.links.endpoints[link.a][link.b]).cut_count
+        and not endpoint.peer.cut_count
+    ]
+    return set(map(int, find_components(sites, pairs)[0]))
+
+
+def find_false_pause(simulation: Simulation, connected: set[int], sites: list[int]) -> str | None:
+    """Return the first of `sites` whose pause is missing or untrue, with that pause."""
+    for site in sites:
+        pause = get_pause(simulation.hosts[site].engine)
+        if pause is None or not _is_true(simulation, connected, site, pause):
+            return f"site {site} reports {pause and (pause.cause.value, *pause[1:])}"
+    return None
+
+
+def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Pause) -> bool:
+    hosts, machines = simulation.hosts, simulation.machines
+    engine = hosts[site].engine
+    anchor, members = engine.replica.anchor, engine.context.topology.static_view.members
+    committee = anchor.child_acceptors
+    quorum_size = get_required_vote_count(committee)
+    writable = {site for site in connected if not machines[site].disk.is_full}
+    acceptors = {voter.site for voter in committee}
+    continuous = writable & {v.site for v in committee if hosts[v.site].engine.context.voter == v}
+    names_absent_sites = 0 < pause.site_count <= len(pause.sites) and writable.isdisjoint(
+        pause.sites
+    )
+    match pause.cause:
+        case PauseCause.NO_MAJORITY | PauseCause.NOT_CAUGHT_UP:
+            return 2 * len(connected & members) <= len(members) and names_absent_sites
+        case PauseCause.NO_QUORUM:
+            return len(acceptors & writable) < quorum_size and names_absent_sites
+        case PauseCause.NO_EVIDENCE:
+            return len(continuous) < quorum_size and names_absent_sites
+        case PauseCause.NO_WEIGHTS:
+            return _are_weights_missing(simulation, connected)
+        case PauseCause.NO_TRAINER | PauseCause.SKIPPED_VISITS:
+            trainable = [site for site in writable if not machines[site].is_trainer_hung]
+            return 2 * len(trainable) <= (0 if anchor.has_walk_started else len(members))
+        case PauseCause.NEEDS_RECOVERY:
+            if simulation.manifest.generation > anchor.generation:
+                recovery = simulation.manifest.recovery
+                return not recovery or recovery.record.generation < simulation.manifest.generation
+            return len(continuous) < quorum_size and _is_recovery_justified(simulation, site)
+    return False
+
+
+def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
+    """Return whether no connected disk has the weights of a record that may be the newest."""
+    tails = [simulation.hosts[site].engine.replica.state.acceptor.chain.tail for site in connected]
+    newest_position = max(simulation.hosts[s].engine.replica.anchor.position for s in connected)
+    disks = [simulation.machines[site].disk for site in connected]
+    return any(
+        not any(has_synced_weights(disk, tail.weights_hash) for disk in disks)
+        for tail in tails
+        if tail.position >= newest_position
+    )
+
+
+def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
+    """An operator is needed only for removed sites, or if a quorum lost its disks in an outage."""
+    engine, machines = simulation.hosts[site].engine, simulation.machines
+    anchor, members = engine.replica.anchor, engine.context.topology.static_view.members
+    committee = anchor.child_acceptors
+    if len(members) < len(machines):
+        return True
+    started_at = simulation.checker.history.get_term_start_time(anchor)
+    damaged = [voter for voter in committee if machines[voter.site].is_damaged_since(started_at)]
+    online = [site for site in members if simulation.hosts[site].engine.replica.has_rejoined]
+    is_quorum_damaged = len(damaged) > len(committee) - get_required_vote_count(committee)
+    return is_quorum_damaged and 2 * len(online) <= len(members)
