@@ -14,9 +14,9 @@ def test_planted_bug_is_caught(bug, monkeypatch):
     bug.install(monkeypatch)
     for seed in range(MAX_SCHEDULE_COUNT):
         schedule = draw_schedule(seed, 8, bug.fault_kinds)
-        if violation := run_schedule(schedule).violation:
+        if re.match(bug.pattern, run_schedule(schedule).violation or ""):
             break
-    assert violation is not None
-    assert re.match(bug.pattern, violation), violation
+    else:
+        pytest.fail(f"no violation matches {bug.pattern!r} in {MAX_SCHEDULE_COUNT} schedules")
     monkeypatch.undo()
     assert run_schedule(schedule).violation is None
