@@ -36,6 +36,7 @@ from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.batches import IGNORED_LABEL, encode_note
 from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.step import PrivateSteps
+from parallax_walk.training.privacy.survey import LengthSurveys
 
 UNIT_COUNT = 20_000
 NOISE_MULTIPLIER = 0.8
@@ -155,7 +156,7 @@ def run_private_step(model, steps, plan, block_indices):
 def compare_steps(model, texts, arguments):
     generator, length = random.Random(1), arguments.sequence_length
     plan = StepPlan(arguments.batch_size / UNIT_COUNT, NOISE_MULTIPLIER, length, RENYI_ORDER)
-    steps = PrivateSteps(model, NoteDataset(TextCorpus(texts)), lambda *_: None)
+    steps = PrivateSteps(model, NoteDataset(TextCorpus(texts)), LengthSurveys(lambda *_: None))
     block_indices = None
     if arguments.sparsity > 1:
         blocks = range(count_blocks(model.spec.parameter_count))

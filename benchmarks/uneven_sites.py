@@ -96,8 +96,9 @@ def main():
         note_count = round(draw_log_uniform(generator, arguments.min_notes, arguments.max_notes))
         rows = region_topics[region].training_rows
         datasets.append(NoteDataset(RepeatedCorpus(rows, note_count, generator.getrandbits(32))))
-    steps = PrivateSteps(model, datasets[0], None, hides_timing=False)
-    unit_s = min(steps.estimate_unit_s(settings.sequence_length) for _ in range(5))
+    steps = PrivateSteps(model, datasets[0], None)
+    length = settings.sequence_length
+    unit_s = length * min(steps.measure_token_s(length) for _ in range(5))
     limits_s = [math.inf] * len(datasets)
     for index in generator.sample(range(len(datasets)), int(arguments.slow_share * len(datasets))):
         share = draw_log_uniform(generator, *SLOW_BATCH_SHARES)

@@ -13,8 +13,9 @@ from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, Storage
 from parallax_walk.notes.corpus import Corpus
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.store import NoteStore
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.privacy import sampling, step
+from parallax_walk.training.privacy import sampling, step, survey
 from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.privacy.layout import (
     Layout,
@@ -72,6 +73,11 @@ class ListCorpus(Corpus):
         return self.notes[index]
 
 
+@pytest.fixture(autouse=True)
+def keep_first_survey(monkeypatch):
+    monkeypatch.setattr(survey, "_REPEAT_PROBABILITY", 0)
+
+
 @pytest.fixture
 def clock(monkeypatch):
     clock = VirtualClock()
@@ -80,11 +86,10 @@ def clock(monkeypatch):
     return clock
 
 
-def create_steps(corpus, model=None, charge_survey=lambda *_: None, **options):
-    notes, wait_until = NoteDataset(corpus), corpus.clock.wait_until
-    return PrivateSteps(
-        model or create_model(), notes, charge_survey, wait_until=wait_until, **options
-    )
+def create_steps(corpus, model=None, charge_survey=lambda *_: None, hides_timing=True, path=None):
+    surveys = survey.LengthSurveys(charge_survey, path) if hides_timing else None
+    notes = NoteDataset(corpus)
+    return PrivateSteps(model or create_model(), notes, surveys, corpus.clock.wait_until)
 
 
 def test_noise_is_standard_normal_and_independent_of_the_torch_seed():
@@ -125,7 +130,8 @@ def test_patient_with_many_notes_contributes_one_clipped_gradient(hides_timing):
 
 
 def test_shapes_and_release_time_are_the_same_for_every_sample(clock):
-    corpus = ListCorpus([LONG_NOTE, None, *(("x" * (index % 9)) for index in range(98))], clock)
+    corpus = ListCorpus([LONG_NOTE * 16, None, *("x" * (index % 9) for index in range(98))], clock)
+    corpus.max_read_s = NoteStore.max_read_s
     model = create_model()
     steps, plan = create_steps(corpus, model), PLAN._replace(sample_rate=0.2)
     steps.compute_noisy_sum(plan)
@@ -208,6 +214,24 @@ def test_survey_is_charged_before_a_note_is_read():
     assert corpus.read_indices == []
 
 
+def test_survey_is_kept_over_restarts_until_it_is_outdated(tmp_path, monkeypatch):
+    model, path = create_model(), tmp_path / "survey"
+
+    def count_surveys(note_count=100, plan=PLAN):
+        charges, corpus = [], ListCorpus(["cough"] * note_count)
+        steps = create_steps(corpus, model, lambda *charge: charges.append(charge), path=path)
+        steps.compute_noisy_sum(plan)
+        return len(charges)
+
+    assert [count_surveys(count) for count in (110, 110, 111, 100)] == [1, 0, 0, 1]
+    assert count_surveys(plan=PLAN._replace(sample_rate=0.2)) == 1
+    assert count_surveys(plan=PLAN._replace(sequence_length=16)) == 1
+    path.write_text("{")
+    assert count_surveys() == 1
+    monkeypatch.setattr(survey, "_REPEAT_PROBABILITY", 1)
+    assert [count_surveys(), count_surveys()] == [0, 1]
+
+
 def test_survey_reports_an_unreadable_store():
     with pytest.raises(ConfigurationError, match="cannot be read"):
         create_steps(ListCorpus([None] * 5000)).prepare_step(PLAN)
@@ -265,7 +289,7 @@ def test_most_of_the_compute_goes_to_notes(distribution):
     }[distribution]
     widths = list_widths(256)
     shares = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths)) / len(lengths)
-    rate, noise = sampling.plan_survey(plan)
+    rate, noise = survey.plan_survey(plan)
     layout = plan_layout(plan, 20_000, LengthHistogram(shares, noise / 2048, rate), 64)
     samples = [lengths[generator.random(20_000) < plan.sample_rate] for _ in range(300)]
     useful = [

@@ -1,5 +1,6 @@
 """A base model with its tokenizer and a LoRA adapter whose factors share one flat tensor."""
 
+import os
 import warnings
 from typing import Any
 
@@ -16,6 +17,11 @@ from parallax_walk.model.tokenizer import ByteTokenizer, Tokenizer
 
 # The context length of a model whose configuration states none.
 _DEFAULT_CONTEXT_LENGTH = 2048
+
+# oneDNN and torch each cache 1,024 CPU kernels by shape, which takes gigabytes once batch shapes
+# vary. Both read the limit at their first product. See journal/private-step-speed.md.
+for _name in ("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "LRU_CACHE_CAPACITY"):
+    os.environ.setdefault(_name, "64")
 
 
 class AdapterModel:

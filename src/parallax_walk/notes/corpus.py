@@ -15,6 +15,9 @@ class Corpus(Protocol):
     The default methods describe an immutable corpus in which each note is a unit.
     """
 
+    # The seconds that reading the longest allowed note may take. A private step reserves them.
+    max_read_s: float = 0.0
+
     def count_notes(self, split: Split) -> int: ...
 
     def read_note(self, split: Split, index: int) -> Note: ...

@@ -23,6 +23,7 @@ class NoteDataset:
 
     def __init__(self, corpus: Corpus) -> None:
         self._corpus = corpus
+        self.max_read_s = corpus.max_read_s
         self.refresh_counts()
 
     @contextlib.contextmanager

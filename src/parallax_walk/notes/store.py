@@ -16,6 +16,8 @@ class NoteStore(NotesDatabase, Corpus):
     In version 1, each note is a unit, and the table of a split holds its texts.
     """
 
+    max_read_s = 0.25
+
     @contextlib.contextmanager
     def hold_snapshot(self) -> Iterator[None]:
         with self._translate_errors():

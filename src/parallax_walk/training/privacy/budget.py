@@ -44,7 +44,7 @@ class PrivacyBudget:
     """
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
         """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""
@@ -96,9 +96,9 @@ class PrivacyBudget:
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         try:
-            if not self._path.exists():
-                self._path.touch(mode=0o600)
-            with contextlib.closing(sqlite3.connect(self._path, isolation_level=None)) as database:
+            if not self.path.exists():
+                self.path.touch(mode=0o600)
+            with contextlib.closing(sqlite3.connect(self.path, isolation_level=None)) as database:
                 # EXTRA also syncs the directory, which makes the commit survive a power loss.
                 database.execute("PRAGMA synchronous = EXTRA")
                 [format_version] = database.execute("PRAGMA user_version").fetchone()
@@ -111,7 +111,7 @@ class PrivacyBudget:
                     yield database
         except (sqlite3.Error, OSError) as error:
             raise StorageError(
-                f"cannot use notes.privacy_budget_file {self._path}: {error}"
+                f"cannot use notes.privacy_budget_file {self.path}: {error}"
             ) from None
 
 

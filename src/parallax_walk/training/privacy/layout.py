@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from parallax_walk.training.privacy.accountant import RenyiFilter, find_threshold
 
@@ -31,7 +30,7 @@ class StepPlan(NamedTuple):
 class LengthHistogram(NamedTuple):
     """A noisy estimate of the share of units whose row needs each of `list_widths`."""
 
-    shares: NDArray[np.float64]
+    shares: list[float]
     # The standard deviation of each share's noise.
     noise_deviation: float
     # The sample rate of the survey.
@@ -86,7 +85,7 @@ def plan_layout(
     ratio = compute_overflow_ratio(plan)
     batch_size = plan.sample_rate * unit_count
     # Entry i counts the sampled units that need widths[i] or more.
-    means = batch_size * histogram.shares[::-1].cumsum().clip(0, 1)
+    means = batch_size * np.cumsum(histogram.shares[::-1]).clip(0, 1)
     survey_variances = (
         means * plan.sample_rate * (1 / histogram.sample_rate - 1)
         + np.arange(1, len(widths) + 1) * (batch_size * histogram.noise_deviation) ** 2

@@ -8,9 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 
 import numpy as np
-import torch
 
-from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
@@ -18,24 +16,18 @@ from parallax_walk.notes.note import PromptCompletion
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.layout import (
     Layout,
-    LengthHistogram,
     Shape,
-    StepPlan,
-    list_widths,
 )
 from parallax_walk.training.privacy.randomness import (
     SECRET_RANDOM,
-    sample_gaussian_noise,
     sample_poisson_indices,
 )
 
 # Bounds the text that is tokenized for one unit. English has 4 to 5 characters per token.
 _CHARACTERS_PER_TOKEN = 6
-# The time that is reserved for the store, per unit and per sample.
+# The time that is reserved per unit and per sample, besides tokenizing and the longest read.
 _UNIT_READ_S = 1e-4
 _SAMPLE_READ_S = 0.02
-# A survey of lengths reads as many units as this many steps.
-_SURVEY_STEP_COUNT = 8
 
 
 class UnitSampler:
@@ -88,22 +80,13 @@ class UnitSampler:
             for shape, end in zip(shapes, ends, strict=True)
         ]
 
-    def survey_lengths(self, sample_rate: float, noise_multiplier: float) -> LengthHistogram:
-        """Release a histogram to which each sampled unit adds 1. The caller charges it first."""
+    def sample_lengths(self, sample_rate: float) -> list[int]:
         unit_count = self._notes.training_unit_count
         expected_count = sample_rate * unit_count
-        widths = [0, *list_widths(self._sequence_length)]
         self._time_factor = 1
         with self.reserve_time(min(unit_count, expected_count + 8 * math.sqrt(expected_count))):
             indices = sample_poisson_indices(unit_count, sample_rate)
-            lengths = [len(self._read_row(index).labels) for index in indices]
-            counts = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths))
-        noise = sample_gaussian_noise(len(widths), torch.device("cpu")).numpy()
-        shares = np.rint(counts + noise_multiplier * noise) / expected_count
-        deviation = noise_multiplier / expected_count
-        if shares[0] > 0.5 + 6 * (deviation + expected_count**-0.5):
-            raise ConfigurationError("most training notes cannot be read; run `parallax doctor`")
-        return LengthHistogram(shares[1:], deviation, sample_rate)
+            return [len(self._read_row(index).labels) for index in indices]
 
     def read_rows(self, unit_indices: list[int]) -> list[Row]:
         return [self._read_row(index) for index in unit_indices]
@@ -126,15 +109,8 @@ class UnitSampler:
         If the machine is slower than that, the time doubles until the next survey.
         """
         start = time.monotonic()
-        duration_s = _SAMPLE_READ_S + unit_count * self._unit_s
+        duration_s = _SAMPLE_READ_S + self._notes.max_read_s + unit_count * self._unit_s
         yield
         while time.monotonic() > start + self._time_factor * duration_s:
             self._time_factor *= 2
         self._wait_until(start + self._time_factor * duration_s)
-
-
-def plan_survey(plan: StepPlan) -> tuple[float, float]:
-    """Return a sample rate and a noise multiplier that cost about as much as one step."""
-    sample_rate = min(1.0, _SURVEY_STEP_COUNT * plan.sample_rate)
-    divergence = math.expm1(min(100, plan.noise_multiplier**-2))
-    return sample_rate, math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5

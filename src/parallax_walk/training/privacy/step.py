@@ -3,7 +3,6 @@
 import functools
 import time
 from collections.abc import Callable
-from typing import NamedTuple
 
 import torch
 
@@ -13,18 +12,16 @@ from parallax_walk.training.batches import Batch, check_sequence_length
 from parallax_walk.training.padding import PassTimer, sleep_until
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, BlockIndices, RowClipper
 from parallax_walk.training.privacy.layout import (
-    LengthHistogram,
+    Layout,
     Shape,
     StepPlan,
     group_rows,
     plan_layout,
 )
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
-from parallax_walk.training.privacy.sampling import UnitSampler, plan_survey
+from parallax_walk.training.privacy.sampling import UnitSampler
+from parallax_walk.training.privacy.survey import LengthSurveys
 
-# A survey of lengths is repeated after this many steps, or this relative change of the unit count.
-_SURVEY_INTERVAL = 100
-_SURVEY_UNIT_CHANGE = 0.02
 # The time of a mixture-of-experts model depends on its tokens, so its step is extended to this
 # multiple of the time that padding takes.
 _ROUTED_TIME_MARGIN = 1.25
@@ -32,54 +29,54 @@ _ROUTED_TIME_MARGIN = 1.25
 _PASS_COSTS = {"cpu": 64, "cuda": 1024}
 
 
-class _Survey(NamedTuple):
-    histogram: LengthHistogram
-    unit_count: int
-    step_number: int
-
-
 class PrivateSteps:
     """One site's steps. Call its methods within `notes.hold_snapshot()`.
 
-    `charge_survey(sample_rate, noise_multiplier)` must record one subsampled Gaussian release on
-    the training split durably, or raise.
-
-    `hides_timing=False` computes the same sum without surveys, waits, padding and overflow. It
-    is for experiments whose timing nobody observes: see journal/fixed-shapes.md.
+    Without `surveys`, the same sum is computed with no waits, padding or overflow. It is faster,
+    but its time reveals the sample, so it is only for experiments: see journal/fixed-shapes.md.
     """
 
     def __init__(
         self,
         model: AdapterModel,
         notes: NoteDataset,
-        charge_survey: Callable[[float, float], None],
-        hides_timing: bool = True,
+        surveys: LengthSurveys | None,
         wait_until: Callable[[float], None] = sleep_until,
     ) -> None:
         self._model = model
         self._notes = notes
-        self._charge_survey = charge_survey
-        self._hides_timing = hides_timing
+        self._surveys = surveys
         self._wait_until = wait_until
         self._clipper = create_clipper(model)
         self._is_routed = any("experts" in name for name, _ in model.module.named_modules())
         self._pass_cost = _PASS_COSTS[model.device.type]
         self._sequence_length = 0
-        self._step_number = 0
-        self._survey: _Survey | None = None
         self._sample_key: tuple[object, ...] | None = None
         self._batches: list[Batch] = []
         self._noise: torch.Tensor | None = None
 
-    def estimate_unit_s(self, sequence_length: int) -> float:
-        """Time one batch of padding, and return the seconds per expected unit of a step."""
+    def measure_token_s(self, sequence_length: int) -> float:
+        """Time one batch of padding, and return the seconds per token of a step."""
         self._set_sequence_length(sequence_length)
-        return self._measure_token_s() * self._tokens_per_unit
+        width = self._sequence_length
+        shape = Shape(max(1, 8 * self._pass_cost // width), width)
+        batch = self._sampler.create_padded_batch([], shape).move_to(self._model.device)
+        start = time.monotonic()
+        # Reading a value waits for the device.
+        self._clipper.compute_clipped_sum([batch])[0].item()
+        margin = _ROUTED_TIME_MARGIN if self._is_routed else 1
+        return margin * (time.monotonic() - start) / batch.labels.numel()
+
+    def count_tokens(self, plan: StepPlan) -> float:
+        """Return the tokens that a step computes, padding included. This may charge a survey."""
+        self._set_sequence_length(plan.sequence_length)
+        if self._surveys is None:
+            return plan.sample_rate * self._notes.training_unit_count * self._sequence_length
+        return self._plan_layout(plan, self._surveys).token_count
 
     def prepare_step(self, plan: StepPlan, block_indices: BlockIndices = None) -> None:
         """Do the work that needs no weights. Only the size of `block_indices` matters."""
         self._set_sequence_length(plan.sequence_length)
-        plan = plan._replace(sequence_length=self._sequence_length)
         key = (plan, self._notes.training_unit_count, self._notes.training_note_count)
         if key != self._sample_key:
             batches = self._sample_batches(plan)
@@ -99,11 +96,12 @@ class PrivateSteps:
         assert noise is not None
         # Neither a sample nor its noise is used twice, even after a failure.
         self._sample_key, self._batches, self._noise = None, [], None
-        self._step_number += 1
         min_duration_s = 0.0
-        if self._is_routed and self._hides_timing:
-            token_count = sum(batch.labels.numel() for batch in batches)
-            min_duration_s = _ROUTED_TIME_MARGIN * token_count * self._measure_token_s()
+        if self._surveys is not None:
+            self._surveys.record_step()
+            if self._is_routed:
+                token_count = sum(batch.labels.numel() for batch in batches)
+                min_duration_s = token_count * self.measure_token_s(plan.sequence_length)
         release_time = time.monotonic() + min_duration_s
         with timer.measure_pass():
             clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
@@ -122,40 +120,22 @@ class PrivateSteps:
             self._sampler = UnitSampler(
                 self._model.tokenizer, self._notes, sequence_length, self._wait_until
             )
-            self._sequence_length, self._survey = sequence_length, None
-            self._tokens_per_unit = float(sequence_length)
+            self._sequence_length = sequence_length
+
+    def _plan_layout(self, plan: StepPlan, surveys: LengthSurveys) -> Layout:
+        plan = plan._replace(sequence_length=self._sequence_length)
+        unit_count = self._notes.training_unit_count
+        histogram = surveys.get_histogram(plan, unit_count, self._sampler)
+        return plan_layout(plan, unit_count, histogram, self._pass_cost)
 
     def _sample_batches(self, plan: StepPlan) -> list[Batch]:
-        unit_count = self._notes.training_unit_count
-        if not self._hides_timing:
-            rows = self._sampler.read_rows(sample_poisson_indices(unit_count, plan.sample_rate))
-            widths = sorted((max(1, len(row.labels)) for row in rows), reverse=True)
-            return self._sampler.fill_shapes(rows, group_rows(widths, self._pass_cost))
-        layout = plan_layout(plan, unit_count, self._get_histogram(plan), self._pass_cost)
-        self._tokens_per_unit = layout.token_count / max(1.0, plan.sample_rate * unit_count)
-        return self._sampler.sample_batches(plan.sample_rate, layout)
-
-    def _get_histogram(self, plan: StepPlan) -> LengthHistogram:
-        survey, unit_count = self._survey, self._notes.training_unit_count
-        if (
-            survey is None
-            or self._step_number >= survey.step_number + _SURVEY_INTERVAL
-            or abs(unit_count - survey.unit_count) > _SURVEY_UNIT_CHANGE * survey.unit_count
-        ):
-            mechanism = plan_survey(plan)
-            self._charge_survey(*mechanism)
-            histogram = self._sampler.survey_lengths(*mechanism)
-            survey = self._survey = _Survey(histogram, unit_count, self._step_number)
-        return survey.histogram
-
-    def _measure_token_s(self) -> float:
-        width = self._sequence_length
-        shape = Shape(max(1, 8 * self._pass_cost // width), width)
-        batch = self._sampler.create_padded_batch([], shape).move_to(self._model.device)
-        start = time.monotonic()
-        # Reading a value waits for the device.
-        self._clipper.compute_clipped_sum([batch])[0].item()
-        return (time.monotonic() - start) / batch.labels.numel()
+        if self._surveys is not None:
+            layout = self._plan_layout(plan, self._surveys)
+            return self._sampler.sample_batches(plan.sample_rate, layout)
+        indices = sample_poisson_indices(self._notes.training_unit_count, plan.sample_rate)
+        rows = self._sampler.read_rows(indices)
+        widths = [max(1, len(row.labels)) for row in rows]
+        return self._sampler.fill_shapes(rows, group_rows(widths, self._pass_cost))
 
 
 @functools.lru_cache(maxsize=1)

@@ -22,11 +22,14 @@ from parallax_walk.training.privacy.clipping import CLIPPING_NORM
 from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.plan import SitePlan, describe_plan, plan_step
 from parallax_walk.training.privacy.step import PrivateSteps
+from parallax_walk.training.privacy.survey import LengthSurveys
 from parallax_walk.training.rounding import convert_to_integers
 from parallax_walk.training.trainer import VisitRequest, VisitResult
 
 # A step is planned to fill at most this share of the time to the deadline.
 _DEADLINE_UTILIZATION = 0.6
+_MAX_BATCH_REDUCTION_FACTOR = 0.95
+_SURVEY_SUFFIX = ".lengths.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
 _MAX_ENTRY_DEVIATIONS = 1.5
@@ -46,10 +49,12 @@ class VisitPlan(NamedTuple):
 
     @property
     def step(self) -> StepPlan:
-        privacy, site = self.settings.privacy, self.site
-        order = create_filter(privacy.epsilon, privacy.delta).order
-        length = self.settings.sequence_length
-        return StepPlan(site.sample_rate, site.noise_multiplier, length, order)
+        return _create_step_plan(self.settings, self.site)
+
+
+def _create_step_plan(settings: TrainingSettings, site: SitePlan) -> StepPlan:
+    order = create_filter(settings.privacy.epsilon, settings.privacy.delta).order
+    return StepPlan(site.sample_rate, site.noise_multiplier, settings.sequence_length, order)
 
 
 class PrivateTrainer:
@@ -60,11 +65,12 @@ class PrivateTrainer:
         budget: PrivacyBudget,
         hides_timing: bool = True,
     ) -> None:
-        """`hides_timing` is that of PrivateSteps. Only experiments turn it off."""
+        """Only experiments turn `hides_timing` off, which omits the surveys of PrivateSteps."""
         self._model = model
         self._notes = notes
         self._budget = budget
-        self._steps = PrivateSteps(model, notes, self._charge_survey, hides_timing)
+        surveys = LengthSurveys(self._charge_survey, budget.path.with_suffix(_SURVEY_SUFFIX))
+        self._steps = PrivateSteps(model, notes, surveys if hides_timing else None)
         self._settings = TrainingSettings()
         self._plan: VisitPlan | None = None
 
@@ -75,14 +81,20 @@ class PrivateTrainer:
         self._budget.charge_unrecorded_steps(settings, unit_count, data_position)
         spent = self._budget.get_spent_cost("training", settings.privacy)
         site = plan_step(settings, unit_count, spent)
-        # The estimate reads no note, so a batch size derived from it reveals nothing.
-        unit_s = self._steps.estimate_unit_s(settings.sequence_length) if limit_s < math.inf else 0
-        is_slow = site.expected_batch_size * unit_s > limit_s * _DEADLINE_UTILIZATION
-        if is_slow:
-            site = plan_step(settings, unit_count, spent, limit_s * _DEADLINE_UTILIZATION / unit_s)
+        # Neither the speed nor the shapes depend on a sample, so the batch size reveals nothing.
+        token_s = self._steps.measure_token_s(settings.sequence_length) if limit_s < math.inf else 0
+        max_step_s, max_batch_size = limit_s * _DEADLINE_UTILIZATION, math.inf
+        while True:
+            step_s = token_s * self._steps.count_tokens(_create_step_plan(settings, site))
+            if step_s <= max_step_s or max_batch_size <= 1:
+                break
+            # A smaller batch has a larger share of padding, so one reduction may not suffice.
+            factor = min(_MAX_BATCH_REDUCTION_FACTOR, max_step_s / step_s)
+            max_batch_size = factor * min(max_batch_size, site.expected_batch_size)
+            site = plan_step(settings, unit_count, spent, max_batch_size)
+        is_slow = max_batch_size < math.inf
         size = step_size.select_step_size(settings, parameter_count, site.signal)
         indices = step_size.draw_block_indices(parameter_count, size.block_count)
-        step_s = site.expected_batch_size * unit_s
         plan = VisitPlan(settings, data_position, unit_count, site, size, indices, is_slow, step_s)
         self._steps.prepare_step(plan.step, indices)
         self._plan = plan
