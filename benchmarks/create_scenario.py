@@ -78,6 +78,7 @@ def main():
     parser.add_argument("--duration-s", type=float, default=200)
     parser.add_argument("--publish-interval-s", type=float, default=60)
     parser.add_argument("--requests-per-s", type=float, default=10)
+    parser.add_argument("--private", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
@@ -85,6 +86,7 @@ def main():
     sites = create_sites(generator, arguments.sites, region_count)
     scenario = {
         "name": f"regions-{arguments.sites}",
+        "private": arguments.private,
         "seed": arguments.seed,
         "data_skew_alpha": 0.1,
         "duration_s": arguments.duration_s,
