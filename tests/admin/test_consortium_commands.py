@@ -43,7 +43,8 @@ def enrolled_site(tmp_path):
 
 def get_problems(site_directory, exit_code):
     checks = run_command("doctor", site_directory / "node.toml", exit_code=exit_code)["checks"]
-    return {check["name"]: check for check in checks if check["status"] != "ok"}
+    # The result of the TCP check depends on the kernel of the test machine.
+    return {c["name"]: c for c in checks if c["status"] != "ok" and c["name"] != "tcp"}
 
 
 def test_genesis_names_the_store_ids_of_the_requests(enrolled_site, tmp_path):

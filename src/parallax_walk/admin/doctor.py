@@ -30,6 +30,7 @@ from parallax_walk.node.consent import Consent, load_enrolment
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
+from parallax_walk.overlay.tcp import is_slow_after_idle
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
@@ -96,6 +97,7 @@ def run_checks(config_file: Path) -> Iterator[Check]:
         "certificate", certificate_fix, _check_certificate, config, manifest, site
     )
     yield certificate_check
+    yield _check_tcp()
     if certificate_check.status != "failed":
         yield from asyncio.run(_check_neighbors(config, manifest, site))
 
@@ -269,6 +271,14 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
     if expiry - now < CERTIFICATE_WARNING_PERIOD:
         return Check("certificate", "warning", detail, renewal_fix)
     return detail
+
+
+def _check_tcp() -> Check:
+    if not is_slow_after_idle():
+        return Check("tcp", "ok", "idle links keep their congestion window")
+    detail = "idle links repeat TCP slow start, which adds several round trips to each handoff"
+    fix = "run `modprobe tcp_bbr`, or set the sysctl net.ipv4.tcp_slow_start_after_idle to 0"
+    return Check("tcp", "warning", detail, fix)
 
 
 async def _check_neighbors(config: NodeConfig, manifest: Manifest, site: int) -> list[Check]:
