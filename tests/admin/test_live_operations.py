@@ -205,7 +205,7 @@ def test_rolling_restart_pause_and_rollback_cause_no_regeneration(tmp_path):
             [rollback] = [record for record in records if record.kind is Kind.ROLLBACK]
             assert rollback.weights_hash.hex() == target["weights_hash"]
             assert rollback.step > paused.step
-            assert rollback.recent_loss == rollback.staged.held_out_loss == target["held_out_loss"]
+            assert rollback.published.held_out_loss == target["held_out_loss"]
             visits = [record.visit for record in records if record.kind is Kind.UPDATE]
             assert visits[-1].planned_step_count == 3
 

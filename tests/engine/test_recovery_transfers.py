@@ -99,6 +99,11 @@ def test_slow_author_sends_a_lost_diff_once_per_priority(monkeypatch, seed):
     assert 1 <= sent_hashes.count(record.weights_hash) <= 3
 
 
+def has_staged_version(engine):
+    staged = engine.replica.anchor.staged
+    return staged.step > 0 and engine.weights.has_snapshot(staged.weights_hash)
+
+
 def test_redirect_is_compatible_with_release_0_1_0():
     class OldWeightsMissing(Message, frozen=True, tag=14):
         request_id: int
@@ -121,7 +126,9 @@ def test_version_is_stored_without_entering_the_cache_of_an_idle_site(monkeypatc
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].published.step, 60)
     version = simulation.checker.chosen[-1].published
     simulation.loop.run_for(1)
-    assert all(version in host.engine.publisher.versions for host in simulation.hosts.values())
+    assert all(
+        host.engine.weights.has_snapshot(version.weights_hash) for host in simulation.hosts.values()
+    )
     assert len(cached_sites[version.weights_hash]) < SITE_COUNT * 2 / 3
 
 
@@ -147,7 +154,7 @@ def measure_version_uploads(monkeypatch, pairs):
     simulation.start()
     engines = [host.engine for host in simulation.hosts.values()]
     assert simulation.loop.run_until(
-        lambda: all(any(v.step for v in engine.publisher.versions) for engine in engines), 120
+        lambda: all(has_staged_version(engine) for engine in engines), 120
     )
     return upload_times
 
@@ -189,12 +196,14 @@ def test_site_with_a_damaged_base_gets_the_next_version_in_full():
     simulation = start_simulation(0, publish_interval_s=5.0)
     simulation.loop.run_for(2)
     for host in list(simulation.hosts.values())[::2]:
-        name = get_blob_name(host.engine.publisher.versions[-1].weights_hash, None)
+        name = get_blob_name(host.engine.publisher.list_published()[-1].weights_hash, None)
         host.store.write_blob(name, host.store.read_blob(name)[:-100])
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].published.step, 60)
     version = simulation.checker.chosen[-1].published
     simulation.loop.run_for(2)
-    assert all(version in host.engine.publisher.versions for host in simulation.hosts.values())
+    assert all(
+        version in host.engine.publisher.list_published() for host in simulation.hosts.values()
+    )
 
 
 def test_one_slow_site_does_not_lengthen_the_timeouts_of_the_others():

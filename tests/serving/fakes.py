@@ -192,7 +192,7 @@ class ServerThread:
         api = ApiConfig(**{"listen_address": "127.0.0.1:0", **api_options})
         self.backend = backend
         self.server = ApiServer(NodeConfig("s000", NotesConfig(), api=api), backend)
-        self.inference = self.server._inference
+        self.inference = self.server.inference
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()

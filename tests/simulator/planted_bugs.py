@@ -91,7 +91,9 @@ def vote_without_weights(monkeypatch):
 
 
 def serve_unpublished_version(monkeypatch):
-    monkeypatch.setattr(Publisher, "list_published", lambda publisher: publisher.versions)
+    monkeypatch.setattr(
+        Publisher, "list_published", lambda publisher: [publisher._replica.anchor.staged]
+    )
 
 
 def skip_read_index(monkeypatch):

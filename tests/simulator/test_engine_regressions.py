@@ -56,7 +56,7 @@ def test_version_that_was_staged_and_replaced_is_never_served():
     abandoned, published = Version(1, b"abandoned", 0), Version(2, b"published", 0)
     first = create_child(engine.replica.anchor, Kind.UPDATE, 0, b"", staged=abandoned)
     engine.replica.commit(create_chain(first))
-    engine.publisher.versions = [abandoned]
+    engine.publisher.archive.versions = [abandoned]
     second = create_child(first.record, Kind.UPDATE, 0, b"", staged=published, published=published)
     engine.replica.commit(create_chain(second))
     assert engine.publisher.list_published() == []

@@ -4,6 +4,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.protocol.records import Entry, Record, Version
 
@@ -56,6 +57,8 @@ class Rollback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     serial: int
     version: Version
+    # True if the weights come from `parallax import`, for which the walk waits.
+    is_import: bool = False
 
 
 class ManifestIdentifier(NamedTuple):
@@ -86,6 +89,9 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     generation: int = 0
     recovery: Entry | None = None
     format_version: int = MANIFEST_FORMAT_VERSION
+    evaluation: EvaluationSettings = EvaluationSettings()
+    # Public texts on which versions are evaluated instead of the sites' held-out notes.
+    evaluation_texts: tuple[str, ...] = ()
     # Every earlier manifest, oldest first.
     ancestors: tuple[ManifestIdentifier, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.

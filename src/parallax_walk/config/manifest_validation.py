@@ -5,6 +5,7 @@ import re
 from collections.abc import Sequence
 
 from parallax_walk.config.addresses import parse_address
+from parallax_walk.config.evaluation import validate_evaluation_texts
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.errors import ConfigurationError
 
@@ -20,6 +21,7 @@ def validate_manifest(manifest: Manifest) -> None:
     validate_sites(manifest.sites)
     validate_links(manifest.sites, manifest.links)
     _validate_walk_settings(manifest.walk, len(manifest.sites))
+    validate_evaluation_texts(manifest.evaluation_texts)
     owners: dict[bytes, str] = {}
     for site in manifest.sites:
         if not site.public_keys:

@@ -191,5 +191,30 @@ class VersionStored(Event, frozen=True):
     step: int
 
 
+class VersionRestored(Event, frozen=True):
+    """A retained version that was missing or corrupt is on this site's disk again."""
+
+    step: int
+
+
+class VersionEvaluated(Event, frozen=True):
+    step: int
+    duration_s: float
+
+
+class EvaluationFailed(WarningEvent, frozen=True):
+    step: int
+    cause: str
+
+
+class VersionHeld(WarningEvent, frozen=True):
+    step: int
+    cause: str
+
+
+class WalkPausedByDamage(AlarmEvent, frozen=True):
+    cause: str
+
+
 class VersionPublished(Event, frozen=True):
     step: int

@@ -99,6 +99,9 @@ class Host(Protocol):
     @property
     def trainer(self) -> Trainer: ...
 
+    @property
+    def evaluator(self) -> Evaluator: ...
+
     def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None: ...
 
     def run_compute(

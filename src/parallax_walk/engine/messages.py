@@ -11,6 +11,7 @@ from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import Ballot, Committee, LedgerRow, Position
 from parallax_walk.protocol.resumption import Report
+from parallax_walk.protocol.versions import EvaluationReport, Version
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
@@ -27,7 +28,6 @@ class NeighborStatus(Message, frozen=True, tag=2):
     # The current manifest, followed by any that conflict with it.
     manifests: tuple[ManifestIdentifier, ...]
     ledger_end: int
-    version_steps: tuple[int, ...]
     topology_digest: int
 
 
@@ -173,6 +173,20 @@ class ForkProof(Message, frozen=True, tag=41):
     fork: Fork
 
 
+class VersionList(Message, frozen=True, tag=50):
+    """The versions that the sender retains, and the weights that it has as snapshots."""
+
+    generation: int
+    published: list[Version]
+    stored_hashes: list[bytes]
+
+
+class EvaluationReports(Message, frozen=True, tag=51):
+    version: Version
+    loss_source: str
+    reports: list[EvaluationReport]
+
+
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     Advertisements
     | NeighborStatus
@@ -196,6 +210,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | LedgerRows
     | SurveyRequest
     | SurveyReply
+    | VersionList
+    | EvaluationReports
     | PauseNotice
     | ForkProof
 )

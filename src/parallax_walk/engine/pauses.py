@@ -8,6 +8,8 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.site import Site
 from parallax_walk.engine.status import PauseCause
+from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
+from parallax_walk.engine.versions.verdict import is_damage_lasting
 from parallax_walk.protocol.records import Kind, get_quorum_size
 
 MIN_REPORTED_SKIP_COUNT = 16
@@ -91,6 +93,11 @@ def _find_missing_sites(site: Site) -> Pause | None:
 def _find_idle_cause(site: Site) -> Pause | None:
     context, anchor = site.context, site.replica.anchor
     settings, view = context.manifest.walk, context.topology.get_view()
+    rollback = site.publisher.get_pending_rollback(anchor)
+    if rollback is not None and not site.publisher.archive.is_available(rollback.version):
+        return Pause(PauseCause.AWAITS_IMPORT, IMPORT_PAUSE_REASON)
+    if rollback is None and is_damage_lasting(context.manifest, anchor):
+        return Pause(PauseCause.DAMAGED_VERSIONS, explain_damage_pause(anchor))
     if settings.paused:
         return Pause(PauseCause.ORDERED, "the consortium has paused the walk")
     start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))

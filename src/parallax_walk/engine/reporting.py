@@ -4,6 +4,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.site import Site
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
+from parallax_walk.engine.versions.status import describe_held_versions, describe_versions
+from parallax_walk.engine.versions.verdict import is_verdict_pending
 from parallax_walk.walk.state import decode_walk_state
 
 
@@ -39,6 +41,10 @@ def get_node_status(site: Site) -> NodeStatus:
         live_neighbors=_get_site_ids(context, live),
         down_neighbors=_get_site_ids(context, [item for item in configured if item not in live]),
         counters=dict(context.event_counts),
+        held_versions=describe_held_versions(anchor.review),
+        consecutive_held_count=anchor.review.consecutive_held_count,
+        evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
+        evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         has_fork=replica.state.fork is not None,
         pause_cause=pause.cause if pause else None,
@@ -63,11 +69,8 @@ def list_site_statuses(site: Site) -> list[SiteStatus]:
 
 
 def list_version_statuses(site: Site) -> list[VersionStatus]:
-    best = site.publisher.get_best_version()
-    return [
-        VersionStatus(item.step, item.weights_hash.hex(), item.held_out_loss, item == best)
-        for item in site.publisher.list_published()
-    ]
+    review = site.replica.anchor.review
+    return describe_versions(site.context.manifest, review, site.publisher.list_published())
 
 
 def _get_site_ids(context: Context, sites: list[int]) -> list[str]:

@@ -61,9 +61,7 @@ class Site:
         resumer = Resumer(context, replica, self._surveys, notices)
         self.recovery_planner = RecoveryPlanner(context, replica, self._surveys)
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
-        self._gossip = Gossip(
-            context, replica, self.publisher, neighbors, self._link_state, self.manifests
-        )
+        self._gossip = Gossip(context, replica, neighbors, self._link_state, self.manifests)
         self._ledger_sync = LedgerSync(context, replica, neighbors)
         self._proposer = proposer = Proposer(context, replica)
         self._watchdog = watchdog = Watchdog(context, replica, weights)
@@ -115,6 +113,7 @@ class Site:
         if is_up:
             self._link_state.send_database(neighbor)
             self._gossip.send_status([neighbor])
+            self.publisher.greet_neighbor(neighbor)
 
     def install_manifest(self, signed_manifest: bytes) -> None:
         self.manifests.install_manifest(signed_manifest)
@@ -187,7 +186,7 @@ class Site:
         return [
             *self.replica.get_pinned_hashes(),
             *self._receiver.get_pinned_hashes(),
-            *self.publisher.get_pinned_hashes(),
+            *self.publisher.archive.get_pinned_hashes(),
         ]
 
     def _receive_proposal(self, origin: int, message: Propose) -> None:

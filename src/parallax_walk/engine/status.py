@@ -19,6 +19,8 @@ class PauseCause(StrEnum):
     NO_EVIDENCE = "no_evidence"
     NO_WEIGHTS = "no_weights"
     ORDERED = "ordered"
+    DAMAGED_VERSIONS = "damaged_versions"
+    AWAITS_IMPORT = "awaits_import"
     NO_TRAINER = "no_trainer"
     SKIPPED_VISITS = "skipped_visits"
     UNKNOWN = "unknown"
@@ -34,12 +36,22 @@ class SiteStatus(msgspec.Struct, frozen=True):
 
 
 class VersionStatus(msgspec.Struct, frozen=True):
-    """A published version on this site's disk. `held_out_loss` is the mean over recent visits."""
+    """A published version on this site's disk. The loss is that of its own weights."""
 
     step: int
     weights_hash: str
     held_out_loss: float | None
     is_best: bool
+    # The standard error of the loss relative to step 0.
+    loss_error: float | None = None
+
+
+class HeldVersionStatus(msgspec.Struct, frozen=True):
+    """A version that failed its evaluation, and is never served."""
+
+    step: int
+    cause: str
+    reason: str
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -73,6 +85,13 @@ class NodeStatus(msgspec.Struct, frozen=True):
     down_neighbors: list[str]
     # Counters since this process started.
     counters: dict[str, int]
+    # The newest held versions, oldest first, and how many there were since the last publication.
+    held_versions: list[HeldVersionStatus] = []
+    consecutive_held_count: int = 0
+    # The step of the version that awaits its verdict.
+    evaluating_step: int | None = None
+    # Why this site's last evaluation failed.
+    evaluation_error: str | None = None
     has_manifest_conflict: bool = False
     # Why the site has chosen not to train now. It is no error.
     training_idle_reason: str | None = None

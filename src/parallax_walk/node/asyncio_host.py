@@ -13,6 +13,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError
+from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
@@ -58,10 +59,11 @@ class Ed25519Signer:
 
 
 class AsyncioHost:
-    """`links` and `trainer` depend on the manifest, and are set once the engine has loaded it."""
+    """`links`, `trainer` and `evaluator` are set once the engine has loaded the manifest."""
 
     links: LinkLayer
     trainer: WorkerTrainer
+    evaluator: WorkerEvaluator
 
     def __init__(self, config: NodeConfig, store: Store) -> None:
         self.boot_id = secrets.randbits(52)

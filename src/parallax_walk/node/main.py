@@ -16,6 +16,7 @@ from parallax_walk.engine.site import Site
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.consent import Consent, record_enrolment
+from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
@@ -65,6 +66,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             partial(host.clock.invoke_callback, site.set_link_state),
         )
         api = ApiServer(config, SiteBackend(site, host, config))
+        host.evaluator = WorkerEvaluator(api.inference, host.clock, consent)
         site.start()
         for service in (host.trainer, host.links, api):
             stack.push_async_callback(service.close)
@@ -73,6 +75,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             release_memory_when_idle(lambda: site.weights.is_memory_empty)
         )
         stack.callback(release.cancel)
+        stack.callback(host.evaluator.cancel_evaluation)
         await stop_requested.wait()
         await _drain_site(site)
 

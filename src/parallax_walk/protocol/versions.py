@@ -84,7 +84,7 @@ class Measurement(NamedTuple):
     comparison: Comparison | None
 
 
-class Report(NamedTuple):
+class EvaluationReport(NamedTuple):
     """`measurement` is None if `site` could not evaluate the version."""
 
     site: int

@@ -49,7 +49,7 @@ class ApiServer:
         self._backend = backend
         self._host, self.port = parse_listen_address(config.api)
         self._authenticator = Authenticator(config.api)
-        self._inference = InferenceClient(config, backend.get_manifest().model)
+        self.inference = InferenceClient(config, backend.get_manifest().model)
         self._metrics = Metrics(backend)
         self._access_by_handler: dict[Handler, Access] = {}
         # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
@@ -83,10 +83,10 @@ class ApiServer:
 
     async def close(self) -> None:
         await self._runner.cleanup()
-        await self._inference.close()
+        await self.inference.close()
 
     def _build_application(self) -> web.Application:
-        reader = Reader(self._backend, self._inference, self._config.inference_timeout_s)
+        reader = Reader(self._backend, self.inference, self._config.inference_timeout_s)
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader)
         admin = AdminRoutes(self._backend)

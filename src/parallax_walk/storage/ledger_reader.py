@@ -47,15 +47,16 @@ def read_manifests(state_directory: Path) -> list[bytes]:
 
 
 def read_version_weights(state_directory: Path) -> tuple[int, Weights]:
-    """Return the step and weights of the newest stored version, published or staged."""
+    """Return the step and weights of the newest published version on the disk."""
     query = "SELECT value FROM state WHERE key = ?"
     values = [value for (value,) in _run_query(state_directory, query, layout.VERSIONS_KEY)]
     versions = layout.decode_versions(values[0] if values else None)
+    directory = Path(state_directory) / BLOB_DIRECTORY_NAME
+    paths = {item: directory / layout.get_blob_name(item.weights_hash, None) for item in versions}
+    versions = [item for item in versions if paths[item].exists()]
     if not versions:
         raise StorageError(f"state directory {state_directory} holds no version")
-    version = versions[-1]
-    name = layout.get_blob_name(version.weights_hash, None)
-    path = Path(state_directory) / BLOB_DIRECTORY_NAME / name
+    version, path = versions[-1], paths[versions[-1]]
     weights = decode_weights(path.read_bytes(), None)
     if weights.weights_hash != version.weights_hash:
         raise CorruptDataError(f"{path} does not match its hash")

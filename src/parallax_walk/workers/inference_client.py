@@ -1,16 +1,20 @@
 """The node's interface to its inference worker. This module does not import torch."""
 
 import asyncio
+import contextlib
 import itertools
 import time
-from collections.abc import AsyncGenerator
-from typing import NamedTuple
+from collections.abc import AsyncGenerator, Iterator
+from dataclasses import dataclass, field
+from typing import Any
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError, ContextLengthError, ParallaxError, WorkerError
+from parallax_walk.evaluation.types import MeasurementRequest
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
+from parallax_walk.protocol.versions import Measurement
 from parallax_walk.workers.connection import WorkerConnection, ignore_exception
 from parallax_walk.workers.messages import (
     Cancel,
@@ -18,6 +22,8 @@ from parallax_walk.workers.messages import (
     Generate,
     Generated,
     LoadVersion,
+    Measure,
+    Measured,
     Message,
     Readiness,
     VersionLoaded,
@@ -29,9 +35,19 @@ IDLE_TIMEOUT_S = 20.0
 PROGRESS_TIMEOUT_S = 300.0
 
 
-class _Stream(NamedTuple):
-    weights_hash: bytes
-    queue: asyncio.Queue[GenerationChunk | ParallaxError]
+@dataclass(slots=True)
+class _Stream:
+    weights_hashes: set[bytes]
+    queue: asyncio.Queue[GenerationChunk | Measurement | ParallaxError] = field(
+        default_factory=asyncio.Queue
+    )
+    is_finished: bool = False
+
+    async def receive_item(self) -> Any:
+        item = await self.queue.get()
+        if isinstance(item, ParallaxError):
+            raise item
+        return item
 
 
 class _Session:
@@ -66,7 +82,9 @@ class _Session:
                 self.connection.buffer.write_values, weights.values, weights.grid_step
             )
             if self.error is None:
-                self._loaded_hashes &= {stream.weights_hash for stream in self.streams.values()}
+                self._loaded_hashes &= {
+                    key for stream in self.streams.values() for key in stream.weights_hashes
+                }
                 self._load_finished.clear()
                 self.connection.send(LoadVersion(shared, list(self._loaded_hashes)))
                 await self._load_finished.wait()
@@ -82,6 +100,9 @@ class _Session:
             for request_id, chunk in message.chunks:
                 if request_id in self.streams:
                     self.streams[request_id].queue.put_nowait(chunk)
+        elif isinstance(message, Measured):
+            if message.measurement is not None and message.request_id in self.streams:
+                self.streams[message.request_id].queue.put_nowait(message.measurement)
         elif isinstance(message, Failed) and message.request_id in self.streams:
             error_type = ConfigurationError if message.is_invalid_request else WorkerError
             if message.is_context_overflow:
@@ -121,14 +142,7 @@ class InferenceClient:
 
         Raises ConfigurationError for an invalid request, and WorkerError if the worker fails.
         """
-        if self._is_closed:
-            raise WorkerError("the inference client is closed")
-        if self._session is None or self._session.error is not None:
-            self._session = _Session(self._config, self._model)
-        session, request_id = self._session, next(self._request_ids)
-        stream = session.streams[request_id] = _Stream(weights.weights_hash, asyncio.Queue())
-        is_finished = False
-        try:
+        with self._open_stream([weights]) as (session, request_id, stream):
             await session.load_version(weights)
             try:
                 session.connection.send(Generate(request_id, weights.weights_hash, request))
@@ -136,15 +150,37 @@ class InferenceClient:
                 raise ConfigurationError(
                     "the request has an integer beyond 64 bits, or text that is not valid Unicode"
                 ) from None
-            while not is_finished:
-                item = await stream.queue.get()
-                if isinstance(item, ParallaxError):
-                    raise item
-                is_finished = item.finish_reason is not None
-                yield item
+            while not stream.is_finished:
+                chunk: GenerationChunk = await stream.receive_item()
+                stream.is_finished = chunk.finish_reason is not None
+                yield chunk
+
+    async def measure_version(
+        self, versions: list[Weights], request: MeasurementRequest
+    ) -> Measurement:
+        """`versions` are the weights that `request` names. Raises WorkerError on a failure."""
+        with self._open_stream(versions) as (session, request_id, stream):
+            for weights in versions:
+                await session.load_version(weights)
+            session.connection.send(Measure(request_id, request))
+            measurement: Measurement = await stream.receive_item()
+            stream.is_finished = True
+            return measurement
+
+    @contextlib.contextmanager
+    def _open_stream(self, versions: list[Weights]) -> Iterator[tuple[_Session, int, _Stream]]:
+        """Keep `versions` in the worker during the block, then cancel an unfinished request."""
+        if self._is_closed:
+            raise WorkerError("the inference client is closed")
+        if self._session is None or self._session.error is not None:
+            self._session = _Session(self._config, self._model)
+        session, request_id = self._session, next(self._request_ids)
+        stream = session.streams[request_id] = _Stream({item.weights_hash for item in versions})
+        try:
+            yield session, request_id, stream
         finally:
             del session.streams[request_id]
-            if not is_finished:
+            if not stream.is_finished:
                 session.connection.send(Cancel(request_id))
             self._schedule_release()
 

@@ -5,10 +5,12 @@ from collections import deque
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import ConfigurationError, ContextLengthError
+from parallax_walk.evaluation.measurement import Steps, VersionMeasurer
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.generation import GenerationBatch
 from parallax_walk.inference.scheduler import Scheduler
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.protocol.versions import Measurement
 from parallax_walk.workers.channel import WorkerChannel, describe_exception
 from parallax_walk.workers.messages import (
     Cancel,
@@ -17,6 +19,8 @@ from parallax_walk.workers.messages import (
     Generated,
     Hello,
     LoadVersion,
+    Measure,
+    Measured,
     Message,
     VersionLoaded,
 )
@@ -34,14 +38,19 @@ class InferenceWorker:
         self._buffer = buffer
         self._model = model
         self._versions: dict[bytes, Weights] = {}
-        self._active_hash = b""
+        # None stands for the base model.
+        self._active_hash: bytes | None = b""
         self._untokenized: dict[int, deque[Generate]] = {}
         self._scheduler = Scheduler(model, hello.worker.max_batch_size)
+        self._measurer = VersionMeasurer(model, hello.notes, self._activate_version)
+        # Negative while completions have had less time than the last step of a measurement.
+        self._generation_s = 0.0
+        self._measurements: dict[int, Steps[Measurement]] = {}
 
     def serve_requests(self) -> None:
         while True:
             is_busy = any(self._untokenized.values()) or self._scheduler.has_completions
-            message = self._channel.receive(0.0 if is_busy else None)
+            message = self._channel.receive(0.0 if is_busy or self._measurements else None)
             if message is not None:
                 self._handle_message(message)
                 continue
@@ -50,6 +59,11 @@ class InferenceWorker:
                 start = time.monotonic()
                 self._advance_batch(batch)
                 self._scheduler.charge_step(batch, time.monotonic() - start)
+                self._generation_s += time.monotonic() - start
+            if self._measurements and (batch is None or self._generation_s >= 0):
+                start = time.monotonic()
+                self._advance_measurement(next(iter(self._measurements)))
+                self._generation_s = start - time.monotonic()
 
     def _handle_message(self, message: Message) -> None:
         if isinstance(message, LoadVersion):
@@ -60,7 +74,10 @@ class InferenceWorker:
             self._channel.send(VersionLoaded())
         elif isinstance(message, Generate):
             self._untokenized.setdefault(message.request.client_id, deque()).append(message)
+        elif isinstance(message, Measure):
+            self._measurements[message.request_id] = self._measurer.measure_version(message.request)
         elif isinstance(message, Cancel):
+            self._measurements.pop(message.request_id, None)
             self._untokenized = {
                 client_id: deque(item for item in queue if item.request_id != message.request_id)
                 for client_id, queue in self._untokenized.items()
@@ -80,25 +97,40 @@ class InferenceWorker:
                 except Exception as error:
                     self._report_failure(item.request_id, error)
 
-    def _activate_version(self, weights_hash: bytes) -> None:
-        if weights_hash != self._active_hash:
+    def _activate_version(self, weights_hash: bytes | None) -> None:
+        if weights_hash == self._active_hash:
+            return
+        if weights_hash is None:
+            self._model.flat_weights.zero_()
+        else:
             weights, self._active_hash = self._versions[weights_hash], b""
             self._model.load_values(weights.values, weights.grid_step)
-            self._active_hash = weights_hash
+        self._active_hash = weights_hash
+
+    def _advance_measurement(self, request_id: int) -> None:
+        try:
+            next(self._measurements[request_id])
+            self._channel.send(Measured(request_id, None))
+            return
+        except StopIteration as end:
+            self._channel.send(Measured(request_id, end.value))
+        except Exception as error:
+            self._report_failure(request_id, error)
+        del self._measurements[request_id]
 
     def _advance_batch(self, batch: GenerationBatch) -> None:
         try:
             self._activate_version(batch.weights_hash)
             self._channel.send(Generated(batch.decode_step()))
         except Exception as error:
-            if "CUDA error" in str(error):
-                # The CUDA context stays unusable, so the process must be replaced.
-                raise
             for completion in batch.completions:
                 completion.is_finished = True
                 self._report_failure(completion.request_id, error)
 
     def _report_failure(self, request_id: int, error: Exception) -> None:
+        if "CUDA error" in str(error):
+            # The CUDA context stays unusable, so the process must be replaced.
+            raise error
         self._channel.send(
             Failed(
                 describe_exception(error),

@@ -1,5 +1,7 @@
 """Filling in the record that a candidate appends to the chain that it adopts."""
 
+from dataclasses import replace
+
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
@@ -9,14 +11,20 @@ from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.policies import repair_walk
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 
+# If no trainer is ready after this time, the candidate takes the token itself, to publish the last
+# updates and carry out orders.
+IDLE_ELECTION_DELAY_S = 10.0
 
-def plan_repaired_walk(context: Context, chain: Chain) -> WalkState | None:
+
+def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkState | None:
     """Return the walk after a regeneration at the tail of `chain`, or None to wait."""
     parent, view, settings = chain.tail, context.topology.get_view(), context.manifest.walk
     if not parent.has_walk_started:
         start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))
         if len(view.trainable) < start_site_count:
             return None
+    elif not view.trainable and stall_s > IDLE_ELECTION_DELAY_S:
+        view = replace(view, trainable=frozenset([context.site]))
     # A named holder that is still running keeps its turn, but only once.
     has_failed = parent.next_holder is not None and (
         parent.kind is Kind.REGENERATE or not context.topology.is_running(parent.next_holder)
@@ -42,7 +50,7 @@ def extend_chain(
         sites = choose_next_acceptors(topology.get_view(), kept, (), "spread", 0, parent.hash)
         committee = tuple(map(topology.get_voter, sites or kept))
         changes = {"next_holder": None, "next_acceptors": committee}
-    elif walk := plan_repaired_walk(context, chain):
+    elif walk := plan_repaired_walk(context, chain, stall_s):
         route, walk_state = walk.route, encode_walk_state(walk)
         path = context.network.get_path(route[0], parent.diff_size)
         changes = {"next_holder": topology.get_holder(route[0]), "hop_count": len(path or ())}

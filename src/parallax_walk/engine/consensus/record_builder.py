@@ -5,7 +5,7 @@ from typing import Any
 
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
@@ -36,19 +36,20 @@ class RecordBuilder:
         """Return the child of `chain.tail`, whose token this site took at `received_at`."""
         context, parent, receiver = self._context, chain.tail, walk.route[0]
         changes: dict[str, Any] = {} if visit is None else _update_estimates(parent, visit)
-        loss = parent.recent_loss
         if rollback is not None:
-            changes["rollback_serial"] = rollback.serial
-            changes["recent_loss"] = loss = rollback.version.held_out_loss
+            changes |= {"rollback_serial": rollback.serial, "recent_loss": None}
         walk_time_ms = self._get_walk_time_ms(parent, received_at)
         walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
-        current = Version(parent.step, parent.weights_hash, walk_time_ms, loss)
+        current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
             current = current._replace(
                 step=parent.step + 1, weights_hash=update.weights.weights_hash
             )
             changes["diff_size"] = len(update.diff)
-        staged, published = self._publisher.choose_versions(parent, current, kind is Kind.ROLLBACK)
+        if kind is Kind.ROLLBACK:
+            changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
+        else:
+            changes |= self._publisher.choose_versions(parent, current)._asdict()
         path = context.network.get_path(receiver, changes.get("diff_size", parent.diff_size))
         return create_child(
             parent,
@@ -62,20 +63,17 @@ class RecordBuilder:
             if kind is Kind.MEMBERSHIP
             else parent.manifest_serial,
             walk_time_ms=walk_time_ms,
-            staged=staged,
-            published=published,
             visit=visit,
             hop_count=len(path or ()),
             **changes,
         )
 
     def has_pending_change(self, chain: Chain, received_at: float) -> bool:
-        """Return whether a paused walk needs a record to publish or to replace an acceptor."""
+        """Return whether an idle walk needs a record to publish or to replace an acceptor."""
         parent = chain.tail
         walk_time_ms = self._get_walk_time_ms(parent, received_at)
-        current = Version(parent.step, parent.weights_hash, walk_time_ms, parent.recent_loss)
-        versions = self._publisher.choose_versions(parent, current, False)
-        if versions != (parent.staged, parent.published):
+        current = Version(parent.step, parent.weights_hash, walk_time_ms)
+        if self._publisher.choose_versions(parent, current) != get_version_fields(parent):
             return True
         durable, topology = self._context.topology.get_view().durable, self._context.topology
         if all(

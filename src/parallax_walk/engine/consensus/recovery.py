@@ -84,7 +84,7 @@ class RecoveryPlanner:
         parent_entry, weights = found
         parent = parent_entry.record
         step = parent.step + (weights.weights_hash != parent.weights_hash)
-        version = Version(step, weights.weights_hash, parent.walk_time_ms, parent.recent_loss)
+        version = Version(step, weights.weights_hash, parent.walk_time_ms)
         published = parent.published
         acceptors = tuple(map(context.topology.get_voter, choose_initial_acceptors(view)))
         entry = create_child(

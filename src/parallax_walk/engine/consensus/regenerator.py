@@ -123,7 +123,8 @@ class Regenerator:
         if self._watchdog.is_receiving_update():
             return None
         # Planning is CPU-bound, so only the acceptor whose rank delay has passed does it.
-        if elected_records.plan_repaired_walk(context, self._replica.latest.chain) is None:
+        stall_s = context.get_time() - self._replica.committed_at
+        if elected_records.plan_repaired_walk(context, self._replica.latest.chain, stall_s) is None:
             self._suspicious_since = None
             return None
         self._attempt = Attempt(context.create_id(), get_term_id(anchor), now)

@@ -16,7 +16,7 @@ from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry, Kind, Version, Visit
+from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.policies import advance_walk
 from parallax_walk.walk.state import WalkState, add_steps, decode_walk_state, get_data_position
@@ -82,20 +82,17 @@ class Turn:
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
         context, parent = self._context, self.parent
-        rollback = context.manifest.rollback
-        if context.is_draining or not context.host.trainer.is_ready():
+        if context.is_draining:
             self._outcome = Outcome(Kind.SKIP)
         elif context.manifest.serial > parent.manifest_serial:
             self._outcome = Outcome(Kind.MEMBERSHIP)
-        elif (
-            rollback is not None
-            and rollback.serial > parent.rollback_serial
-            and (version := self._publisher.get_rollback_version())
-        ):
-            self._start_rollback(version, rollback.serial)
-        elif context.manifest.walk.paused:
+        elif rollback := self._publisher.get_pending_rollback(parent):
+            self._start_rollback(rollback)
+        elif self._publisher.is_walk_idle(parent):
             if self._builder.has_pending_change(chain, self.received_at):
                 self._outcome = Outcome(Kind.MEMBERSHIP)
+        elif not context.host.trainer.is_ready():
+            self._outcome = Outcome(Kind.SKIP)
         elif base := self._get_parent_weights():
             self._start_visit(base)
 
@@ -109,8 +106,10 @@ class Turn:
         context, outcome = self._context, self._outcome
         if outcome is None:
             return None
-        # The holder keeps its turn after a record that only carries out an order.
-        ends_turn = outcome.kind in (Kind.UPDATE, Kind.SKIP)
+        # The holder keeps its turn after an order, and after an update that no site can follow.
+        ends_turn = outcome.kind is Kind.SKIP or (
+            outcome.kind is Kind.UPDATE and bool(context.topology.get_view().trainable)
+        )
         walk = self._plan_walk() if ends_turn else self.walk
         if walk is None or (outcome.kind is Kind.SKIP and walk.route[0] == context.site):
             if outcome.kind is Kind.SKIP:
@@ -188,9 +187,9 @@ class Turn:
             )
         )
 
-    def _start_rollback(self, version: Version, serial: int) -> None:
-        base, target = self._get_parent_weights(), self._publisher.require_weights(version)
-        if base is None or target is None:
+    def _start_rollback(self, rollback: Rollback) -> None:
+        target = self._publisher.archive.require_weights(rollback.version)
+        if target is None or (base := self._get_parent_weights()) is None:
             return
 
         def finish_encoding(diff: bytes | ParallaxError) -> None:
@@ -198,7 +197,7 @@ class Turn:
                 self._outcome = Outcome(Kind.SKIP)
             else:
                 update = CachedWeights(target.weights, self.parent.weights_hash, diff)
-                self._outcome = Outcome(Kind.ROLLBACK, update, rollback=Rollback(serial, version))
+                self._outcome = Outcome(Kind.ROLLBACK, update, rollback=rollback)
             self._context.request_poll()
 
         self._is_working = True

@@ -7,7 +7,6 @@ from parallax_walk.engine.manifests import ManifestKeeper
 from parallax_walk.engine.messages import NeighborStatus
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
-from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.forks import is_conflict
 from parallax_walk.protocol.records import Record
@@ -22,14 +21,12 @@ class Gossip:
         self,
         context: Context,
         replica: Replica,
-        publisher: Publisher,
         neighbors: Neighbors,
         link_state: LinkState,
         manifests: ManifestKeeper,
     ) -> None:
         self._context = context
         self._replica = replica
-        self._publisher = publisher
         self._neighbors = neighbors
         self._link_state = link_state
         self._manifests = manifests
@@ -45,7 +42,6 @@ class Gossip:
             replica.is_caught_up,
             self._manifests.identifiers,
             replica.writer.ledger_end,
-            tuple(version.step for version in self._publisher.versions),
             self._context.topology.digest,
         )
         self._context.network.send_to_neighbors(neighbors, status)
@@ -62,7 +58,6 @@ class Gossip:
             _get_urgent_fields(anchor),
             replica.is_caught_up or anchor.slot,
             self._manifests.identifiers,
-            self._publisher.versions,
         )
         routine_state = (anchor.slot, replica.writer.ledger_end)
         is_changed = routine_state != self._sent_routine_state
@@ -116,14 +111,15 @@ class Gossip:
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
         self._link_state.compare_digest(origin, status.topology_digest)
         self._manifests.offer_manifests(origin, status)
-        if (
-            not self._replica.is_caught_up
-            or not previous
-            or previous.version_steps != status.version_steps
-        ):
+        if not self._replica.is_caught_up or not previous:
             context.request_poll()
 
 
 def _get_urgent_fields(record: Record) -> tuple[int, ...]:
     """Return the fields whose changes spread at once instead of at the routine interval."""
-    return record.election_id, record.staged.step, record.published.step
+    return (
+        record.election_id,
+        record.staged.step,
+        record.published.step,
+        record.review.consecutive_held_count,
+    )

@@ -8,6 +8,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.site import Site
 from parallax_walk.errors import ParallaxError
+from parallax_walk.testbed.simulator.evaluator import SimulatedEvaluator
 from parallax_walk.testbed.simulator.event_loop import Process, ProcessCrash
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 
@@ -42,6 +43,7 @@ class SimulatedHost(Process):
         self._random = simulation.random
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
         self.trainer = SimulatedTrainer(simulation, machine, self)
+        self.evaluator = SimulatedEvaluator(simulation, self)
         self.engine = Site(
             self,
             simulation.get_site_id(self.site),

@@ -1,0 +1,238 @@
+"""The published versions that a site retains, and the files that hold them.
+
+Neighbors merge their lists, so a site that was down or has lost its disk learns of every retained
+version, and fetches the ones that it lacks.
+"""
+
+from functools import partial
+
+import msgspec
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine import events
+from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import VersionList
+from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.versions.broadcast import NeighborBroadcast
+from parallax_walk.engine.versions.retention import select_retained_versions
+from parallax_walk.engine.versions.verdict import is_verdict_pending
+from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.sources import get_acceptor_sites
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.errors import ParallaxError
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.versions import Version
+from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
+
+UPDATE_INTERVAL_S = 2.0
+# The files are read back one at a time, to find deleted and corrupt ones before they are needed.
+MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
+
+
+class Archive:
+    def __init__(
+        self,
+        context: Context,
+        replica: Replica,
+        weights: WeightStore,
+        neighbors: Neighbors,
+        newest_count: int,
+    ) -> None:
+        self._context = context
+        self._replica = replica
+        self._weights = weights
+        self._neighbors = neighbors
+        self._newest_count = newest_count
+        self.broadcast = NeighborBroadcast(context, neighbors)
+        # Release 0.2.0 also listed the staged version.
+        stored = decode_versions(context.host.disk.store.read_value(VERSIONS_KEY))
+        # The published versions to retain, oldest first. Their files may be missing.
+        self.versions = [item for item in stored if item.step <= replica.anchor.published.step]
+        self._stored_step = max((item.step for item in self.list_published()), default=-1)
+        self._generation = replica.anchor.generation
+        self._neighbor_lists: dict[int, VersionList] = {}
+        self._missing: list[Version] = []
+        self._update_at = float("-inf")
+        self._anchor_versions: object = None
+        self._scrub_at = context.get_time() + self._get_scrub_interval_s() * context.random.random()
+        self._scrub_count = 0
+        self._has_recreated_initial_weights = False
+        replica.commit_listeners.append(self._record_commits)
+        context.network.subscribe(VersionList, self._receive_list)
+
+    def list_published(self) -> list[Version]:
+        """Return the published versions that are on this site's disk, oldest first."""
+        return [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
+
+    def get_pinned_hashes(self) -> list[bytes]:
+        return [item.weights_hash for item in self._list_required()]
+
+    def require_weights(self, version: Version) -> CachedWeights | None:
+        """Return the weights of `version` if they are in memory, and otherwise obtain them."""
+        find_sources = partial(self._find_sources, version)
+        return self._weights.require(
+            _get_purpose(version), version.weights_hash, find_sources, PUBLICATION_PRIORITY
+        )
+
+    def store_weights(self, weights: Weights) -> None:
+        """Start writing a snapshot. It is deleted again unless a required version has its hash."""
+        self._weights.add(CachedWeights(weights))
+        self._weights.store_snapshot("import", weights.weights_hash, list)
+
+    def is_available(self, version: Version) -> bool:
+        """Return whether this site or a neighbor stores the weights of `version`."""
+        return self._weights.has_snapshot(version.weights_hash) or bool(
+            self._list_neighbor_sources(version)
+        )
+
+    def poll(self) -> None:
+        if not self._replica.is_caught_up:
+            return
+        now, weights = self._context.get_time(), self._weights
+        if now >= self._update_at:
+            self._update_at = now + UPDATE_INTERVAL_S
+            self._update_versions()
+        # The newest two are the staged and the published version, unless those are stored.
+        for version in self._missing[:2]:
+            find_sources = partial(self._find_sources, version)
+            if weights.store_snapshot(_get_purpose(version), version.weights_hash, find_sources):
+                self._request_update()
+        self.broadcast.poll()
+        if now >= self._scrub_at:
+            self._scrub_at = now + self._get_scrub_interval_s()
+            self._scrub_next_file()
+
+    def _request_update(self) -> None:
+        self._update_at = float("-inf")
+        self._context.request_poll()
+
+    def _list_required(self) -> list[Version]:
+        """Return the versions whose files this site should have, the most urgent first."""
+        anchor, rollback = self._replica.anchor, self._context.manifest.rollback
+        versions = [anchor.published]
+        if is_verdict_pending(anchor):
+            versions.append(anchor.staged)
+        if rollback is not None and rollback.serial > anchor.rollback_serial:
+            versions.append(rollback.version)
+        return [*versions, *filter(None, [anchor.review.baseline]), *reversed(self.versions)]
+
+    def _update_versions(self) -> None:
+        anchor, weights = self._replica.anchor, self._weights
+        self._merge_versions(
+            [
+                version
+                for message in self._neighbor_lists.values()
+                if message.generation == anchor.generation
+                for version in message.published
+            ]
+        )
+        required = {item.weights_hash: item for item in reversed(self._list_required())}
+        stored_hashes = sorted(item for item in required if weights.has_snapshot(item))
+        self._log_stored_versions(stored_hashes)
+        self._missing = [
+            version
+            for version in dict.fromkeys(
+                required[item.weights_hash] for item in self._list_required()
+            )
+            if version.weights_hash not in stored_hashes
+            and (version in (anchor.published, anchor.staged) or self.is_available(version))
+        ]
+        self.broadcast.set_message(VersionList(anchor.generation, self.versions, stored_hashes))
+        if anchor.published.step and not self.is_available(
+            self._context.manifest.genesis.published
+        ):
+            self._recreate_initial_weights()
+
+    def _merge_versions(self, versions: list[Version]) -> None:
+        anchor, manifest = self._replica.anchor, self._context.manifest
+        review = anchor.review
+        reviewed = [item for item in (review.baseline, review.best, review.initial) if item]
+        known = (*reviewed, manifest.genesis.published, *versions, *self.versions, anchor.published)
+        by_step = {item.step: item for item in known if item.step <= anchor.published.step}
+        pinned_steps = {item.step for item in reviewed}
+        if manifest.rollback is not None:
+            pinned_steps.add(manifest.rollback.version.step)
+        self._set_versions(
+            select_retained_versions(by_step.values(), self._newest_count, pinned_steps)
+        )
+
+    def _set_versions(self, versions: list[Version]) -> None:
+        if versions != self.versions:
+            self.versions = versions
+            self._replica.writer.set_value(VERSIONS_KEY, msgspec.msgpack.encode(versions))
+
+    def _log_stored_versions(self, stored_hashes: list[bytes]) -> None:
+        anchor = self._replica.anchor
+        for version in self._missing:
+            if version.weights_hash in stored_hashes and version.step <= self._stored_step:
+                self._context.log_event(events.VersionRestored(step=version.step))
+        for version in (anchor.published, anchor.staged):
+            if version.weights_hash in stored_hashes and version.step > self._stored_step:
+                self._stored_step = version.step
+                self._context.log_event(events.VersionStored(step=version.step))
+
+    def _record_commits(self, records: list[Record]) -> None:
+        anchor = records[-1]
+        if anchor.generation != self._generation:
+            # Later versions belong to a lineage that the recovery abandoned.
+            self._generation = anchor.generation
+            last_step = anchor.published.step if anchor.kind is Kind.RECOVER else 0
+            self._set_versions([item for item in self.versions if item.step <= last_step])
+            self._anchor_versions, self._stored_step = None, min(self._stored_step, last_step)
+        anchor_versions = (anchor.staged, anchor.published, anchor.review)
+        if anchor_versions != self._anchor_versions:
+            self._anchor_versions = anchor_versions
+            self._merge_versions(
+                [r.published for r in records if r.generation == anchor.generation]
+            )
+            self._request_update()
+
+    def _receive_list(self, origin: int, message: VersionList) -> None:
+        previous, self._neighbor_lists[origin] = self._neighbor_lists.get(origin), message
+        if message != previous:
+            self._request_update()
+
+    def _list_neighbor_sources(self, version: Version) -> list[int]:
+        return [
+            site
+            for site, message in self._neighbor_lists.items()
+            if site in self._neighbors.statuses and version.weights_hash in message.stored_hashes
+        ]
+
+    def _find_sources(self, version: Version) -> list[list[int]]:
+        # The acceptors seed a version, and may need to get it from each other.
+        is_seed = self._context.voter in self._replica.anchor.child_acceptors
+        # A neighbor that cannot write does not pass versions on.
+        durable = self._context.topology.get_view().durable
+        if version == self._replica.anchor.published:
+            is_seed = is_seed or self._neighbors.has_any_outside(durable)
+        acceptors = get_acceptor_sites(self._replica.committed) if is_seed else []
+        return [self._list_neighbor_sources(version), acceptors]
+
+    def _recreate_initial_weights(self) -> None:
+        """Step 0 follows from the manifest, unless the training settings have changed."""
+        host, manifest = self._context.host, self._context.manifest
+
+        def store_weights(result: Weights | ParallaxError) -> None:
+            if isinstance(result, Weights) and result.weights_hash == manifest.genesis.weights_hash:
+                self.store_weights(result)
+
+        if self._neighbor_lists and not self._has_recreated_initial_weights:
+            self._has_recreated_initial_weights = True
+            host.run_compute(lambda: host.trainer.create_initial_weights(manifest), store_weights)
+
+    def _get_scrub_interval_s(self) -> float:
+        return max(MIN_SCRUB_INTERVAL_S, self._context.snapshot_size / SCRUB_BYTES_PER_S)
+
+    def _scrub_next_file(self) -> None:
+        """A file that fails to load leaves the index, and the next update finds it missing."""
+        if versions := self.list_published():
+            self._scrub_count += 1
+            version = versions[-1 - self._scrub_count % len(versions)]
+            self._weights.load(version.weights_hash, lambda _: self._request_update())
+
+
+def _get_purpose(version: Version) -> str:
+    return f"version {version.weights_hash.hex()}"

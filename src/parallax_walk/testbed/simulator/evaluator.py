@@ -1,0 +1,58 @@
+"""The stand-in for a site's evaluation of a version."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.errors import ParallaxError
+from parallax_walk.evaluation.types import EvaluationTask
+from parallax_walk.protocol.versions import Comparison, Estimate, Measurement
+
+if TYPE_CHECKING:
+    from parallax_walk.testbed.simulator.host import SimulatedHost
+    from parallax_walk.testbed.simulator.simulation import Simulation
+
+DURATION_RANGE_S = (0.05, 0.5)
+BASE_LOSS = 5.0
+
+
+def compute_loss(weights: Weights, site: int) -> float:
+    """Return a pseudorandom loss, which varies too little for a version to be held."""
+    return BASE_LOSS - 1 + weights.weights_hash[0] / 2560
+
+
+class SimulatedEvaluator:
+    def __init__(self, simulation: "Simulation", host: "SimulatedHost") -> None:
+        self._simulation = simulation
+        self._host = host
+        self._evaluation_id = 0
+
+    def start_evaluation(
+        self,
+        manifest: Manifest,
+        task: EvaluationTask,
+        callback: Callable[[Measurement | ParallaxError], None],
+    ) -> None:
+        self.cancel_evaluation()
+        evaluation_id = self._evaluation_id
+
+        def finish_evaluation() -> None:
+            if evaluation_id == self._evaluation_id:
+                callback(self.measure_version(task))
+
+        self._host.call_later(self._simulation.random.uniform(*DURATION_RANGE_S), finish_evaluation)
+
+    def cancel_evaluation(self) -> None:
+        self._evaluation_id += 1
+
+    def measure_version(self, task: EvaluationTask) -> Measurement | ParallaxError:
+        loss = compute_loss(task.version, self._host.site)
+        baseline_loss = compute_loss(task.baseline, self._host.site) if task.baseline else BASE_LOSS
+        comparison = Comparison(
+            Estimate(loss - baseline_loss, 0.01),
+            Estimate(loss - BASE_LOSS, 0.01),
+            Estimate(BASE_LOSS, 0.01) if task.expected_base_change is None else None,
+            None,
+        )
+        return Measurement(loss, BASE_LOSS, 0.0, comparison)

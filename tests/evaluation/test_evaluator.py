@@ -1,0 +1,81 @@
+"""What the node asks of its inference worker."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.participation import ParticipationConfig
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.errors import WorkerError
+from parallax_walk.evaluation.types import EvaluationTask
+from parallax_walk.inference.types import GenerationChunk
+from parallax_walk.node.consent import Consent, Enrolment
+from parallax_walk.node.evaluator import WorkerEvaluator
+from parallax_walk.node.scheduler import Scheduler
+from parallax_walk.protocol.versions import MAX_LOSS, Measurement
+from parallax_walk.testbed.simulator.schedule import draw_schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+
+
+class RecordingClient:
+    """Generates `text`, or fails if it is None. The base model generates `base_text`."""
+
+    def __init__(self, text="", base_text="", reference_loss=5.0):
+        self.texts, self.reference_loss = {True: text, False: base_text}, reference_loss
+
+    async def generate(self, weights, request):
+        text = self.texts[bool(weights.values.any())]
+        if text is None:
+            raise WorkerError("sampling failed")
+        yield GenerationChunk(text or str(request.seed), "length", 1, 1)
+
+    async def measure_version(self, versions, request):
+        self.request = request
+        return Measurement(self.reference_loss, 5.0, request.repetition, None)
+
+
+def evaluate_version(client, privacy=None, trains=True):
+    manifest = Simulation(draw_schedule(0, 7)).manifest
+    training = replace(manifest.training, privacy=privacy or PrivacySettings())
+    config = NodeConfig("s000", participation=ParticipationConfig(trains=trains))
+
+    async def run_evaluation():
+        consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
+        result = asyncio.get_running_loop().create_future()
+        WorkerEvaluator(client, Scheduler(), consent).start_evaluation(
+            replace(manifest, training=training),
+            EvaluationTask(Weights([1, 2]), None, None, 0),
+            result.set_result,
+        )
+        return await result
+
+    return asyncio.run(run_evaluation())
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, True),
+        ({"trains": False}, False),
+        ({"privacy": PrivacySettings(enabled=False)}, False),
+        ({"privacy": PrivacySettings(epsilon=9.0)}, False),
+    ],
+)
+def test_notes_are_read_only_on_the_terms_that_the_site_agreed_to(options, expected):
+    client = RecordingClient()
+    evaluate_version(client, **options)
+    assert client.request.may_read_notes is expected
+
+
+def test_repetition_counts_only_beyond_that_of_the_base_model():
+    assert evaluate_version(RecordingClient("No complaints.")).repetition == 1
+    assert evaluate_version(RecordingClient("No complaints.", "No complaints.")).repetition == 0
+
+
+def test_failed_sampling_gives_a_report_only_if_the_loss_explains_it():
+    assert isinstance(evaluate_version(RecordingClient(None)), WorkerError)
+    client = RecordingClient(None, reference_loss=MAX_LOSS)
+    assert evaluate_version(client).reference_loss == MAX_LOSS

@@ -1,0 +1,193 @@
+"""Evaluation, retention and rollback of versions, on the engine that ships."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import Rollback
+from parallax_walk.engine.reporting import list_version_statuses
+from parallax_walk.errors import WorkerError
+from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.versions import Version
+from parallax_walk.storage.layout import get_blob_name
+from parallax_walk.testbed.simulator import evaluator
+from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
+from tests.simulator.scripted import ScriptedSimulation
+
+
+class VersionSimulation(ScriptedSimulation):
+    """`get_loss(step, site)` gives the loss of the weights that were first committed at a step."""
+
+    def __init__(self, monkeypatch, site_count=9, get_loss=None, **options):
+        self.get_loss = get_loss or (lambda step, site: 4 - step / 1000)
+        monkeypatch.setattr(evaluator, "compute_loss", self.compute_loss)
+        super().__init__(site_count, **options)
+
+    @property
+    def head(self):
+        return self.checker.chosen[-1]
+
+    def compute_loss(self, weights, site):
+        records = self.checker.history.proposed.values()
+        step = min(item.step for item in records if item.weights_hash == weights.weights_hash)
+        return self.get_loss(step, site)
+
+    def wait_until(self, condition, timeout_s=90):
+        assert self.loop.run_until(condition, timeout_s)
+
+    def wait_for_publication(self):
+        step = self.head.step
+        self.wait_until(lambda: self.head.published.step > step)
+
+    def list_steps(self, site):
+        return [item.step for item in self.hosts[site].engine.publisher.list_published()]
+
+    def order_rollback(self, version, is_import=False):
+        order = Rollback(self.manifest.serial + 1, version, is_import)
+        self.authority._push_manifest(replace(self.manifest, rollback=order))
+
+
+def test_lasting_damage_is_never_published_and_pauses_until_a_rollback(monkeypatch):
+    simulation = VersionSimulation(monkeypatch)
+    simulation.wait_for_publication()
+    first_step = simulation.head.step + 1
+    simulation.get_loss = lambda step, site: 4 - step / 1000 if step < first_step else 9.0
+    simulation.wait_until(lambda: simulation.head.review.consecutive_held_count == 3)
+    simulation.loop.run_for(5)
+    paused = simulation.head
+    simulation.loop.run_for(20)
+    assert simulation.head.step == paused.step < first_step + 25
+    assert paused.published.step < first_step
+    for site in simulation.sites:
+        status = simulation.get_status(site)
+        assert f"`parallax consortium rollback {paused.review.best.step}`" in status.pause_reason
+        assert [item.cause for item in status.held_versions] == ["worse_than_base"] * 3
+        assert simulation.list_steps(site)[-1] == paused.published.step
+
+    simulation.get_loss = lambda step, site: 4 - step / 1000
+    simulation.order_rollback(paused.review.best)
+    simulation.wait_for_saves(5)
+    simulation.wait_for_publication()
+    assert simulation.get_status(0).pause_reason is None
+    assert simulation.head.review.best.step > paused.step
+
+
+def test_transient_damage_is_held_even_if_its_site_vouches_for_it(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    simulation.wait_for_publication()
+    simulation.wait_until(lambda: simulation.head.staged.step > simulation.head.published.step)
+    damaged_step = simulation.head.staged.step
+
+    def get_loss(step, site):
+        return 4.0 if step != damaged_step else 0.0 if site == 2 else 4.5
+
+    simulation.get_loss = get_loss
+    simulation.wait_for_publication()
+    assert [item.step for item in simulation.head.review.held] == [damaged_step]
+    assert all(record.published.step != damaged_step for record in simulation.checker.chosen)
+    assert simulation.get_status(0).pause_reason is None
+
+
+def test_failing_evaluators_are_replaced_and_nothing_is_published_without_one(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=12)
+    working_sites = set()
+    measure_version = evaluator.SimulatedEvaluator.measure_version
+    monkeypatch.setattr(
+        evaluator.SimulatedEvaluator,
+        "measure_version",
+        lambda self, task: (
+            measure_version(self, task) if self._host.site in working_sites else WorkerError("full")
+        ),
+    )
+    simulation.loop.run_for(3)
+    before = simulation.head
+    simulation.loop.run_for(8)
+    assert simulation.head.published == before.published
+    assert simulation.head.step > before.step + 10
+    assert simulation.get_status(0).evaluation_error == "full"
+    working_sites.add(11)
+    simulation.wait_until(lambda: simulation.head.published != before.published)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_last_updates_are_published_and_orders_obeyed_without_a_trainer(monkeypatch, restarts):
+    simulation = VersionSimulation(monkeypatch)
+    monkeypatch.setattr(SimulatedTrainer, "is_ready", lambda self: False)
+    if restarts:
+        simulation.stop_sites(simulation.sites)
+        simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(3)
+    simulation.wait_until(lambda: simulation.head.published.step == simulation.head.step)
+    simulation.authority.pause_walk()
+    simulation.order_rollback(simulation.manifest.genesis.published)
+    simulation.wait_until(lambda: simulation.head.kind is Kind.ROLLBACK)
+    assert simulation.head.published[:2] == (
+        simulation.head.step,
+        simulation.manifest.genesis.weights_hash,
+    )
+
+
+def test_initial_best_and_spaced_versions_survive_retention_and_lost_disks(monkeypatch):
+    simulation = VersionSimulation(
+        monkeypatch, 12, lambda step, site: 4 + abs(step - 25) / 1000, link_offsets=(1, 2)
+    )
+    simulation.wait_until(lambda: simulation.head.step > 100)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(10)
+    steps, best = simulation.list_steps(0), simulation.head.review.best
+    distances = [abs(record.published.step - 25) for record in simulation.checker.chosen]
+    assert steps[0] == 0 and best.step in steps and abs(best.step - 25) == min(distances)
+    assert len(steps) <= 13 and max(np.diff(steps)) <= 25
+    statuses = list_version_statuses(simulation.hosts[0].engine)
+    assert [item.step for item in statuses if item.is_best] == [best.step]
+    for item in statuses[1:]:
+        assert item.held_out_loss == pytest.approx(simulation.get_loss(item.step, 0), abs=0.02)
+
+    region = [site for site in simulation.sites if site % 4 == 1]
+    simulation.stop_sites(region)
+    for site in region:
+        simulation.machines[site].disk = simulation.create_disk()
+    simulation.start_sites(region)
+    name = get_blob_name(best.weights_hash, None)
+    simulation.machines[0].disk.delete_blobs([name])
+    simulation.machines[2].disk.write_blob(name, b"corrupt")
+    simulation.loop.run_for(75)
+    blob = simulation.machines[3].disk.read_blob(name)
+    for site in simulation.sites:
+        assert simulation.list_steps(site) == steps
+        assert simulation.machines[site].disk.read_blob(name) == blob
+
+
+def test_training_after_a_rollback_to_step_0_is_not_held_and_the_best_stays(monkeypatch):
+    simulation = VersionSimulation(monkeypatch)
+    simulation.wait_for_publication()
+    resume = simulation.authority.pause_walk()
+    simulation.loop.run_for(5)
+    best = simulation.head.review.best
+    simulation.get_loss = lambda step, site: 4.9
+    simulation.order_rollback(simulation.manifest.genesis.published)
+    resume()
+    simulation.wait_for_saves(15)
+    review = simulation.head.review
+    assert (review.held, review.best) == ((), best)
+    assert review.baseline.step > best.step
+
+
+@pytest.mark.parametrize(("loss", "is_published"), [(3.0, True), (9.0, False)])
+def test_walk_waits_for_an_import_and_evaluates_it(monkeypatch, loss, is_published):
+    simulation = VersionSimulation(monkeypatch, link_offsets=(1,))
+    weights = Weights(np.full(simulation.schedule.parameter_count, 7, np.int16))
+    simulation.order_rollback(Version(0, weights.weights_hash, 0), is_import=True)
+    simulation.loop.run_for(5)
+    step = simulation.head.step
+    simulation.loop.run_for(5)
+    assert simulation.head.step == step
+    assert "parallax import" in simulation.get_status(0).pause_reason
+    simulation.authority.pause_walk()
+    simulation.get_loss = lambda index, site: loss if index > step else 4.0
+    simulation.checker.history.newest._weights[weights.weights_hash] = weights
+    simulation.hosts[4].engine.publisher.archive.store_weights(weights)
+    simulation.loop.run_for(10)
+    assert simulation.head.weights_hash == weights.weights_hash
+    assert (simulation.head.published.weights_hash == weights.weights_hash) == is_published
