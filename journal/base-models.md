@@ -67,9 +67,14 @@ bitsandbytes was chosen because transformers and PEFT load it without conversion
 - Its import tries to download a kernel from the Hugging Face Hub, and transformers can too. Both are
   turned off, since no manifest pins that code.
 
+Three nodes fine-tuned pythia-14m in 4 bits on the CPU without privacy; held-out loss on synthetic
+notes fell by round from 5.60 to 4.16 and 3.52. No GPU was available, so `benchmarks/gpu_memory.py`
+has not run; only its training and inference functions have, on the CPU with a small model. The
+5.7 GB are 6.98 billion weights at 4.13 bits, and 1.05 billion in the embeddings and the head at 16.
+
 ## Lower bounds
 
-Installing every bound exactly showed seven that were wrong. opacus 1.5.0 excludes NumPy 2;
+Seven bounds were raised. opacus 1.5.0 excludes NumPy 2;
 transformers 5.0 needs later huggingface-hub and safetensors; msgspec 0.19 failed the codec's
 tests; rich below 14.3 prints an empty line before an error. PEFT 0.17 and typer 0.15 were known to
 fail. typer was raised to 0.26 while that empty line was wrongly attributed to it, so an earlier

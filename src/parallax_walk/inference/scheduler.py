@@ -4,6 +4,7 @@ This is start-time fair queueing: a client's virtual time grows by the duration 
 the client with the lowest one runs next. See journal/inference-fairness.md.
 """
 
+import math
 import time
 from collections import defaultdict
 
@@ -79,9 +80,11 @@ class Scheduler:
         return None
 
     def charge_step(self, batch: GenerationBatch, duration_s: float) -> None:
-        """Charge each client in full, or one that once ran alone would wait for many steps."""
-        for client_id in _list_clients(batch):
-            self._virtual_times[client_id] += duration_s
+        client_ids = _list_clients(batch)
+        for client_id in client_ids:
+            # With an even split, a client that once ran alone waits for very many shared steps.
+            # With no split, it takes as much time as all clients of a shared batch together.
+            self._virtual_times[client_id] += duration_s / math.sqrt(len(client_ids))
 
     def _start_batch(
         self, client_id: int, own_batches: list[GenerationBatch], client_ids: list[int]
