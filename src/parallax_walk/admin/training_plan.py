@@ -5,6 +5,7 @@ import msgspec
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
+from parallax_walk.training.defaults import create_default_training
 from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.plan import (
@@ -19,8 +20,8 @@ _UNIT_COUNTS = (200, 2_000, 20_000, 200_000, 2_000_000)
 _TYPICAL_UNIT_COUNT = 20_000
 # Settings under which no site's step reaches this scale cannot train.
 _MIN_STEP_SCALE = 0.005
-# One step of this share of the noise tolerance damaged the models that were measured.
-_DAMAGING_RATE_SHARE = 0.2
+# Above this multiple of the default learning rate, the measured models got worse.
+_MAX_RATE_FACTOR = 2.5
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -42,11 +43,14 @@ def forecast_sites(settings: TrainingSettings, model: ModelSpec) -> list[SiteFor
 def check_training(settings: TrainingSettings, model: ModelSpec) -> list[str]:
     """Return warnings, or raise ConfigurationError if no site could train with `settings`."""
     warnings = []
-    tolerance = settings.noise_tolerance
-    if tolerance is not None and settings.learning_rate > _DAMAGING_RATE_SHARE * tolerance:
+    default = create_default_training(settings.privacy.enabled, settings.noise_tolerance)
+    if (
+        settings.learning_rate > _MAX_RATE_FACTOR * default.learning_rate
+        and default.noise_tolerance
+    ):
         warnings.append(
-            f"training.learning_rate is {settings.learning_rate:g}, and a rate above "
-            f"{_DAMAGING_RATE_SHARE * tolerance:.2g} is likely to damage this model"
+            f"training.learning_rate is {settings.learning_rate:g}, which can damage this model; "
+            f"the rate that was measured to suit it is {default.learning_rate:g}"
         )
     if not settings.privacy.enabled:
         return warnings

@@ -5,8 +5,9 @@ from msgspec.structs import asdict, replace
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 
-# The learning rate of private steps, as a share of the model's noise tolerance.
+# The learning rate as a share of the model's noise tolerance, with and without privacy.
 _PRIVATE_RATE_SHARE = 1 / 10
+_PLAIN_RATE_SHARE = 1 / 40
 
 
 def create_default_training(is_private: bool, noise_tolerance: float | None) -> TrainingSettings:
@@ -14,12 +15,12 @@ def create_default_training(is_private: bool, noise_tolerance: float | None) -> 
     settings = TrainingSettings(
         noise_tolerance=noise_tolerance, privacy=PrivacySettings(enabled=is_private)
     )
-    if not is_private:
-        return settings
-    settings = replace(settings, steps_per_visit=1, grid_ratio=1.0)
+    if is_private:
+        settings = replace(settings, steps_per_visit=1, grid_ratio=1.0)
     if noise_tolerance is None:
         return settings
-    return replace(settings, learning_rate=float(f"{noise_tolerance * _PRIVATE_RATE_SHARE:.2g}"))
+    share = _PRIVATE_RATE_SHARE if is_private else _PLAIN_RATE_SHARE
+    return replace(settings, learning_rate=float(f"{noise_tolerance * share:.2g}"))
 
 
 def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> TrainingSettings:
