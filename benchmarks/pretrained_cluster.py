@@ -1,6 +1,7 @@
 """Fine-tunes a Hugging Face model on a local cluster of real nodes, each with its own worker.
 
-Prints the sites' held-out loss by round, the time of an optimizer step and the handoff overhead.
+Privacy is off. Prints the sites' held-out loss by round, the time of an optimizer step and the
+handoff overhead.
 
     python benchmarks/pretrained_cluster.py --model distilbert/distilgpt2 --device cuda
 """
@@ -35,7 +36,7 @@ async def run_cluster(directory, model, arguments):
         steps_per_visit=arguments.steps,
         batch_size=arguments.rows,
         sequence_length=arguments.tokens,
-        privacy=PrivacySettings(enabled=arguments.private),
+        privacy=PrivacySettings(enabled=False),
     )
     create_local_consortium(
         directory,
@@ -81,7 +82,6 @@ def main():
     parser.add_argument("--model", default="distilbert/distilgpt2")
     parser.add_argument("--dtype", default="float32")
     parser.add_argument("--device", default="cpu")
-    parser.add_argument("--private", action="store_true", help="train with DP-SGD")
     counts = {
         "rank": 8,
         "sites": 8,

@@ -12,6 +12,7 @@ from parallax_walk.config.keys import get_certificate_serial, load_certificate
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.state_directory import ensure_store_id
+from parallax_walk.training.contribution import Contribution, store_slow_contribution
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import create_consortium, run_command
 
@@ -85,6 +86,11 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
     (tmp_path / "notes.csv").write_text("text\n" + "".join(f"note {i}\n" for i in range(1000)))
     run_command("data", "prepare", "notes.csv", "--output", "a/notes")
     assert get_problems(enrolled_site, 0) == {}
+
+    for is_slow in (True, False):
+        contribution = Contribution(0.5, 40, 0.6, is_limited_by_speed=is_slow)
+        store_slow_contribution(enrolled_site / "privacy-budget.sqlite", contribution)
+        assert ("too slow" in str(get_problems(enrolled_site, 0))) == is_slow
 
     config_file = enrolled_site / "node.toml"
     config_text = config_file.read_text()

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from parallax_walk.cli.status import format_status
 from tests.admin.test_live_operations import OperatedCluster
 
 
@@ -37,6 +38,9 @@ def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):
             await cluster.start_node("s003")
             assert await wait_for_charge(cluster, "s003") > epsilon
             await cluster.wait_for_update("s003")
+            status = await cluster.wait_for_status("s003", lambda status: status.contribution)
+            assert status.contribution.epsilon > epsilon
+            assert "it helps little" in format_status(status)
             records = await cluster.check_ledgers()
         losses = [record.visit.loss for record in records if record.visit]
         assert losses[0] is not None
