@@ -1,3 +1,4 @@
+import functools
 from types import SimpleNamespace
 
 import pytest
@@ -27,11 +28,11 @@ def list_sites(*unreachable_ids):
 
 def test_push_refuses_removals_that_can_break_the_quorum(authority):
     current = authority.load_manifest()
-    two_removed = changes.remove_site(changes.remove_site(current, "s9"), "s10")
-    three_removed = changes.remove_site(two_removed, "s11")
-    check_push_safety(current, two_removed, RUNNING, list_sites())
-    check_push_safety(current, three_removed, RUNNING, list_sites("s9", "s10"))
-    for manifest, sites in ((three_removed, list_sites()), (two_removed, list_sites("s0"))):
+    three_removed = functools.reduce(changes.remove_site, ("s8", "s9", "s10"), current)
+    four_removed = changes.remove_site(three_removed, "s11")
+    check_push_safety(current, three_removed, RUNNING, list_sites())
+    check_push_safety(current, four_removed, RUNNING, list_sites("s9"))
+    for manifest, sites in ((four_removed, list_sites()), (three_removed, list_sites("s0"))):
         with pytest.raises(ConfigurationError, match="one at a time"):
             check_push_safety(current, manifest, RUNNING, sites)
 

@@ -1,6 +1,7 @@
 """Proposes links for a site list, and reports the weaknesses of a topology."""
 
 import itertools
+import math
 import random
 import unicodedata
 from collections import Counter, defaultdict
@@ -17,6 +18,7 @@ from parallax_walk.errors import ConfigurationError
 MIN_DEGREE = 4
 MAX_DEGREE = 12
 # Seven acceptors with at most two per region survive the loss of any one region.
+MIN_MBIT_S = 1
 MIN_REGION_COUNT = 4
 
 
@@ -84,6 +86,11 @@ def check_topology(sites: Sequence[Site], links: Sequence[Link]) -> TopologyRepo
         warnings.append(f"fewer than {min_degree} neighbors: {_format_sites(sites, sparse)}")
     if dense := [index for index, degree in degrees.items() if degree > MAX_DEGREE]:
         warnings.append(f"more than {MAX_DEGREE} neighbors: {_format_sites(sites, dense)}")
+    if slow := [index for index in graph if (sites[index].uplink_mbit_s or math.inf) < MIN_MBIT_S]:
+        warnings.append(
+            f"an uplink below {MIN_MBIT_S} Mb/s may not carry the token in time: "
+            f"{_format_sites(sites, slow)}"
+        )
     if len(region_sizes) < MIN_REGION_COUNT:
         warnings.append(
             f"the region count is {len(region_sizes)}; with fewer than {MIN_REGION_COUNT} regions, "

@@ -10,8 +10,6 @@ from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.errors import ConfigurationError
 
 MIN_MEMBER_COUNT = 3
-# Below this rate, the protocol's own messages fill a link.
-MIN_MBIT_S = 1.0
 
 # A site id is a certificate's common name, which is limited to 64 characters, and a file name.
 _SITE_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
@@ -50,7 +48,7 @@ def validate_sites(sites: Sequence[Site]) -> None:
             raise ConfigurationError(f"site {site.site_id} has no region")
         if site.address is not None:
             parse_address(site.address)
-        _check_rate(f"uplink_mbit_s of {site.site_id}", site.uplink_mbit_s)
+        _check_positive(f"uplink_mbit_s of {site.site_id}", site.uplink_mbit_s)
     member_count = sum(not site.removed for site in sites)
     if member_count < MIN_MEMBER_COUNT:
         raise ConfigurationError(
@@ -70,7 +68,7 @@ def validate_links(sites: Sequence[Site], links: Sequence[Link]) -> None:
         if pair in pairs:
             raise ConfigurationError(f"the {name} is listed twice")
         pairs.add(pair)
-        _check_rate(f"mbit_s of the {name}", link.mbit_s)
+        _check_positive(f"mbit_s of the {name}", link.mbit_s)
         if not 0 <= link.rtt_ms < math.inf:
             raise ConfigurationError(f"rtt_ms of the {name} must be at least 0, got {link.rtt_ms}")
 
@@ -91,12 +89,6 @@ def _validate_walk_settings(walk: WalkSettings, site_count: int) -> None:
         raise ConfigurationError(
             f"walk.start_site_count is {walk.start_site_count}, above the {site_count} sites"
         )
-
-
-def _check_rate(name: str, mbit_s: float | None) -> None:
-    _check_positive(name, mbit_s)
-    if mbit_s is not None and mbit_s < MIN_MBIT_S:
-        raise ConfigurationError(f"{name} must be at least {MIN_MBIT_S:g} Mb/s, got {mbit_s:g}")
 
 
 def _check_positive(name: str, value: float | None) -> None:
