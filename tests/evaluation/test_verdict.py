@@ -6,9 +6,10 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.engine.versions.pooling import pool_estimates
 from parallax_walk.engine.versions.retention import select_retained_versions
 from parallax_walk.engine.versions.status import describe_versions
-from parallax_walk.engine.versions.verdict import judge_version, pool_estimates
+from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.protocol.versions import (
     Comparison,
     Estimate,
@@ -100,6 +101,7 @@ def test_one_site_neither_vouches_for_damage_nor_raises_an_alarm(own_loss):
     judge.judge(4.0)
     assert judge.judge([own_loss] + [4.3] * 6) is HoldCause.WORSE_THAN_BEST
     assert judge.judge([own_loss] + [4.0] * 6) is None
+    assert judge.record.published.held_out_loss == pytest.approx(4.0)
 
 
 def test_repeated_string_is_damage_unless_two_sites_have_it_in_their_notes():

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.admin.topology import propose_neighbors
+from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.manifest import Link, Manifest, Rollback, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
@@ -21,6 +22,11 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     walk: WalkSettings = msgspec.field(default_factory=WalkSettings)
+    evaluation: EvaluationSettings = msgspec.field(default_factory=EvaluationSettings)
+
+
+def get_settings(manifest: Manifest) -> Settings:
+    return Settings(manifest.training, manifest.walk, manifest.evaluation)
 
 
 def create_initial_settings(
@@ -107,11 +113,11 @@ def remove_link(manifest: Manifest, site_a: str, site_b: str) -> Manifest:
 
 
 def set_settings(manifest: Manifest, assignments: Sequence[str]) -> Manifest:
-    current = Settings(manifest.training, manifest.walk)
+    current = get_settings(manifest)
     is_private = apply_assignments(current, assignments).training.privacy.enabled
     training = change_privacy_mode(manifest.training, is_private)
     settings = apply_assignments(replace(current, training=training), assignments)
-    return replace(manifest, training=settings.training, walk=settings.walk)
+    return replace(manifest, **msgspec.structs.asdict(settings))
 
 
 def order_rollback(manifest: Manifest, version: Version | None) -> Manifest:

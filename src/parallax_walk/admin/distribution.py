@@ -50,7 +50,11 @@ def check_rollback_target(
     current: Manifest, manifest: Manifest, versions: list[VersionStatus]
 ) -> None:
     """Raise ConfigurationError if `manifest` orders a rollback to none of `versions`."""
-    if manifest.rollback is None or manifest.rollback == current.rollback:
+    if (
+        manifest.rollback is None
+        or manifest.rollback == current.rollback
+        or manifest.rollback.is_import
+    ):
         return
     target = manifest.rollback.version
     if not any(

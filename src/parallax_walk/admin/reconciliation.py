@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.admin.authority import Authority
-from parallax_walk.admin.changes import Settings, format_assignments, revoke_certificates
+from parallax_walk.admin.changes import format_assignments, get_settings, revoke_certificates
 from parallax_walk.config.manifest import Manifest, Site
 from parallax_walk.config.manifest_lineage import is_descendant
 from parallax_walk.errors import ConfigurationError
@@ -34,7 +34,7 @@ def sign_reconciliation(
 
 def _describe_undone(merged: Manifest, rival: Manifest) -> Iterator[str]:
     kept_settings, rival_settings = (
-        list(format_assignments(msgspec.to_builtins(Settings(item.training, item.walk))))
+        list(format_assignments(msgspec.to_builtins(get_settings(item))))
         for item in (merged, rival)
     )
     for setting in rival_settings:

@@ -12,10 +12,12 @@ from parallax_walk.cli.audit import audit_ledger
 from parallax_walk.cli.bench import run_bench_command
 from parallax_walk.cli.cluster import cluster_app
 from parallax_walk.cli.consortium import consortium_app
+from parallax_walk.cli.curve import export_curve
 from parallax_walk.cli.data import data_app
 from parallax_walk.cli.demo import run_demo_command
 from parallax_walk.cli.doctor import diagnose_site
 from parallax_walk.cli.export import export_version
+from parallax_walk.cli.import_adapter import import_adapter
 from parallax_walk.cli.multihost import multihost_app
 from parallax_walk.cli.node import start_node
 from parallax_walk.cli.query import query_model
@@ -44,6 +46,8 @@ app.command("query")(query_model)
 app.command("status")(show_status)
 app.command("versions")(list_versions)
 app.command("export")(export_version)
+app.command("import")(import_adapter)
+app.command("curve")(export_curve)
 app.command("api-key")(create_api_key)
 app.command("worker")(run_worker)
 app.command("demo")(run_demo_command)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
+from msgspec.structs import replace
 
 from parallax_walk.admin import DEFAULT_VALIDITY_DAYS
 from parallax_walk.cli import consortium_changes as changes
@@ -86,19 +87,26 @@ def initialize_consortium(
         typer.Option(help="The base model's type.", show_default="float32"),
     ] = None,
     revision: Annotated[str | None, typer.Option(help="The model's revision.")] = None,
+    adapter_directory: Annotated[
+        Path | None,
+        typer.Option("--adapter", help="Start from this adapter; see `parallax import`."),
+    ] = None,
     assignments: Annotated[
-        list[str] | None, typer.Option("--set", help="training.NAME=VALUE or walk.NAME=VALUE.")
+        list[str] | None, typer.Option("--set", help="TABLE.NAME=VALUE, as for `set`.")
     ] = None,
     validity_days: ValidityOption = DEFAULT_VALIDITY_DAYS,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Create the CA, the sites' certificates and the first manifest. Never replaces a root."""
+    from parallax_walk.adapter.peft_import import read_adapter_config
     from parallax_walk.admin import inventory, topology, training_plan
     from parallax_walk.admin.authority import Authority
     from parallax_walk.admin.certificates import load_signing_requests
     from parallax_walk.admin.changes import create_initial_settings
     from parallax_walk.admin.genesis import create_first_manifest
+    from parallax_walk.admin.versions import order_import
+    from parallax_walk.model.spec import TINY_MODEL_NAME
 
     sites = inventory.load_sites(site_file)
     links = inventory.load_or_propose_links(sites, site_file, link_file)
@@ -106,6 +114,11 @@ def initialize_consortium(
     report.raise_for_errors()
     requests = load_signing_requests(request_directory, [site.site_id for site in sites])
     settings = create_initial_settings(assignments or [])
+    if adapter_directory is not None and model_name != TINY_MODEL_NAME:
+        config = read_adapter_config(adapter_directory)
+        rank, alpha = rank or config.r, alpha or config.lora_alpha
+        if isinstance(config.target_modules, list):
+            target_modules = target_modules or config.target_modules
     authority = Authority.create(authority_directory)
     authority.check_genesis_unsigned()
     # Imports torch, which takes seconds, so the other inputs are checked first.
@@ -120,6 +133,9 @@ def initialize_consortium(
     manifest = create_first_manifest(
         name, sites, requests, links, loaded.spec, settings.training, settings.walk
     )
+    manifest = replace(manifest, evaluation=settings.evaluation)
+    if adapter_directory is not None:
+        manifest = order_import(manifest, adapter_directory, manifest.serial)
     for request in requests:
         authority.create_certificate(
             request.site_id, request.public_key, timedelta(days=validity_days)
@@ -150,7 +166,7 @@ def show_manifest(
     """Show the newest signed manifest: settings, members, key fingerprints and expiry dates."""
     import msgspec
 
-    from parallax_walk.admin.changes import Settings, format_assignments
+    from parallax_walk.admin.changes import format_assignments, get_settings
     from parallax_walk.admin.members import list_members
     from parallax_walk.admin.topology import check_topology
     from parallax_walk.admin.training_plan import format_forecasts
@@ -159,7 +175,7 @@ def show_manifest(
     manifest = authority.load_manifest()
     members = list_members(authority, manifest)
     report = check_topology(manifest.sites, manifest.links)
-    settings = msgspec.to_builtins(Settings(manifest.training, manifest.walk))
+    settings = msgspec.to_builtins(get_settings(manifest))
     fields = {
         "name": manifest.name,
         "serial": manifest.serial,
@@ -255,6 +271,7 @@ consortium_app.command("unlink")(changes.remove_link)
 consortium_app.command("set")(changes.set_settings)
 consortium_app.command("pause")(changes.pause_walk)
 consortium_app.command("resume")(changes.resume_walk)
+consortium_app.command("pin-texts")(changes.pin_evaluation_texts)
 consortium_app.command("rollback")(changes.order_rollback)
 consortium_app.command("reconcile")(reconcile_manifests)
 consortium_app.command("sign-recovery")(sign_recovery)

@@ -186,7 +186,7 @@ def remove_link(
 
 def set_settings(
     assignments: Annotated[
-        list[str], typer.Argument(help="training.NAME=VALUE or walk.NAME=VALUE.")
+        list[str], typer.Argument(help="training.NAME=VALUE, or the same for walk or evaluation.")
     ],
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
@@ -218,6 +218,9 @@ def order_rollback(
         str | None,
         typer.Option(help="From `parallax versions --json`.", show_default="asks the node"),
     ] = None,
+    adapter_directory: Annotated[
+        Path | None, typer.Option("--adapter", help="An exported adapter, for `parallax import`.")
+    ] = None,
     cancels: Annotated[
         bool, typer.Option("--cancel", help="Withdraw an order that has not been carried out.")
     ] = False,
@@ -231,9 +234,16 @@ def order_rollback(
     from parallax_walk.admin import changes
     from parallax_walk.protocol.records import Version
 
-    if cancels != (step is None):
-        raise ConfigurationError("pass either STEP or --cancel")
+    if (step is not None) + (adapter_directory is not None) + cancels != 1:
+        raise ConfigurationError("pass either STEP or --cancel or --adapter")
     authority = open_authority(authority_directory)
+    if adapter_directory is not None:
+        from parallax_walk.admin.versions import order_import
+
+        manifest = authority.load_manifest()
+        ordered = order_import(manifest, adapter_directory, manifest.serial + 1)
+        _sign_change(authority, ordered, as_json)
+        return
     version = None
     if step is not None:
         if weights_hash is None:
@@ -248,6 +258,25 @@ def order_rollback(
             raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
         version = Version(step, bytes.fromhex(weights_hash), 0)
     _sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
+
+
+def pin_evaluation_texts(
+    sources: Annotated[
+        list[Path] | None, typer.Argument(help="Files in a format of `parallax data prepare`.")
+    ] = None,
+    text_column: Annotated[str | None, typer.Option(help="The column with the text.")] = None,
+    clears: Annotated[bool, typer.Option("--clear", help="Use the held-out notes again.")] = False,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Evaluate versions on these texts. Every site receives them, so they must not be notes."""
+    from parallax_walk.admin.versions import pin_texts
+
+    if clears == bool(sources):
+        raise ConfigurationError("pass either files or --clear")
+    authority = open_authority(authority_directory)
+    manifest = pin_texts(authority.load_manifest(), sources or [], text_column)
+    _sign_change(authority, manifest, as_json)
 
 
 def _select_given_options(**options: Any) -> dict[str, Any]:

@@ -34,7 +34,10 @@ def export_version(
         if selects_best:
             step = next((v.step for v in client.list_versions() if v.is_best), None)
             if step is None:
-                raise ConfigurationError("--best: no stored version has a held-out loss yet")
+                raise ConfigurationError(
+                    "--best: no stored version has a loss yet; if the sites have too few held-out "
+                    "notes, run `parallax consortium pin-texts`"
+                )
         directory = client.export_version(output_directory, step)
     rank = json.loads((directory / "adapter_config.json").read_text())["r"]
     if rank > _VLLM_DEFAULT_MAX_RANK:

@@ -40,6 +40,11 @@ def format_status(status: NodeStatus) -> str:
         "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
         "required sites": format_sites(status.required_sites),
         "step": f"{status.step} (published: {status.published_step})",
+        "evaluating": f"step {status.evaluating_step}" if status.evaluating_step else "",
+        "evaluation": status.evaluation_error,
+        "held": ("\n" + " " * 16).join(
+            f"step {item.step}: {item.reason}" for item in reversed(status.held_versions)
+        ),
         "ledger": f"slot {status.slot}, epoch {status.epoch}, generation {status.generation}",
         "last commit": f"learned {status.commit_age_s:.1f} s ago",
         "holder": status.holder or "none",

@@ -18,6 +18,8 @@ def list_versions(
     lines = [f"{'step':>9}  {'weights':<12}  held-out loss"]
     for version in versions:
         loss = "-" if version.held_out_loss is None else f"{version.held_out_loss:.4f}"
+        if version.loss_error:
+            loss += f" +-{version.loss_error:.2f}"
         labels = ["best"] * version.is_best + ["newest"] * (version is versions[-1])
         line = f"{version.step:>9}  {version.weights_hash[:12]}  {loss:<13}  {', '.join(labels)}"
         lines.append(line.rstrip())

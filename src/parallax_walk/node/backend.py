@@ -14,7 +14,7 @@ from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.engine.site import Site
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.engine.weights.cache import CachedWeights
-from parallax_walk.errors import ParallaxError, ReadRefusedError
+from parallax_walk.errors import ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.certificate_monitor import CertificateMonitor
 from parallax_walk.protocol.records import LedgerRow, Record, Version
@@ -85,6 +85,14 @@ class SiteBackend:
             self._site.request_poll()
             raise ReadRefusedError(f"cannot read step {version.step}: {error}") from error
         return loaded.weights
+
+    async def store_weights(self, weights: Weights) -> None:
+        site = self._site
+        while not site.weights.has_snapshot(weights.weights_hash):
+            if site.weights.storage_error is not None:
+                raise StorageError(site.weights.storage_error)
+            site.publisher.archive.store_weights(weights)
+            await asyncio.sleep(0.05)
 
     async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
         host = self._host

@@ -38,6 +38,9 @@ class NodeBackend(Protocol):
     async def load_weights(self, version: Version) -> Weights:
         """Return the verified weights of `version`, or raise ReadRefusedError."""
 
+    async def store_weights(self, weights: Weights) -> None:
+        """Write the weights that the manifest orders to the disk, or raise StorageError."""
+
     async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
         """Return up to `limit` stored records from `first_slot` on. Slots may be missing."""
 

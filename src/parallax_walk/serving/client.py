@@ -165,6 +165,9 @@ class Client:
     def install_manifest(self, signed_manifest: bytes) -> None:
         self._request_bytes("/admin/manifest", signed_manifest)
 
+    def upload_weights(self, weights_hash: bytes, snapshot: bytes) -> None:
+        self._request_bytes(f"/admin/weights/{weights_hash.hex()}", snapshot)
+
     def plan_recovery(self) -> RecoveryPlan:
         return self._get_json("/admin/recovery", RecoveryPlan)
 

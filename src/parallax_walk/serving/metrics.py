@@ -13,7 +13,33 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from parallax_walk.engine.status import NodeStatus, VersionStatus
 from parallax_walk.serving.backend import NodeBackend
+
+
+def list_learning_gauges(
+    status: NodeStatus, versions: list[VersionStatus]
+) -> dict[str, tuple[float, str]]:
+    """A value that is not known yet has no sample."""
+    best = next((item for item in versions if item.is_best), None)
+    losses = {item.step: item.held_out_loss for item in versions}
+    visit = status.contribution
+    gauges = {
+        "served_loss": (losses.get(max(losses, default=0)), "Loss of the newest version."),
+        "base_loss": (losses.get(0), "Loss of the base model."),
+        "best_loss": (best.held_out_loss if best else None, "Loss of the best version."),
+        "best_step": (best.step if best else None, "Step of the best version."),
+        "consecutive_held_versions": (
+            status.consecutive_held_count,
+            "Versions that failed their evaluation since the last publication.",
+        ),
+        "privacy_epsilon": (visit.epsilon if visit else None, "Epsilon that training has spent."),
+        "batch_size": (
+            visit.expected_batch_size if visit else None,
+            "Mean number of privacy units, or notes, in a step of this site.",
+        ),
+    }
+    return {name: (value, text) for name, (value, text) in gauges.items() if value is not None}
 
 
 class NodeCollector(Collector):
@@ -46,6 +72,7 @@ class NodeCollector(Collector):
         }
         if version := self._backend.get_version():
             gauges["served_step"] = (version.step, "Step of the newest version on this site.")
+        gauges |= list_learning_gauges(status, self._backend.list_versions())
         if status.certificate_expiry is not None:
             gauges["certificate_expiry_timestamp_seconds"] = (
                 status.certificate_expiry.timestamp(),

@@ -108,6 +108,7 @@ class ApiServer:
             ("GET", "/admin/manifest", "operator", admin.get_manifest),
             ("GET", "/admin/manifests", "operator", admin.list_manifests),
             ("POST", "/admin/manifest", "operator", admin.install_manifest),
+            ("POST", "/admin/weights/{hash}", "operator", versions.upload_weights),
             ("GET", "/admin/recovery", "operator", admin.plan_recovery),
             ("GET", "/", "public", dashboard.get_page),
             (

@@ -1,4 +1,4 @@
-"""Lists the stored versions and serves each as a zipped PEFT adapter."""
+"""Lists the stored versions, serves each as a zipped PEFT adapter, and accepts an import."""
 
 import asyncio
 import os
@@ -9,19 +9,27 @@ from typing import IO
 
 from aiohttp import web
 
+from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
-from parallax_walk.errors import StorageError
+from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import read_min_step_header
 from parallax_walk.serving.reads import Reader
-from parallax_walk.serving.responses import ApiError, build_json_response, parse_natural_number
+from parallax_walk.serving.responses import (
+    ApiError,
+    build_json_response,
+    parse_natural_number,
+    read_body,
+)
 from parallax_walk.serving.wire import STEP_HEADER, format_adapter_name
 
 MAX_DOWNLOAD_COUNT = 4
 DOWNLOAD_CHUNK_BYTES = 256 * 1024
 WRITE_TIMEOUT_S = 60.0
+# A snapshot has at most 4 bytes per weight, and a header.
+MAX_SNAPSHOT_HEADER_BYTES = 1 << 20
 
 
 class VersionRoutes:
@@ -62,6 +70,28 @@ class VersionRoutes:
                 # Closing frees the file's blocks, which takes about 25 ms for 64 MB.
                 await asyncio.to_thread(archive.close)
         return response
+
+    async def upload_weights(self, request: web.Request) -> web.Response:
+        """Accept only the weights that the authority has ordered."""
+        manifest, weights_hash = self._backend.get_manifest(), request.match_info["hash"]
+        if (
+            manifest.rollback is None
+            or manifest.rollback.version.weights_hash.hex() != weights_hash
+        ):
+            raise ConfigurationError(
+                f"manifest {manifest.serial} does not order this adapter; run `parallax consortium "
+                "rollback --adapter` and `parallax consortium push` first"
+            )
+        max_size = 4 * manifest.model.parameter_count + MAX_SNAPSHOT_HEADER_BYTES
+        snapshot = await read_body(request, max_size)
+        try:
+            weights = await asyncio.to_thread(decode_weights, snapshot, None)
+        except CorruptDataError as error:
+            raise ConfigurationError(f"the upload is corrupt: {error}") from None
+        if weights.weights_hash.hex() != weights_hash:
+            raise ConfigurationError("the upload does not match its hash")
+        await self._backend.store_weights(weights)
+        return build_json_response({"weights_hash": weights_hash})
 
     async def _create_archive(self, name: str, weights: Weights) -> IO[bytes]:
         """Run one conversion at a time: each holds a float32 copy of the adapter in memory."""

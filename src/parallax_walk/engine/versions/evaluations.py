@@ -16,8 +16,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import EvaluationReports
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
+from parallax_walk.engine.versions.pooling import MIN_ROBUST_REPORT_COUNT
 from parallax_walk.engine.versions.verdict import (
-    MIN_ROBUST_REPORT_COUNT,
     get_expected_base_change,
     get_loss_source,
     is_verdict_pending,

@@ -5,12 +5,18 @@ journal/version-evaluation.md has the measurements behind the constants.
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.versions.pooling import (
+    MIN_ROBUST_REPORT_COUNT,
+    drop_outlier,
+    pool_estimates,
+    winsorize_estimates,
+)
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import (
     Comparison,
@@ -27,12 +33,10 @@ HELD_OUT_SOURCE = "held-out notes"
 MAX_LISTED_HELD_COUNT = 4
 # A limit counts as exceeded, or as met, only by this many standard errors.
 ERROR_MARGIN = 2.0
-# With fewer reports, one site could decide alone.
-MIN_ROBUST_REPORT_COUNT = 3
-# The standard deviation of a loss change between sites, assumed below this many reports.
-TYPICAL_SITE_DEVIATION, MIN_DEVIATION_REPORT_COUNT = 0.15, 5
 # A string that two sites each have in this share of their notes is a template, not damage.
 MIN_TEMPLATE_SHARE = 0.1
+
+EstimateFilter = Callable[[Sequence[Estimate]], list[Estimate]]
 
 
 class Verdict(NamedTuple):
@@ -72,28 +76,6 @@ def get_expected_base_change(review: Review, loss_source: str) -> float | None:
     return (baseline.held_out_loss or 0.0) - (initial.held_out_loss or 0.0)
 
 
-def pool_estimates(estimates: Sequence[Estimate], member_count: int) -> Estimate:
-    """Return the mean over the consortium's sites, of which `estimates` are a sample.
-
-    The lowest and the highest value are replaced by their neighbors, so no single site, whatever
-    its notes, moves the result outside the range of the others.
-    """
-    values, count = sorted(item.value for item in estimates), len(estimates)
-    low, high = (
-        (values[1], values[-2]) if count >= MIN_ROBUST_REPORT_COUNT else (values[0], values[-1])
-    )
-    values = [min(max(item.value, low), high) for item in estimates]
-    weights = [1 / (item.error**2 + TYPICAL_SITE_DEVIATION**2) for item in estimates]
-    noise = math.hypot(*(w * item.error for w, item in zip(weights, estimates, strict=True)))
-    deviation = TYPICAL_SITE_DEVIATION
-    if count >= MIN_DEVIATION_REPORT_COUNT:
-        deviation = statistics.stdev(values)
-    sampling_error = deviation * math.sqrt(max(0.0, 1 / count - 1 / member_count))
-    return Estimate(
-        statistics.fmean(values, weights), math.hypot(noise / sum(weights), sampling_error)
-    )
-
-
 def judge_version(
     manifest: Manifest, record: Record, reports: Sequence[EvaluationReport]
 ) -> Verdict:
@@ -109,20 +91,27 @@ def judge_version(
     comparisons = [item.comparison for item in measurements if item.comparison]
     # All sites have the same pinned texts, so their reports are no sample.
     member_count = 1 if manifest.evaluation_texts else sum(not s.removed for s in manifest.sites)
-    version, change, base_change = record.staged, None, None
-    if comparisons:
-        change = pool_estimates([item.baseline_change for item in comparisons], member_count)
-        base_change = pool_estimates([item.base_change for item in comparisons], member_count)
-        review = _set_initial_loss(manifest, review, comparisons, member_count)
-        base_change = _combine_estimates(review, source, change, base_change)
-    if damage := _find_damage(manifest, review, measurements, change, base_change):
+    review = _set_initial_loss(manifest, review, comparisons, member_count)
+
+    def pool_changes(limit_influence: EstimateFilter) -> tuple[Estimate, Estimate]:
+        """Return the change from the baseline and that from the base model."""
+        changes = limit_influence([item.baseline_change for item in comparisons])
+        base_changes = limit_influence([item.base_change for item in comparisons])
+        change = pool_estimates(changes, member_count)
+        base_change = pool_estimates(base_changes, member_count)
+        return change, _combine_estimates(review, source, change, base_change)
+
+    version = record.staged
+    changes = pool_changes(winsorize_estimates) if comparisons else (None, None)
+    if damage := _find_damage(manifest, review, measurements, *changes):
         held = HeldVersion(version.step, damage[0], round(damage[1], 3), baseline_step)
         review = review._replace(
             held=(*review.held, held)[-MAX_LISTED_HELD_COUNT:],
             consecutive_held_count=review.consecutive_held_count + 1,
         )
         return Verdict(review, None)
-    if change and base_change and review.initial and review.initial.loss_source == source:
+    if comparisons and review.initial and review.initial.loss_source == source:
+        change, base_change = pool_changes(drop_outlier)
         loss = (review.initial.held_out_loss or 0.0) + base_change.value
         version = _set_loss(version, Estimate(loss, base_change.error), source)
         baseline = review.baseline or review.initial
@@ -178,7 +167,7 @@ def _set_initial_loss(
     losses = [item.base_loss for item in comparisons if item.base_loss]
     if not losses:
         return review
-    loss = pool_estimates(losses, member_count)._replace(error=0.0)
+    loss = pool_estimates(drop_outlier(losses), member_count)._replace(error=0.0)
     initial = _set_loss(manifest.genesis.published, loss, get_loss_source(manifest))
     return review._replace(initial=initial)
 
