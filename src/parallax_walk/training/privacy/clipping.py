@@ -17,6 +17,7 @@ from parallax_walk.training.privacy.layers import (
     replace_forward,
 )
 from parallax_walk.training.privacy.loss import LossBackpropagator
+from parallax_walk.training.privacy.products import select_attention
 
 # A row's loss is summed over its tokens, so nearly every gradient is longer than this. The
 # optimizer is invariant to the gradient's scale, so the value needs no tuning.
@@ -74,7 +75,8 @@ class RowClipper:
             self._load_factors(self._model.flat_weights)
             for tokens, labels in micro_batches:
                 gradients = self._create_row_gradients(len(tokens), is_selected)
-                self.backpropagator.backpropagate_loss(tokens, labels)
+                with select_attention(tokens, self._dtype):
+                    self.backpropagator.backpropagate_loss(tokens, labels)
                 if blocks is not None:
                     gradients = gradients.index_select(1, blocks)
                 _add_clipped_rows(clipped_sum, gradients)

@@ -1,11 +1,24 @@
 """The matrix products of a private step, which need not replay bit for bit."""
 
+import contextlib
+
 import torch
+from torch.nn.attention import SDPBackend, sdpa_kernel
 
 # torch multiplies float32 matrices with MKL, which is half as fast as oneDNN on AMD processors.
 _HAS_ONEDNN = torch.backends.mkldnn.is_available() and hasattr(
     torch.ops.mkldnn, "_linear_pointwise"
 )
+# Up to this width, fused bfloat16 attention on a CPU is slower than plain products in float32.
+_MAX_UNFUSED_WIDTH = 128
+
+
+def select_attention(
+    tokens: torch.Tensor, dtype: torch.dtype
+) -> contextlib.AbstractContextManager[None]:
+    if tokens.is_cpu and dtype == torch.bfloat16 and tokens.shape[1] <= _MAX_UNFUSED_WIDTH:
+        return sdpa_kernel(SDPBackend.MATH)
+    return contextlib.nullcontext()
 
 
 def apply_linear(
