@@ -37,6 +37,7 @@ from parallax_walk.training.batches import IGNORED_LABEL, encode_note
 from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import LengthSurveys
+from parallax_walk.workers.allocator import configure_allocator
 
 UNIT_COUNT = 20_000
 NOISE_MULTIPLIER = 0.8
@@ -45,7 +46,7 @@ LLAMA_SHAPES = {
     "llama-1b": {"hidden_size": 2048, "intermediate_size": 8192, "num_hidden_layers": 16},
     "llama-8b": {"hidden_size": 4096, "intermediate_size": 14336, "num_hidden_layers": 32},
 }
-PEER_TOKEN_COUNTS = {"cpu": (256, 512, 1024, 2048), "cuda": (2048, 4096, 8192)}
+PEER_TOKEN_COUNTS = {"cpu": (128, 256, 512, 1024), "cuda": (2048, 4096, 8192)}
 
 
 class TextCorpus(Corpus):
@@ -215,6 +216,8 @@ def main():
     parser.add_argument("--sample-count", type=int, default=100)
     arguments = parser.parse_args()
     warnings.simplefilter("ignore")
+    # The peers get a worker's allocator settings too.
+    configure_allocator(1 << 30)
     torch.set_num_threads(arguments.thread_count)
     model = load_model(arguments)
     model.flat_weights.normal_(std=0.01)
