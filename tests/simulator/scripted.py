@@ -5,11 +5,14 @@ from itertools import combinations
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine.reporting import get_node_status
+from parallax_walk.engine.pauses import get_pause
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.stalls import find_false_pause
+
+RESTORE_METHODS = ("file_copy", "file_copy_and_reboot", "block", "block_and_reboot")
 
 
 class ScriptedSimulation(Simulation):
@@ -46,9 +49,6 @@ class ScriptedSimulation(Simulation):
     def list_others(self, sites):
         return [site for site in self.sites if site not in sites]
 
-    def get_status(self, site):
-        return get_node_status(self.hosts[site].engine)
-
     def wait_for_saves(self, count, timeout_s=60):
         expected_count = len(self.checker.saved) + count
         assert self.loop.run_until(lambda: len(self.checker.saved) >= expected_count, timeout_s)
@@ -60,6 +60,39 @@ class ScriptedSimulation(Simulation):
     def start_sites(self, sites):
         for site in sites:
             self.start_site(site)
+
+    def cut_power(self, sites):
+        for site in sites:
+            self.stop_site(site, is_silent=True)
+            self.machines[site].reboot()
+
+    def create_backups(self):
+        return [machine.disk.create_backup() for machine in self.machines]
+
+    def restore_sites(self, sites, backups, method):
+        """`method` is one of RESTORE_METHODS. The sites stay stopped."""
+        for site in sites:
+            self.stop_site(site, is_silent=False)
+            self.machines[site].restore_disk(backups[site], "file" in method, self.loop.now)
+            if "reboot" in method:
+                self.machines[site].reboot()
+
+    def expect_pause(self, duration_s=15):
+        """Return a running site's pause, after all have reported a true one without progress."""
+        step = self.checker.chosen[-1].step
+        self.loop.run_for(duration_s)
+        assert (self.checker.chosen[-1].step, self.checker.excuse) == (step, None)
+        running = [site for site in self.sites if self.hosts[site].is_alive]
+        assert find_false_pause(self, set(running), running) is None
+        return self.get_pause(running[0])
+
+    def get_pause(self, site):
+        return get_pause(self.hosts[site].engine)
+
+    def expect_resumption(self):
+        """The checker raises if a saved update is lost, unless it has an excuse."""
+        self.wait_for_saves(3)
+        assert (self.checker.excuse, self.manifest.generation) == (None, 0)
 
     def set_isolated(self, sites, is_isolated):
         outbound = self.links.list_crossing(sites)

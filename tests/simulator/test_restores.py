@@ -1,0 +1,144 @@
+"""Restores that forked the ledger or lost saved updates in release 0.2.0 must pause the walk."""
+
+import pytest
+
+from parallax_walk.engine.status import PauseCause
+from parallax_walk.testbed.simulator.excuses import Excuse
+from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
+
+LINK_OFFSETS = (1, 2, 5, 9)
+
+
+def restore_beside_stale_sites(simulation, stale, restored, method, has_power_loss):
+    """Stop `stale`, let the others walk on and fail, and start `stale` with `restored`."""
+    backups, others = simulation.create_backups(), simulation.list_others(stale)
+    simulation.stop_sites(stale)
+    simulation.wait_for_saves(8)
+    (simulation.cut_power if has_power_loss else simulation.stop_sites)(others)
+    simulation.restore_sites(restored, backups, method)
+    simulation.start_sites(stale + restored)
+
+
+def create_stale_majority(restore_count, method):
+    """Of 24 sites, ten with three acceptors are stale, and other acceptors are restored."""
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    acceptors, holder = simulation.list_acceptors(), simulation.checker.chosen[-1].next_holder.site
+    others = sorted(simulation.list_others(acceptors), key=lambda site: site != holder)
+    stale, restored = acceptors[:3] + others[:7], acceptors[3 : 3 + restore_count]
+    restore_beside_stale_sites(simulation, stale, restored, method, has_power_loss=True)
+    return simulation
+
+
+@pytest.mark.parametrize("method", RESTORE_METHODS)
+def test_three_of_five_sites_restored_beside_a_stale_one_wait_for_the_fifth(method):
+    simulation = ScriptedSimulation(5)
+    restore_beside_stale_sites(simulation, [0], [1, 2, 3], method, has_power_loss=False)
+    assert simulation.expect_pause().sites == (4,)
+    simulation.start_sites([4])
+    simulation.expect_resumption()
+
+
+@pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot"])
+def test_three_restored_acceptors_in_a_stale_majority_wait_for_the_others(method):
+    simulation = create_stale_majority(3, method)
+    simulation.start_sites(simulation.expect_pause().sites)
+    simulation.loop.run_for(10)
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+
+
+@pytest.mark.parametrize(
+    ("restore_count", "method"), [*zip((5, 7, 6, 7), RESTORE_METHODS, strict=True)]
+)
+def test_blackout_after_a_save_waits_for_the_receivers_region(restore_count, method):
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS, region_count=6)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(1)
+    receiver = next(reversed(simulation.checker.saved.values())).next_holder.site
+    region = [site for site in simulation.sites if site % 6 == receiver % 6]
+    restored = [site for site in simulation.list_acceptors() if site != receiver][:restore_count]
+    simulation.cut_power(simulation.sites)
+    simulation.restore_sites(restored, backups, method)
+    simulation.start_sites(simulation.list_others(region))
+    assert set(simulation.expect_pause().sites) <= set(region)
+    simulation.start_sites(region)
+    simulation.expect_resumption()
+
+
+@pytest.mark.parametrize("method", RESTORE_METHODS[:3])
+def test_nearly_all_sites_restored_wait_for_the_three_that_are_off(method):
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(8)
+    intact = simulation.list_acceptors()[:3]
+    simulation.stop_sites(simulation.sites)
+    simulation.restore_sites(simulation.list_others(intact), backups, method)
+    simulation.start_sites(simulation.list_others(intact))
+    assert set(simulation.expect_pause().sites) == set(intact)
+    simulation.start_sites(intact)
+    if not simulation.loop.run_until(lambda: simulation.event_counts["resumption_started"] > 1, 15):
+        assert simulation.expect_pause(0).cause is PauseCause.NEEDS_RECOVERY
+        simulation.run_recover()
+    simulation.wait_for_saves(3)
+    assert all(
+        map(simulation.checker.history.newest.has_retained, simulation.checker.saved.values())
+    )
+
+
+def test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss():
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(12)
+    newest_hash = simulation.checker.chosen[-1].weights_hash.hex()
+    intact = [
+        machine.site
+        for machine in simulation.machines
+        if not any(name.startswith(newest_hash) for name in machine.disk.blobs)
+    ][:3]
+    simulation.restore_sites(simulation.list_others(intact), backups, "file_copy")
+    simulation.start_sites(simulation.sites)
+    assert "parallax recover" in simulation.expect_pause(30).reason
+    assert simulation.run_recover().may_have_lost_saved_updates
+    assert simulation.authority.recovery_counts == {"loss": 1}
+    simulation.wait_for_saves(3)
+
+
+def test_forced_recovery_of_a_healthy_walk_reports_no_loss():
+    simulation = ScriptedSimulation(9)
+    assert not simulation.run_recover().may_have_lost_saved_updates
+    simulation.wait_for_saves(3)
+
+
+def test_all_acceptors_restored_while_the_others_are_online_need_no_operator():
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(4)
+    acceptors = simulation.list_acceptors()
+    simulation.restore_sites(acceptors, backups, "file_copy_and_reboot")
+    simulation.start_sites(acceptors)
+    simulation.expect_resumption()
+
+
+def test_blackout_and_rolling_reboots_need_no_operator():
+    simulation = ScriptedSimulation(12, link_offsets=(1, 3))
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+    for site in simulation.sites:
+        simulation.cut_power([site])
+        simulation.start_sites([site])
+        simulation.loop.run_for(0.5)
+    simulation.expect_resumption()
+
+
+def test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwards():
+    simulation = create_stale_majority(4, "block_and_reboot")
+    assert simulation.loop.run_until(lambda: simulation.checker.excuse, 20)
+    assert simulation.checker.excuse is Excuse.BLACKOUT
+    simulation.loop.run_for(5)
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(10)
+    assert {simulation.get_pause(site).cause for site in simulation.sites} == {PauseCause.FORK}
+    read_count = simulation.event_counts["read"]
+    simulation.loop.run_for(5)
+    assert simulation.event_counts["read"] == read_count
