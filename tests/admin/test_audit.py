@@ -1,11 +1,13 @@
 import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin.audit import audit_rows, audit_state_directory
 from parallax_walk.config.keys import load_private_key
+from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import (
     INITIAL_BALLOT,
     Ballot,
@@ -17,7 +19,7 @@ from parallax_walk.protocol.records import (
     Signature,
     encode_vote,
 )
-from parallax_walk.storage.layout import get_manifest_key
+from parallax_walk.storage.layout import FORK_KEY, get_manifest_key
 from parallax_walk.storage.state_directory import StateDirectory
 from tests.admin.consortia import create_consortium, run_command
 
@@ -119,6 +121,30 @@ def test_recovery_may_adopt_an_uncertified_term_change(ledger):
     ledger.append_row(Kind.UPDATE)
     report = audit_rows(ledger.rows, [ledger.append_recovery(1)])
     assert (report.errors, report.verified_row_count) == ([], 14)
+
+
+def test_fork_is_reported_from_either_side(ledger):
+    first, own_rows = ledger.rows[7], ledger.rows[:7]
+    ledger.rows = list(own_rows)
+    ledger.append_row(Kind.REGENERATE, 5, ballot=Ballot(2, 0, 1))
+    second = ledger.rows[-1]
+    for site, (own, other) in enumerate([(first, second), (second, first)]):
+        state_directory = ledger.directory / f"sites/s{site}/state"
+        with closing(StateDirectory(state_directory)) as store:
+            values = {get_manifest_key(1, b""): ledger.authority.read_signed_manifest()}
+            store.write_batch(values, [*own_rows, own])
+            assert not run_command("audit", state_directory)["has_fork"]
+            store.write_batch({FORK_KEY: msgspec.msgpack.encode(Fork(own, other))}, [])
+        report = run_command("audit", state_directory, exit_code=1)
+        assert report["has_fork"]
+        assert f"committed slot 8 (step {own.record.step}," in report["errors"][0]
+        assert other.record.hash.hex()[:12] in report["errors"][0]
+
+
+def test_second_history_beyond_a_gap_is_reported(ledger):
+    later = ledger.rows[0].record.replace_fields(slot=20)
+    report = audit_rows([*ledger.rows, LedgerRow(later, None)], [ledger.manifest])
+    assert (report.has_fork, report.gaps) == (True, [(11, 19)])
 
 
 def test_command_audits_an_open_state_directory_and_finds_corruption(ledger):

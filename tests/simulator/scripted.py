@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.pauses import get_pause
+from parallax_walk.engine.reporting import get_node_status
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.schedule import Schedule
@@ -85,6 +86,9 @@ class ScriptedSimulation(Simulation):
         running = [site for site in self.sites if self.hosts[site].is_alive]
         assert find_false_pause(self, set(running), running) is None
         return self.get_pause(running[0])
+
+    def get_status(self, site):
+        return get_node_status(self.hosts[site].engine)
 
     def get_pause(self, site):
         return get_pause(self.hosts[site].engine)

@@ -1,5 +1,7 @@
 """The simulated disk must behave as the state directory does, or the simulator proves nothing."""
 
+import shutil
+import time
 from contextlib import closing
 from random import Random
 
@@ -9,6 +11,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.testbed.simulator.machine import Machine
 from tests.protocol.chains import create_started_chain
 
 SLOT_COUNT = 20
@@ -57,3 +60,30 @@ def test_same_calls_give_same_results_across_crashes(tmp_path, seed, retention_s
                 assert call_store(simulated, *call) == call_store(real, *call), call
                 simulated.sync()
         simulated.lose_unsynced_writes(random)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_same_restarts_reboots_and_file_copies_give_the_same_continuity(
+    tmp_path, monkeypatch, seed
+):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
+    random, machine, path = Random(seed), Machine(0, SimulatedDisk(1), 1.0), tmp_path / "state"
+    backups = []
+    for index in range(12):
+        with closing(StateDirectory(path)) as real:
+            assert real.continuity is machine.disk.continuity
+            for store in (real, machine.disk):
+                store.write_batch({"run": b"%d" % index}, [])
+                store.mark_continuous()
+            machine.disk.sync()
+        backups.append((machine.disk.create_backup(), shutil.copytree(path, tmp_path / str(index))))
+        if random.random() < 0.5:
+            simulated_backup, real_backup = random.choice(backups)
+            machine.restore_disk(simulated_backup, is_file_copy=True, now=0)
+            # File times advance with the kernel's tick.
+            time.sleep(0.02)
+            shutil.rmtree(path)
+            shutil.copytree(real_backup, path)
+        if random.random() < 0.5:
+            machine.reboot()
+            shutil.rmtree(tmp_path / "run")

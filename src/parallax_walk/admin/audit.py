@@ -9,9 +9,15 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError, CorruptDataError, InvalidMessageError
+from parallax_walk.protocol.forks import Fork, is_conflict
 from parallax_walk.protocol.records import Kind, LedgerRow, Record
-from parallax_walk.protocol.verification import check_child, verify_certificate
-from parallax_walk.storage.ledger_reader import read_ledger, read_manifests
+from parallax_walk.protocol.verification import (
+    SignatureVerifier,
+    check_child,
+    verify_certificate,
+    verify_ed25519,
+)
+from parallax_walk.storage.ledger_reader import read_fork, read_ledger, read_manifests
 
 MAX_REPORTED_ERRORS = 100
 
@@ -35,6 +41,7 @@ class AuditReport(msgspec.Struct):
     recovery_count: int = 0
     verified_row_count: int = 0
     unverified_tail_count: int = 0
+    has_fork: bool = False
     gaps: list[tuple[int, int]] = []
     errors: list[str] = []
 
@@ -49,12 +56,22 @@ def audit_state_directory(
     ]
     if not manifests:
         raise ConfigurationError(f"{state_directory} holds no manifest: its node has never run")
-    return audit_rows(read_ledger(state_directory), manifests)
+    return audit_rows(read_ledger(state_directory), manifests, read_fork(state_directory))
 
 
-def audit_rows(rows: Iterable[LedgerRow], manifests: Sequence[Manifest]) -> AuditReport:
-    """Audit `rows`, which are in slot order. The caller has verified `manifests`."""
-    auditor = _Auditor(manifests)
+def audit_rows(
+    rows: Iterable[LedgerRow],
+    manifests: Sequence[Manifest],
+    fork: Fork | None = None,
+    verify: SignatureVerifier = verify_ed25519,
+) -> AuditReport:
+    """Audit `rows`, which are in slot order. The caller has verified `manifests`.
+
+    `fork` is the site's stored evidence of a second history, whose rows its ledger does not hold.
+    """
+    auditor = _Auditor(manifests, verify)
+    if fork is not None:
+        auditor.report_fork(fork.own_row.record, fork.other_row.record)
     try:
         for row in rows:
             auditor.check_row(row)
@@ -65,7 +82,8 @@ def audit_rows(rows: Iterable[LedgerRow], manifests: Sequence[Manifest]) -> Audi
 
 
 class _Auditor:
-    def __init__(self, manifests: Sequence[Manifest]) -> None:
+    def __init__(self, manifests: Sequence[Manifest], verify: SignatureVerifier) -> None:
+        self._verify = verify
         manifests = sorted(manifests, key=lambda manifest: manifest.serial)
         newest = manifests[-1]
         self.report = AuditReport(newest.serial)
@@ -91,11 +109,20 @@ class _Auditor:
         if len(self.report.errors) < MAX_REPORTED_ERRORS:
             self.report.errors.append(message)
 
+    def report_fork(self, own: Record, other: Record) -> None:
+        self.report.has_fork = True
+        self.add_error(
+            f"the ledger has two histories: this site committed {_describe_record(own)}, which "
+            f"conflicts with {_describe_record(other)}"
+        )
+
     def check_row(self, row: LedgerRow) -> None:
         record, report = row.record, self.report
         if record.slot > self._parent.slot + 1:
             if report.row_count:
                 report.gaps.append((self._parent.slot + 1, record.slot - 1))
+            if is_conflict(self._parent, record):
+                self.report_fork(self._parent, record)
             self.check_segment_end()
             report.unverified_tail_count = 0
         else:
@@ -140,7 +167,7 @@ class _Auditor:
         if row.certificate is None:
             return False
         try:
-            verify_certificate(row.record, row.certificate, self._keys)
+            verify_certificate(row.record, row.certificate, self._keys, self._verify)
         except InvalidMessageError as error:
             self.add_error(str(error))
             return False
@@ -154,3 +181,7 @@ class _Auditor:
             return False
         self._unsigned_recoveries.clear()
         return True
+
+
+def _describe_record(record: Record) -> str:
+    return f"slot {record.slot} (step {record.step}, hash {record.hash.hex()[:12]})"

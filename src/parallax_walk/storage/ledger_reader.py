@@ -6,9 +6,12 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import CorruptDataError, StorageError
+from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.storage import layout
 from parallax_walk.storage.state_directory import (
@@ -44,6 +47,13 @@ def read_manifests(state_directory: Path) -> list[bytes]:
     query = "SELECT value FROM state WHERE key LIKE ? ORDER BY key"
     rows = _run_query(state_directory, query, f"{layout.MANIFEST_HISTORY_PREFIX}%")
     return [value for (value,) in rows]
+
+
+def read_fork(state_directory: Path) -> Fork | None:
+    """Return the two conflicting rows that stopped the site, if it has seen any."""
+    query = "SELECT value FROM state WHERE key = ?"
+    values = [value for (value,) in _run_query(state_directory, query, layout.FORK_KEY)]
+    return msgspec.msgpack.decode(values[0], type=Fork | None) if values else None
 
 
 def read_version_weights(state_directory: Path) -> tuple[int, Weights]:

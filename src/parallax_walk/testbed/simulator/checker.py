@@ -237,7 +237,9 @@ class Checker:
 
     def _check_save(self, host: SimulatedHost, slot: int, weights_hash: str) -> None:
         lines = [lineage.records for lineage in self.history.lineages.values()]
-        records = [line[slot] for line in lines if slot < len(line)]
+        holder = host.engine.context.holder
+        records = [line[slot] for line in lines[::-1] if slot < len(line)]
+        records = [record for record in records if record.next_holder == holder]
         record = next((item for item in records if item.weights_hash.hex() == weights_hash), None)
         if record is None:
             raise ViolationError(f"P2: site {host.site} saved slot {slot}, which is not chosen")

@@ -2,7 +2,9 @@
 
 from functools import partial
 
+from parallax_walk.admin.audit import audit_rows
 from parallax_walk.engine.pauses import Pause, get_pause
+from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.stalls import find_false_pause, find_largest_component
@@ -63,7 +65,21 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
         if find_false_pause(simulation, connected, healthy) is None:
             return get_pause(simulation.hosts[healthy[0]].engine)
         raise ViolationError(f"liveness: {problem}")
+    if checker.excuse is None and healthy:
+        _audit_site(simulation, simulation.random.choice(healthy))
     return None
+
+
+def _audit_site(simulation: Simulation, site: int) -> None:
+    host = simulation.hosts[site]
+    manifests = [
+        simulation.manifests[value]
+        for key, value in host.store.values.items()
+        if key.startswith(MANIFEST_HISTORY_PREFIX)
+    ]
+    rows = host.store.read_rows(1, len(host.store.rows))
+    for error in audit_rows(rows, manifests, verify=host.verify_signature).errors:
+        raise ViolationError(f"audit: site {site}: {error}")
 
 
 def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
