@@ -51,7 +51,7 @@ class FuzzedNetwork:
         monkeypatch.setattr(SimulatedHost, "verify_manifest", verify_manifest)
 
         def check_expected_event(host, event, fields):
-            if not event.endswith("_rejected") and event != "fork_detected":
+            if not event.endswith("_rejected"):
                 check_event(host, event, fields)
 
         simulation.links.send_frame = capture_frame

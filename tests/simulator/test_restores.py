@@ -76,9 +76,8 @@ def test_nearly_all_sites_restored_wait_for_the_three_that_are_off(method):
     simulation.start_sites(simulation.list_others(intact))
     assert set(simulation.expect_pause().sites) == set(intact)
     simulation.start_sites(intact)
-    if not simulation.loop.run_until(lambda: simulation.event_counts["resumption_started"] > 1, 15):
-        assert simulation.expect_pause(0).cause is PauseCause.NEEDS_RECOVERY
-        simulation.run_recover()
+    assert simulation.expect_pause().cause is PauseCause.NEEDS_RECOVERY
+    simulation.run_recover()
     simulation.wait_for_saves(3)
     assert all(
         map(simulation.checker.history.newest.has_retained, simulation.checker.saved.values())
@@ -89,12 +88,14 @@ def test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss(
     simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
     backups = simulation.create_backups()
     simulation.wait_for_saves(12)
-    newest_hash = simulation.checker.chosen[-1].weights_hash.hex()
+    saved_slot = max(record.slot for record in simulation.checker.saved.values())
+    hashes = {r.weights_hash for r in simulation.checker.proposed.values() if r.slot >= saved_slot}
     intact = [
-        machine.site
-        for machine in simulation.machines
-        if not any(name.startswith(newest_hash) for name in machine.disk.blobs)
+        site
+        for site, host in simulation.hosts.items()
+        if not any(host.engine.weights.get(h) or host.engine.weights.has_file(h) for h in hashes)
     ][:3]
+    assert len(intact) == 3
     simulation.restore_sites(simulation.list_others(intact), backups, "file_copy")
     simulation.start_sites(simulation.sites)
     assert "parallax recover" in simulation.expect_pause(30).reason

@@ -5,6 +5,7 @@ A slot that no reachable site holds delays no other, and is asked for until rete
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar
 
 from parallax_walk.engine import events
@@ -162,7 +163,7 @@ class LedgerSync:
             rows = [
                 row
                 for run, conflict in zip(runs, conflicts, strict=True)
-                if conflict is None or self._resolve_conflict(*conflict)
+                if conflict is None or self._resolve_conflict(run, *conflict)
                 for row in run
                 if self._is_expected(row.record)
             ]
@@ -179,16 +180,26 @@ class LedgerSync:
             return False
         return 0 < record.slot <= anchor.slot and record.generation <= anchor.generation
 
-    def _resolve_conflict(self, stored: LedgerRow, received: LedgerRow) -> bool:
-        """Return whether to store the run of `received`, which does not link to `stored`.
+    def _resolve_conflict(
+        self, run: list[LedgerRow], stored: LedgerRow, received: LedgerRow
+    ) -> bool:
+        """Return whether to store `run`, whose row `received` does not link to `stored`.
 
         Below a recovery record the later row is the one to believe, and the scanner removes the
         other. Within a generation the two rows belong to different histories.
         """
-        self._replica.report_fork(stored, received)
+        if any(self._is_certified(row) for row in run[run.index(received) :]):
+            self._replica.report_fork(stored, received)
         return stored.record.slot < received.record.slot and (
             stored.record.generation < self._replica.anchor.generation
         )
+
+    def _is_certified(self, row: LedgerRow) -> bool:
+        if row.certificate is not None:
+            with suppress(InvalidMessageError):
+                self._replica.verify_certificate(row.record, row.certificate)
+                return True
+        return False
 
     def _store_rows(self, origin: int, rows: list[LedgerRow]) -> None:
         replica = self._replica
