@@ -77,8 +77,11 @@ def test_same_restarts_reboots_and_file_copies_give_the_same_continuity(
                 store.mark_continuous()
             machine.disk.sync()
         backups.append((machine.disk.create_backup(), shutil.copytree(path, tmp_path / str(index))))
-        if random.random() < 0.5:
-            simulated_backup, real_backup = random.choice(backups)
+        if random.random() < 0.25:
+            machine.wipe_disk(SimulatedDisk(2 + index), now=0)
+            shutil.rmtree(path)
+        elif random.random() < 0.6:
+            simulated_backup, real_backup = random.choice(backups[-3:])
             machine.restore_disk(simulated_backup, is_file_copy=True, now=0)
             # File times advance with the kernel's tick.
             time.sleep(0.02)

@@ -67,6 +67,10 @@ class ContinuityMarkers:
         """Start a run, and return the value that the database must store for it."""
         self.close()
         self._counter_path.unlink(missing_ok=True)
+        # An earlier store at this path could return with all of its own writes, and none of these.
+        path_key = self._counter_path.name.partition("-")[2]
+        for counter_path in self._counter_path.parent.glob(f"*-{path_key}"):
+            counter_path.write_bytes(bytes(RUN_ID_SIZE))
         self._run_id = secrets.token_bytes(RUN_ID_SIZE)
         # An existing marker stays, so that a power loss here does not look like a restore.
         descriptor = os.open(self._marker_path, os.O_WRONLY | os.O_CREAT, 0o600)

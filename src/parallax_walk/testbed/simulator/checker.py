@@ -76,8 +76,8 @@ class Checker:
         self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
-        # The step at which each site's wait for the token began.
-        self._wait_start_steps = [0] * site_count
+        # By site, the updates since its wait for the token began.
+        self._wait_counts = [0] * site_count
 
     @property
     def chosen(self) -> list[Record]:
@@ -118,7 +118,8 @@ class Checker:
                 f"P1: site {host.site} voted in slot {record.slot}, which does not name its store"
             )
         voters = self._voters.setdefault((record_hash, ballot), set())
-        if host.site not in voters and not self.history.is_chosen(record):
+        is_open = record.slot >= len(self.history.lineages[record.generation].records)
+        if host.site not in voters and is_open:
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)
         if len(voters) >= get_required_vote_count(record.acceptors):
@@ -187,7 +188,7 @@ class Checker:
         previous = self.history.newest
         lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
         self.plans.append(plan)
-        self._wait_start_steps = [plan.entry.record.step] * len(self._wait_start_steps)
+        self._wait_counts = [0] * len(self._wait_counts)
         lost = [
             record
             for record in self.saved.values()
@@ -253,12 +254,14 @@ class Checker:
     def _check_waits(self, record: Record) -> None:
         """Check the bound for every site that each author in turn has seen as trainable."""
         trainable = self._trainable_by_record.get(record.hash, frozenset())
-        starts = self._wait_start_steps
-        wait = record.step - min(starts)
+        waits = [count + (record.kind is Kind.UPDATE) for count in self._wait_counts]
+        wait = max(waits)
         self.max_gap_updates = max(self.max_gap_updates, wait)
-        if self._is_sweep and wait > get_max_gap_updates(len(starts)):
-            raise ViolationError(f"P5: site {starts.index(min(starts))} waited for {wait} updates")
+        if self._is_sweep and wait > get_max_gap_updates(len(waits)):
+            raise ViolationError(f"P5: site {waits.index(wait)} waited for {wait} updates")
         holder = self.chosen[record.slot - 1].next_holder
-        for site in range(len(starts)):
-            if site not in trainable or (holder is not None and site == holder.site):
-                starts[site] = record.step
+        holder_site = holder.site if holder else None
+        self._wait_counts = [
+            count if site in trainable and site != holder_site else 0
+            for site, count in enumerate(waits)
+        ]

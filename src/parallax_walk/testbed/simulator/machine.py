@@ -68,6 +68,8 @@ class Machine:
     def _replace_disk(self, disk: SimulatedDisk, damage: Damage) -> None:
         # A backup with the newest write of its store id takes no vote back.
         self.incarnation += disk.counter.values is not disk.synced_values
-        self.former_counters.append(self.disk.counter)
+        if (counter := self.disk.counter) is not disk.counter:
+            counter.values = None if counter.values is None else {}
+            self.former_counters.append(counter)
         disk.is_full = self.disk.is_full
         self.disk, self.last_damage = disk, damage

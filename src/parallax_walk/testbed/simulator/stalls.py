@@ -87,7 +87,9 @@ def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
     if len(members) < len(machines):
         return True
     started_at = simulation.checker.history.get_term_start_time(anchor)
-    damaged = [voter for voter in committee if machines[voter.site].is_damaged_since(started_at)]
-    online = [site for site in members if simulation.hosts[site].engine.replica.has_rejoined]
+    damaged = {site for site, _ in committee if machines[site].is_damaged_since(started_at)}
+    online = [
+        site for site in members - damaged if simulation.hosts[site].engine.replica.has_rejoined
+    ]
     is_quorum_damaged = len(damaged) > len(committee) - get_required_vote_count(committee)
     return is_quorum_damaged and 2 * len(online) <= len(members)
