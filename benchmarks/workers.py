@@ -16,8 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from parallax_walk.adapter.codec import decode_weights
-from parallax_walk.adapter.update import apply_update
-from parallax_walk.adapter.update_codec import encode_segments, encode_trailer
+from parallax_walk.adapter.update_codec import encode_update
 from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
@@ -60,8 +59,7 @@ async def measure_visits(config, model, settings, arguments):
         await asyncio.sleep(arguments.prepare_s)
         start = time.perf_counter()
         result = await trainer.train(weights, settings, step, position, 300.0)
-        child = apply_update(weights, result.update)
-        diff = b"".join(encode_segments(weights, result.update)) + encode_trailer(child)
+        child, diff = encode_update(weights, result.update)
         trained = time.perf_counter()
         decode_weights(diff, weights)
         decode_s = time.perf_counter() - trained

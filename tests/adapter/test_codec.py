@@ -11,7 +11,7 @@ from parallax_walk.adapter.codec import (
     encode_weights,
 )
 from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
-from parallax_walk.adapter.update_codec import UpdateDecoder, encode_segments, encode_trailer
+from parallax_walk.adapter.update_codec import UpdateDecoder, encode_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import CorruptDataError
 
@@ -149,10 +149,6 @@ def test_verify_snapshot_does_not_allocate_the_weights():
         tracemalloc.stop()
 
 
-def encode_update(base, update):
-    return b"".join(encode_segments(base, update)) + encode_trailer(apply_update(base, update))
-
-
 def create_update(size, share, deviation, dtype=np.int64, grid_step=0.01):
     random = np.random.default_rng(size)
     indices = None if share is None else np.flatnonzero(random.random(count_blocks(size)) < share)
@@ -168,7 +164,7 @@ def test_encoded_update_decodes_to_the_applied_update(size, share):
         for grid_step in (0.01, 0.013):
             update = create_update(size, share, deviation, dtype, grid_step)
             target = apply_update(base, update)
-            decoded = decode_weights(encode_update(base, update), base)
+            decoded = decode_weights(encode_update(base, update)[1], base)
             assert decoded == target
             assert (decoded.origin is None) == (share is None or grid_step != base.grid_step)
 
@@ -176,7 +172,7 @@ def test_encoded_update_decodes_to_the_applied_update(size, share):
 def test_sparse_diff_size_is_proportional_to_its_blocks():
     base, _, _ = create_versions(2_000_000, 0)
     sizes = [
-        len(encode_update(base, update))
+        len(encode_update(base, update)[1])
         for update in (create_update(base.values.size, share, 1) for share in (None, 1 / 16))
     ]
     assert sizes[1] < sizes[0] / 14
@@ -186,7 +182,7 @@ def test_damaged_sparse_diff_never_decodes_to_other_weights():
     base, _, _ = create_versions(3000, 0)
     update = create_update(3000, 0.3, 1)
     target = apply_update(base, update)
-    blob = encode_update(base, update)
+    blob = encode_update(base, update)[1]
     for index in range(8 * len(blob)):
         damaged = bytearray(blob)
         damaged[index // 8] ^= 1 << index % 8
@@ -212,7 +208,7 @@ def test_a_diff_and_the_snapshot_of_its_base_give_the_snapshot(deviation, grid_s
 def test_update_decodes_from_pieces_of_any_size(share, piece_size):
     base, _, _ = create_versions(500_000, 0)
     update = create_update(base.values.size, share, 0.2, np.int8)
-    blob, decoder = encode_update(base, update), UpdateDecoder(base)
+    blob, decoder = encode_update(base, update)[1], UpdateDecoder(base)
     for start in range(0, len(blob), piece_size):
         with pytest.raises(CorruptDataError, match="trailer"):
             decoder.get_result()

@@ -1,3 +1,5 @@
+from operator import call
+
 import msgspec
 import pytest
 
@@ -41,14 +43,15 @@ def test_link_is_live_only_while_both_ends_advertise_it():
 
 def test_multicast_crosses_each_link_once_at_its_most_urgent_priority():
     frames, crossings, deliveries = [], [], []
-    routers = [Router(site, lambda *frame: frames.append(frame)) for site in range(5)]
+    routers = [Router(site, lambda *frame: frames.append(frame), call) for site in range(5)]
     (branch,) = create_tree([((1, 2, 3), 9), ((1, 4), 2), ((1, 2), 5)])
     routers[0].send(branch, b"diff", is_control=False)
     while frames:
         site, frame, priority = frames.pop(0)
         crossings.append((site, priority))
-        if delivery := routers[site].receive_frame(frame):
-            deliveries.append((site, delivery[0], bytes(delivery[1])))
+        routers[site].receive_frame(
+            frame, lambda origin, data, site=site: deliveries.append((site, origin, bytes(data)))
+        )
     assert crossings == [(1, 2), (2, 5), (4, 2), (3, 9)]
     assert deliveries == [(2, 0, b"diff"), (4, 0, b"diff"), (3, 0, b"diff")]
 
@@ -57,4 +60,4 @@ def test_deeply_nested_route_is_rejected():
     branch = msgspec.msgpack.encode([1, 1, False, []])[:-1] + b"\x91"
     frame = b"\x95\x00\xc2\xc2\x91" + branch * 100_000
     with pytest.raises(InvalidMessageError):
-        Router(0, lambda *frame: None).receive_frame(frame)
+        Router(0, lambda *frame: None, call).receive_frame(frame, lambda *delivery: None)

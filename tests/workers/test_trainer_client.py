@@ -7,11 +7,13 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
-from parallax_walk.adapter.weights import Weights
+from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
+from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.training.replay import evaluate_loss, replay_visit
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers import trainer_client, visit_runner
@@ -232,3 +234,23 @@ def test_trainer_waits_for_its_fork_server_and_workers_die_with_it(tmp_path):
                 server.stop()
 
     asyncio.run(run())
+
+
+def test_deltas_that_are_reported_during_rounding_are_those_of_the_update():
+    model, reports = create_tiny_model_spec(4.5), []
+    weights = create_initial_weights(model, SETTINGS)
+    settings = replace(SETTINGS, steps_per_visit=1)
+
+    def report_deltas(update, ready_count):
+        reports.append(update.deltas[:ready_count].copy())
+
+    async def run():
+        async with start_trainer(NodeConfig("site", NOTES), model) as trainer:
+            results = asyncio.Queue()
+            trainer.start_visit(weights, settings, 0, 0, 99, results.put_nowait, report_deltas)
+            return (await results.get()).update
+
+    update = asyncio.run(run())
+    assert apply_update(weights, update) == replay_visit(weights, model, settings, NOTES, 0, 0, 1)
+    assert [len(deltas) for deltas in reports] == [CHUNK_LENGTH, 2 * CHUNK_LENGTH]
+    assert all(np.array_equal(deltas, update.deltas[: len(deltas)]) for deltas in reports)

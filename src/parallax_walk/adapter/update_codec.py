@@ -6,7 +6,8 @@ sparse segment has a bitmap of its blocks. See journal/weight-codec.md.
 """
 
 import struct
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Callable
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -43,23 +44,49 @@ class _Segment(msgspec.Struct, array_like=True):
     chunk: Chunk
 
 
-def encode_segments(parent: Weights, update: Update) -> Iterator[bytes]:
-    """Yield the stream up to its trailer. The first item includes the header."""
-    count, dtype = parent.values.size, select_sum_type(parent, update)
-    header = _Header(count, dtype.itemsize, update.grid_step)  # type: ignore[arg-type]
-    prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(header)
-    for index, (deltas, block_indices) in enumerate(split_update(update, count)):
-        bitmap = None
+class UpdateEncoder:
+    """Passes each segment to `write`, and then applies it. Deltas of int8 may arrive meanwhile."""
+
+    def __init__(self, parent: Weights, update: Update, write: Callable[[bytes], None]) -> None:
+        self.delta_count = update.deltas.size
+        self._parameter_count = count = parent.values.size
+        self._write = write
+        self._segments = deque(split_update(update, count))
+        self._builder = WeightsBuilder(parent, update.grid_step, select_sum_type(parent, update))
+        self._encoded_count = 0
+        self._parts: list[bytes] = []
+        header = _Header(count, self._builder.dtype.itemsize, update.grid_step)  # type: ignore[arg-type]
+        self._prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(header)
+
+    def has_segment(self, ready_count: int) -> bool:
+        """Return whether there is a next segment within the first `ready_count` deltas."""
+        segments = self._segments
+        return bool(segments) and self._encoded_count + segments[0][0].size <= ready_count
+
+    def encode_segment(self) -> None:
+        (deltas, block_indices), bitmap = self._segments.popleft(), None
         if block_indices is not None:
-            is_changed = np.zeros(count_blocks(_get_segment_length(count, index)), bool)
+            length = _get_segment_length(self._parameter_count, len(self._parts))
+            is_changed = np.zeros(count_blocks(length), bool)
             is_changed[block_indices] = True
             bitmap = np.packbits(is_changed).tobytes()
-        yield prefix + _encode_frame(_Segment(bitmap, encode_chunk(deltas, dtype)))
-        prefix = b""
+        frame = _encode_frame(_Segment(bitmap, encode_chunk(deltas, self._builder.dtype)))
+        self._parts.append(frame if self._parts else self._prefix + frame)
+        self._write(self._parts[-1])
+        self._builder.add_segment(deltas, block_indices)
+        self._encoded_count += deltas.size
+
+    def get_result(self) -> tuple[Weights, bytes]:
+        """Encode what is left. Return the new weights, and the whole stream with its trailer."""
+        while self._segments:
+            self.encode_segment()
+        weights = self._builder.get_result()
+        trailer = _encode_frame(weights.weights_hash[:CHECKSUM_SIZE])
+        return weights, b"".join([*self._parts, trailer])
 
 
-def encode_trailer(result: Weights) -> bytes:
-    return _encode_frame(result.weights_hash[:CHECKSUM_SIZE])
+def encode_update(parent: Weights, update: Update) -> tuple[Weights, bytes]:
+    return UpdateEncoder(parent, update, lambda part: None).get_result()
 
 
 class UpdateDecoder:

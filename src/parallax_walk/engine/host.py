@@ -15,7 +15,7 @@ from parallax_walk.evaluation.types import EvaluationTask
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import Contribution
-from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 
 T = TypeVar("T")
 
@@ -68,6 +68,7 @@ class Trainer(Protocol):
         step: int,
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
+        report_deltas: DeltasCallback | None = None,
     ) -> None:
         """Train one visit from `weights`, cancelling any visit that is still running."""
 

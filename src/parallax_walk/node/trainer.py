@@ -9,7 +9,7 @@ from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.training.contribution import Contribution
-from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient
 
 
@@ -62,11 +62,16 @@ class WorkerTrainer:
         step: int,
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
+        report_deltas: DeltasCallback | None = None,
     ) -> None:
         finish_visit = partial(self._scheduler.invoke_callback, callback)
         if objection := self.consent.get_privacy_objection(manifest):
             self._client.cancel_visit()
             self._scheduler.call_later(0, partial(callback, WorkerError(objection)))
             return
+        if report_deltas is not None:
+            report_deltas = partial(self._scheduler.invoke_callback, report_deltas)
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
-        self._client.start_visit(weights, settings, step, data_position, deadline_s, finish_visit)
+        self._client.start_visit(
+            weights, settings, step, data_position, deadline_s, finish_visit, report_deltas
+        )

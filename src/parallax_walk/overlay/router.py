@@ -1,6 +1,7 @@
 """Source-routed multicast: a payload crosses each link of its tree once."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 
 import msgspec
 
@@ -55,22 +56,39 @@ def create_tree(paths: Iterable[tuple[Path, int]]) -> list[Branch]:
 
 
 class Router:
-    def __init__(self, site: int, send_frame: Callable[[int, bytes, int], None]) -> None:
+    def __init__(
+        self,
+        site: int,
+        send_frame: Callable[[int, bytes, int], None],
+        defer: Callable[[Callable[[], None]], None],
+    ) -> None:
         self._site = site
         self._send_frame = send_frame
+        self._defer = defer
 
     def send(self, branch: Branch, payload: bytes, is_control: bool) -> None:
         self._forward(self._site, branch, memoryview(payload), is_control)
 
-    def receive_frame(self, frame: bytes) -> tuple[int, memoryview] | None:
-        """Relay `frame`, and return its origin and payload if this site is a destination."""
+    def receive_frame(self, frame: bytes, deliver: Callable[[int, memoryview], None]) -> None:
+        """Relay `frame`, and deliver its origin and payload if this site is a destination.
+
+        A destination may be the next holder, so less urgent branches wait for what it schedules.
+        """
         try:
             envelope = _DECODER.decode(frame)
         except (msgspec.DecodeError, RecursionError) as error:
             raise InvalidMessageError(f"a frame does not decode: {error}") from error
+        origin, payload, deferred = envelope.origin, envelope.payload, []
         for branch in envelope.branches:
-            self._forward(envelope.origin, branch, envelope.payload, envelope.is_control)
-        return (envelope.origin, envelope.payload) if envelope.is_destination else None
+            forward = partial(self._forward, origin, branch, payload, envelope.is_control)
+            if envelope.is_destination and branch.priority > TOKEN_PRIORITY:
+                deferred.append(forward)
+            else:
+                forward()
+        if envelope.is_destination:
+            deliver(origin, payload)
+        for forward in deferred:
+            self._defer(forward)
 
     def _forward(self, origin: int, branch: Branch, payload: memoryview, is_control: bool) -> None:
         envelope = Envelope(origin, is_control, branch.is_destination, branch.children, payload)

@@ -79,7 +79,7 @@ class PlainTrainer:
             state.mean_loss,
             None,
         )
-        return VisitResult(state.create_update(), visit, contribution)
+        return VisitResult(state.create_update(request.report_deltas), visit, contribution)
 
     def measure_held_out_loss(self, request: VisitRequest) -> float | None:
         """Return the loss of the request's own weights."""

@@ -8,11 +8,14 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
+from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, get_magnitude
 from parallax_walk.errors import WorkerError
+from parallax_walk.training.update import DeltasCallback
 
 # Slices of this length stay in the CPU cache, and bound the temporary memory on a GPU.
-_CPU_SLICE_LENGTH = 1 << 17
+_CPU_SLICE_LENGTH = CHUNK_LENGTH // 4
 _GPU_SLICE_LENGTH = 1 << 24
 _SAMPLE_SIZE = 4096
 # Below this fraction of a grid step, an update cannot be told from float32 rounding error.
@@ -22,12 +25,17 @@ _VALUE_LIMIT = 2**24
 
 
 def round_update(
-    weights: torch.Tensor, grid_step: float, parent: IntegerArray, max_size: float
+    weights: torch.Tensor,
+    grid_step: float,
+    parent: IntegerArray,
+    max_size: float,
+    report_deltas: DeltasCallback | None = None,
 ) -> IntegerArray:
     """Return the rounded difference of `weights` from `parent`, and overwrite `weights`.
 
     Raises WorkerError if the update is not finite, or its root mean square exceeds `max_size`.
-    `parent`, `max_size` and the result are in grid steps.
+    `parent`, `max_size` and the result are in grid steps. A CPU is slow enough at this that
+    `report_deltas` lets the first segments leave while the others are rounded.
     """
     with warnings.catch_warnings(action="ignore", category=UserWarning):
         # torch warns about read-only arrays, but this one is only read.
@@ -42,7 +50,10 @@ def round_update(
     deltas = torch.empty_like(weights, dtype=_select_type(limit))
     squared_norm = torch.zeros((), device=weights.device)
     slices = (tensor.split(length) for tensor in (weights, origins, deltas))
-    for update, origin, output in zip(*slices, strict=True):
+    is_streamed = deltas.is_cpu and deltas.dtype == torch.int8
+    for index, (update, origin, output) in enumerate(zip(*slices, strict=True)):
+        if report_deltas and is_streamed and index and index * length % CHUNK_LENGTH == 0:
+            report_deltas(Update(deltas.numpy(), grid_step), index * length)
         update.div_(grid_step).sub_(origin)
         squared_norm += update.dot(update)
         # The conversion to integers truncates, several times faster than `trunc_`.

@@ -10,6 +10,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.update import DeltasCallback
 
 
 class VisitRequest(NamedTuple):
@@ -23,6 +24,7 @@ class VisitRequest(NamedTuple):
     deadline: float
     # Whether the model's adapter already equals the parent's weights.
     is_loaded: bool = False
+    report_deltas: DeltasCallback | None = None
 
     def has_time_for_step(self, previous_start: float) -> bool:
         """Return whether a step as long as the one that began at `previous_start` would fit."""

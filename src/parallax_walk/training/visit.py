@@ -16,6 +16,7 @@ from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.memory import MemoryFit
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.rounding import round_update
+from parallax_walk.training.update import DeltasCallback
 
 # A batch with more tokens is split by rows. Another value would change the bits of a replay.
 _MAX_TOKEN_COUNT = 4096
@@ -103,12 +104,14 @@ class VisitState:
         self.step_count += 1
         self._optimizer.apply_gradients()
 
-    def create_update(self) -> Update:
+    def create_update(self, report_deltas: DeltasCallback | None = None) -> Update:
         """Raise WorkerError for a non-finite or oversized update."""
         self._model.clear_gradients()
         # Step t of the optimizer has a root mean square of at most sqrt(t) * learning_rate.
         max_size = 2 * self._learning_rate * self.step_count**1.5 / self.grid_step
-        deltas = round_update(self._model.flat_weights, self.grid_step, self._parent, max_size)
+        deltas = round_update(
+            self._model.flat_weights, self.grid_step, self._parent, max_size, report_deltas
+        )
         return Update(deltas, self.grid_step)
 
 

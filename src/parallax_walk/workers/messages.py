@@ -67,6 +67,13 @@ class Train(Message, frozen=True):
     deadline: float
 
 
+class Rounded(Message, frozen=True):
+    """The first `ready_count` deltas of the running visit's update are in the shared memory."""
+
+    update: SharedUpdate
+    ready_count: int
+
+
 class Trained(Message, frozen=True):
     update: SharedUpdate
     visit: Visit
@@ -133,6 +140,7 @@ _decoder = msgspec.msgpack.Decoder(
     | Prepare
     | Load
     | Train
+    | Rounded
     | Trained
     | Finished
     | LoadVersion

@@ -14,9 +14,17 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.training.contribution import Contribution
-from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.connection import WorkerConnection
-from parallax_walk.workers.messages import Failed, Finished, Message, Prepare, Readiness, Trained
+from parallax_walk.workers.messages import (
+    Failed,
+    Finished,
+    Message,
+    Prepare,
+    Readiness,
+    Rounded,
+    Trained,
+)
 from parallax_walk.workers.visit_runner import PendingVisit, VisitRunner
 
 logger = logging.getLogger(__name__)
@@ -100,6 +108,7 @@ class TrainerClient:
         data_position: int,
         deadline_s: float,
         callback: VisitCallback,
+        report_deltas: DeltasCallback | None = None,
     ) -> None:
         """Run the visit that follows `step`, for at most `deadline_s`, in place of any other."""
         self.cancel_visit()
@@ -111,7 +120,9 @@ class TrainerClient:
             loop.call_soon(callback, WorkerError(self.error or "the trainer is closed"))
         else:
             deadline = time.monotonic() + deadline_s
-            runner.start_visit(PendingVisit(weights, settings, step, data_position, deadline))
+            runner.start_visit(
+                PendingVisit(weights, settings, step, data_position, deadline, report_deltas)
+            )
             self._callback, self._visit_privacy, self._prepared = callback, settings.privacy, None
             self._watchdog = loop.call_later(
                 deadline_s + DEADLINE_GRACE_S,
@@ -178,6 +189,8 @@ class TrainerClient:
         elif isinstance(message, Finished):
             self._held_out_loss = message.held_out_loss
             runner.release_memory()
+        elif isinstance(message, Rounded):
+            runner.report_deltas(message)
         elif runner.visit is not None and runner.visit.is_sent:
             runner.visit = None
             if isinstance(message, Trained):

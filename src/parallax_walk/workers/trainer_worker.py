@@ -4,6 +4,7 @@ import contextlib
 import time
 from pathlib import Path
 
+from parallax_walk.adapter.update import Update
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
@@ -24,6 +25,7 @@ from parallax_walk.workers.messages import (
     Load,
     Message,
     Prepare,
+    Rounded,
     Train,
     Trained,
 )
@@ -46,6 +48,7 @@ class TrainerWorker:
         self._requested: Prepare | None = None
         # Describes the shared weights if the model's adapter equals them.
         self._loaded: SharedWeights | None = None
+        self._written_count = 0
         self._budget_path = Path(hello.notes.privacy_budget_file)
         self._plain_trainer = PlainTrainer(model, self._notes)
         self._private_trainer: PrivateTrainer | None = None
@@ -93,7 +96,7 @@ class TrainerWorker:
 
     def _handle_train(self, message: Train) -> None:
         self._load_weights(message.weights)
-        self._loaded = None
+        self._loaded, self._written_count = None, 0
         request = VisitRequest(
             self._buffer.get_values(message.weights.item_size),
             message.weights.grid_step,
@@ -102,6 +105,7 @@ class TrainerWorker:
             message.data_position,
             message.deadline,
             is_loaded=True,
+            report_deltas=self._report_deltas,
         )
         try:
             reply = self._run_visit(request)
@@ -132,7 +136,13 @@ class TrainerWorker:
             self._wait_until(request.deadline)
             raise WorkerError("the visit deadline passed before the first step was complete")
         update, visit, contribution = self._get_trainer(request.settings).run_visit(request, timer)
-        return Trained(self._buffer.write_update(update), visit, contribution)
+        shared = self._buffer.write_update(update, self._written_count, update.deltas.size)
+        return Trained(shared, visit, contribution)
+
+    def _report_deltas(self, update: Update, ready_count: int) -> None:
+        shared = self._buffer.write_update(update, self._written_count, ready_count)
+        self._written_count = ready_count
+        self._channel.send(Rounded(shared, ready_count))
 
     def _wait_until(self, deadline: float) -> None:
         message: Message | None

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.training.update import DeltasCallback
 from parallax_walk.workers.connection import WorkerConnection
-from parallax_walk.workers.messages import Cancel, Load, Train
+from parallax_walk.workers.messages import Cancel, Load, Rounded, Train
 from parallax_walk.workers.weight_buffer import SharedWeights
 
 # A copy of this size blocks the event loop for under a millisecond.
@@ -21,6 +22,7 @@ class PendingVisit:
     step: int
     data_position: int
     deadline: float
+    report_deltas: DeltasCallback | None
     is_sent: bool = False
 
 
@@ -45,6 +47,12 @@ class VisitRunner:
         if self.visit is not None and self.visit.is_sent:
             self.connection.send(Cancel())
         self.visit = None
+
+    def report_deltas(self, message: Rounded) -> None:
+        visit = self.visit
+        if visit is not None and visit.is_sent and visit.report_deltas is not None:
+            update = self.connection.buffer.get_update(message.update)
+            visit.report_deltas(update, message.ready_count)
 
     def release_memory(self) -> None:
         self.is_memory_busy = False

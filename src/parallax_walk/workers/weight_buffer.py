@@ -83,9 +83,10 @@ class WeightBuffer:
         deltas = self._get_deltas(shared.item_size, shared.delta_count)
         return Update(deltas, shared.grid_step, decode_indices(shared.blocks))
 
-    def write_update(self, update: Update) -> SharedUpdate:
+    def write_update(self, update: Update, start: int, end: int) -> SharedUpdate:
+        """Write the deltas from index `start` up to `end`."""
         deltas, blocks = update.deltas, encode_indices(update.block_indices)
-        np.copyto(self._get_deltas(deltas.itemsize, deltas.size), deltas)
+        self._get_deltas(deltas.itemsize, deltas.size)[start:end] = deltas[start:end]
         return SharedUpdate(deltas.itemsize, deltas.size, update.grid_step, blocks)
 
     def prefault_pages(self) -> None:

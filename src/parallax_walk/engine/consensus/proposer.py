@@ -1,7 +1,7 @@
 """Sending a proposal and its diff to the receiver, the acceptors and the upcoming sites."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
@@ -10,8 +10,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.weights.cache import CachedWeights
-from parallax_walk.engine.weights.diff_sender import DiffSender
-from parallax_walk.errors import ParallaxError
+from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY, Branch
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.records import Record, Voter
@@ -27,7 +26,7 @@ class Proposer:
     def __init__(self, context: Context, replica: Replica) -> None:
         self._context = context
         self._replica = replica
-        self._diff_sender = DiffSender(context)
+        self._push: UpdatePush | None = None
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
@@ -65,15 +64,10 @@ class Proposer:
         chain = self._replica.latest.chain
         return self.plan_tree(chain.tail, chain.get_voters(), route)
 
-    def push_update(
-        self,
-        parent: Weights,
-        update: Update,
-        route: Sequence[int],
-        callback: Callable[[CachedWeights | ParallaxError], None],
-    ) -> None:
-        """Start sending `update`, and pass its result to `callback`, possibly before returning."""
-        self._diff_sender.push_update(parent, update, self.plan_handoff(route), callback)
+    def start_push(self, parent: Weights, update: Update, route: Sequence[int]) -> UpdatePush:
+        """Return the transmission of `update`, which the next proposal completes."""
+        self._push = UpdatePush(self._context, parent, update, self.plan_handoff(route))
+        return self._push
 
     def send_proposal(
         self, proposal: Proposal, route: Sequence[int], update: CachedWeights | None = None
@@ -81,8 +75,8 @@ class Proposer:
         """Send `proposal`, and repeat it until it is committed or superseded."""
         context, record = self._context, proposal.chain.tail
         tree = self.plan_tree(record, proposal.chain.get_voters(), route)
-        self._diff_sender.send_proposal(proposal, tree, update)
-        self._planned_key = None
+        send_proposal(context, proposal, tree, update, self._push)
+        self._planned_key = self._push = None
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         context.log_event(
             events.Proposed(

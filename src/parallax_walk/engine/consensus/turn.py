@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.update import prepare_result
+from parallax_walk.adapter.update import Update, prepare_result
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.proposer import Proposer
@@ -13,6 +13,7 @@ from parallax_walk.engine.consensus.record_builder import RecordBuilder
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.diff_sender import UpdatePush
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
@@ -72,6 +73,7 @@ class Turn:
         self.is_ended = False
         self._is_working = False
         self._outcome: Outcome | None = None
+        self._push: UpdatePush | None = None
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -147,13 +149,21 @@ class Turn:
     def _start_visit(self, base: CachedWeights) -> None:
         context, parent = self._context, self.parent
 
+        def get_push(update: Update) -> UpdatePush:
+            if self._push is None:
+                route = walk.route if (walk := self._plan_walk()) else ()
+                self._push = self._proposer.start_push(base.weights, update, route)
+            return self._push
+
+        def send_deltas(update: Update, ready_count: int) -> None:
+            if not self.is_ended and self._outcome is None:
+                get_push(update).send_deltas(ready_count)
+
         def finish_visit(result: TrainedUpdate | ParallaxError) -> None:
             if isinstance(result, ParallaxError):
                 finish_update(None, result)
             elif not self.is_ended and self._outcome is None:
-                route = walk.route if (walk := self._plan_walk()) else ()
-                callback = partial(finish_update, result.visit)
-                self._proposer.push_update(base.weights, result.update, route, callback)
+                get_push(result.update).finish(partial(finish_update, result.visit))
 
         def finish_update(visit: Visit | None, result: CachedWeights | ParallaxError) -> None:
             if self.is_ended or self._outcome is not None:
@@ -170,10 +180,10 @@ class Turn:
                 self._proposer.plan_handoff(walk.route)
                 context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
 
-        self._is_working = True
+        self._is_working, self._push = True, None
         position = get_data_position(self.walk, context.site)
         context.host.trainer.start_visit(
-            context.manifest, base.weights, parent.step, position, finish_visit
+            context.manifest, base.weights, parent.step, position, finish_visit, send_deltas
         )
         context.host.clock.call_later(PLANNING_DELAY_S, plan_handoff)
         trainable = context.topology.get_view().trainable

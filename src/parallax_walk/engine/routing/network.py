@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from typing import Any, TypeVar
 
 from parallax_walk.config.manifest import Manifest
@@ -32,7 +33,7 @@ class Network:
         self._host = host
         self.site = site
         self.topology = Topology(site, create_static_view(manifest))
-        self._router = Router(site, host.send_frame)
+        self._router = Router(site, host.send_frame, partial(host.clock.call_later, 0))
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
@@ -48,11 +49,7 @@ class Network:
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         try:
-            delivery = self._router.receive_frame(frame)
-            if delivery is not None:
-                origin, payload = delivery
-                if 0 <= origin < len(self.topology.static_view.edges):
-                    self._dispatch(origin, decode_message(payload))
+            self._router.receive_frame(frame, self._deliver_payload)
         except (InvalidMessageError, CorruptDataError) as error:
             self._host.log_event(events.MessageRejected(neighbor=neighbor, cause=str(error)))
 
@@ -128,6 +125,10 @@ class Network:
         """Return a generous time for `size` bytes between this site and `site`, for timeouts."""
         path_s = self.get_cost_s(site, size)
         return max(size / self.slowest_bytes_per_s, path_s if path_s < math.inf else 0.0)
+
+    def _deliver_payload(self, origin: int, payload: memoryview) -> None:
+        if 0 <= origin < len(self.topology.static_view.edges):
+            self._dispatch(origin, decode_message(payload))
 
     def _dispatch(self, origin: int, message: Message) -> None:
         for handler in self._handlers[type(message)]:

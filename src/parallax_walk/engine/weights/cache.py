@@ -1,22 +1,16 @@
 """The few versions of the weights that a site holds in memory."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TypeVar
 
 from parallax_walk.adapter.codec import decode_weights, encode_weights
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
-from parallax_walk.errors import CorruptDataError, ParallaxError
+from parallax_walk.errors import CorruptDataError
 
 # An acceptor keeps more versions, because other sites ask it for them.
 MEMORY_BUDGET_BYTES, ACCEPTOR_MEMORY_BUDGET_BYTES = 16 << 20, 64 << 20
 MIN_ENTRY_COUNT, MAX_ENTRY_COUNT = 3, 24
 IDLE_TIMEOUT_S = 5.0
-# A pass over weights of this size takes under a millisecond, to which a thread would add a half.
-MAX_INLINE_JOB_BYTES = 1 << 20
-
-T = TypeVar("T")
 
 
 @dataclass(slots=True)
@@ -48,24 +42,6 @@ def verify_weights(
     if base is None:
         return CachedWeights(weights, snapshot=blob)
     return CachedWeights(weights, base.weights_hash, blob)
-
-
-def run_weights_job(
-    context: Context,
-    weights: Weights | None,
-    function: Callable[[], T],
-    callback: Callable[[T | ParallaxError], None],
-) -> None:
-    """Run `function`, which makes one pass over `weights`, on a thread unless they are small."""
-    if weights is not None and weights.nbytes > MAX_INLINE_JOB_BYTES:
-        context.host.run_compute(function, callback)
-        return
-    result: T | ParallaxError
-    try:
-        result = function()
-    except ParallaxError as error:
-        result = error
-    callback(result)
 
 
 class WeightCache:

@@ -1,6 +1,7 @@
 """The diffs that authors push, applied segment by segment as soon as their base is here."""
 
 from dataclasses import dataclass, field
+from functools import partial
 
 from parallax_walk.adapter.codec import is_encoded_update
 from parallax_walk.adapter.update_codec import UpdateDecoder
@@ -12,10 +13,9 @@ from parallax_walk.engine.weights.cache import (
     CachedWeights,
     WeightCache,
     decode_and_verify,
-    run_weights_job,
     verify_weights,
 )
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import CorruptDataError, ParallaxError
 from parallax_walk.protocol.records import Record
 
 MAX_DIFF_COUNT = 64
@@ -130,7 +130,7 @@ class DiffInbox:
     def poll(self) -> None:
         deadline = self._context.get_time() - UNUSED_TIMEOUT_S
         for key, diff in list(self._diffs.items()):
-            if self._is_decoding or key not in self._diffs:
+            if self._is_decoding:
                 return
             if (diff.weights_hash or b"") in self._cache or diff.updated_at < deadline:
                 del self._diffs[key]
@@ -167,38 +167,48 @@ class DiffInbox:
         return idle_s > STALL_TIMEOUT_S + 3 * transfer_s
 
     def _decode_new_chunks(self, key: tuple[int, int], diff: IncomingDiff, base: Weights) -> None:
-        chunks, is_complete = diff.assembly.prefix[:], diff.assembly.is_complete
-        if diff.decoder is None and chunks and is_encoded_update(chunks[0]):
-            diff.decoder = UpdateDecoder(base)
-        decoder, new_chunks = diff.decoder, chunks[diff.decoded_chunk_count :]
-        if not is_complete and (
-            decoder is None or sum(map(len, new_chunks)) < max(1, decoder.missing_size)
-        ):
-            return
+        chunks, weights_hash = diff.assembly.prefix, diff.weights_hash or b""
+        if chunks and is_encoded_update(chunks[0]):
+            try:
+                weights = self._decode_segment(diff, base)
+                if weights is not None:
+                    blob = b"".join([*chunks, diff.trailer])
+                    self._finish_diff(key, verify_weights(weights, blob, base, weights_hash))
+            except CorruptDataError as error:
+                self._finish_diff(key, error)
+        elif diff.assembly.is_complete:
+            self._is_decoding, blob = True, b"".join([*chunks, diff.trailer])
+            self._context.host.run_compute(
+                lambda: decode_and_verify(blob, base, weights_hash), partial(self._finish_diff, key)
+            )
 
-        def decode_chunks() -> CachedWeights | None:
-            if decoder is not None:
-                decoder.feed_bytes(b"".join([*new_chunks, diff.trailer if is_complete else b""]))
-            if not is_complete or diff.weights_hash is None:
-                return None
-            blob = b"".join([*chunks, diff.trailer])
-            if decoder is None:
-                return decode_and_verify(blob, base, diff.weights_hash)
-            return verify_weights(decoder.get_result(), blob, base, diff.weights_hash)
+    def _decode_segment(self, diff: IncomingDiff, base: Weights) -> Weights | None:
+        """Decode about one segment in this turn of the event loop, and return the result if any."""
+        decoder = diff.decoder = diff.decoder or UpdateDecoder(base)
+        chunks, size = diff.assembly.prefix, 0
+        for index in range(diff.decoded_chunk_count, len(chunks)):
+            size += len(chunks[index])
+            if size >= decoder.missing_size:
+                decoder.feed_bytes(b"".join(chunks[diff.decoded_chunk_count : index + 1]))
+                diff.decoded_chunk_count = index + 1
+                if index + 1 < len(chunks):
+                    self._is_decoding = True
+                    self._context.host.clock.call_later(0, self._resume_decoding)
+                    return None
+        if not diff.assembly.is_complete:
+            return None
+        decoder.feed_bytes(b"".join([*chunks[diff.decoded_chunk_count :], diff.trailer]))
+        return decoder.get_result()
 
-        def finish_decoding(result: CachedWeights | ParallaxError | None) -> None:
-            self._is_decoding = False
-            if result is None:
-                self.poll()
-                return
-            self._progress_at = self._context.get_time()
-            self._diffs.pop(key, None)
-            if isinstance(result, ParallaxError):
-                self._context.log_event(events.DiffRejected(cause=str(result)))
-            else:
-                self._cache.add(result)
-            self._context.request_poll()
+    def _resume_decoding(self) -> None:
+        self._is_decoding = False
+        self.poll()
 
-        self._is_decoding, diff.decoded_chunk_count = True, len(chunks)
-        # The trailer alone takes no time, and must not wait for a thread.
-        run_weights_job(self._context, base if new_chunks else None, decode_chunks, finish_decoding)
+    def _finish_diff(self, key: tuple[int, int], result: CachedWeights | ParallaxError) -> None:
+        self._is_decoding, self._progress_at = False, self._context.get_time()
+        self._diffs.pop(key, None)
+        if isinstance(result, ParallaxError):
+            self._context.log_event(events.DiffRejected(cause=str(result)))
+        else:
+            self._cache.add(result)
+        self._context.request_poll()

@@ -3,12 +3,12 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from parallax_walk.adapter.update import Update, apply_update
-from parallax_walk.adapter.update_codec import encode_segments, encode_trailer
+from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.update_codec import UpdateEncoder
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import DiffChunk, DiffEnd, Propose
-from parallax_walk.engine.weights.cache import CachedWeights, run_weights_job
+from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import Branch
 from parallax_walk.protocol.chain import Proposal
@@ -22,72 +22,80 @@ class OutgoingDiff:
     chunk_count: int = 0
     # The size of the prefix that has been sent.
     size: int = 0
-    result: CachedWeights | None = None
 
-
-class DiffSender:
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._diff: OutgoingDiff | None = None
-
-    def push_update(
-        self,
-        parent: Weights,
-        update: Update,
-        tree: list[Branch],
-        callback: Callable[[CachedWeights | ParallaxError], None],
-    ) -> None:
-        """Send `update` on `tree`, and pass its result to `callback`, possibly before returning.
-
-        The first segment keeps the links busy while the rest is encoded, and the rest while the
-        result is hashed.
-        """
-        diff = self._diff = OutgoingDiff(self._context.create_id(), parent.weights_hash, tree)
-        segments, parts = encode_segments(parent, update), []
-
-        def send_part(part: bytes | ParallaxError) -> None:
-            if isinstance(part, ParallaxError):
-                callback(part)
-                return
-            parts.append(part)
-            self._send_chunks(diff, self._create_chunks(diff, part))
-            if len(parts) == 1:
-                run_weights_job(self._context, parent, lambda: b"".join(segments), send_part)
-            else:
-                run_weights_job(self._context, parent, create_result, callback)
-
-        def create_result() -> CachedWeights:
-            weights = apply_update(parent, update)
-            blob = b"".join([*parts, encode_trailer(weights)])
-            diff.result = CachedWeights(weights, parent.weights_hash, blob)
-            return diff.result
-
-        run_weights_job(self._context, None, lambda: next(segments), send_part)
-
-    def send_proposal(
-        self, proposal: Proposal, tree: list[Branch], result: CachedWeights | None
-    ) -> None:
-        """Send `proposal`, and whatever `push_update` has not sent of `result` on this `tree`."""
-        network, diff, self._diff = self._context.network, self._diff, None
-        if result is None or result.diff is None or result.base_hash is None:
-            network.send_on_tree(tree, Propose(proposal, is_repeat=False), [])
-            return
-        chunks = []
-        if diff is None or diff.result is not result or diff.tree != tree:
-            diff = OutgoingDiff(self._context.create_id(), result.base_hash, tree)
-            chunks = self._create_chunks(diff, result.diff)
-        end = DiffEnd(diff.diff_id, diff.chunk_count, result.diff[diff.size :])
-        network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)
-
-    def _create_chunks(self, diff: OutgoingDiff, part: bytes) -> list[DiffChunk]:
-        pieces = self._context.network.split_blob(diff.tree, part)
-        chunks = [
-            DiffChunk(diff.diff_id, diff.base_hash, index, piece)
-            for index, piece in enumerate(pieces, diff.chunk_count)
+    def create_chunks(self, pieces: list[memoryview]) -> list[DiffChunk]:
+        first_index = self.chunk_count
+        self.chunk_count += len(pieces)
+        self.size += sum(map(len, pieces))
+        return [
+            DiffChunk(self.diff_id, self.base_hash, index, piece)
+            for index, piece in enumerate(pieces, first_index)
         ]
-        diff.chunk_count += len(chunks)
-        diff.size += len(part)
-        return chunks
 
-    def _send_chunks(self, diff: OutgoingDiff, chunks: list[DiffChunk]) -> None:
-        self._context.network.send_on_tree(diff.tree, None, chunks)
+
+class UpdatePush:
+    """Encodes, sends, applies and hashes one segment of an update per turn of the event loop.
+
+    A segment takes under a millisecond. Threads were slower: see journal/critical-path.md.
+    """
+
+    def __init__(
+        self, context: Context, parent: Weights, update: Update, tree: list[Branch]
+    ) -> None:
+        self.diff = OutgoingDiff(context.create_id(), parent.weights_hash, tree)
+        self.result: CachedWeights | None = None
+        self._context = context
+        self._encoder = UpdateEncoder(parent, update, self._send_part)
+        self._ready_count = 0
+        self._is_running = False
+        self._callback: Callable[[CachedWeights | ParallaxError], None] | None = None
+
+    def send_deltas(self, ready_count: int) -> None:
+        """Send the segments within the first `ready_count` deltas."""
+        self._ready_count = ready_count
+        if not self._is_running:
+            self._send_segment()
+
+    def finish(self, callback: Callable[[CachedWeights | ParallaxError], None]) -> None:
+        """Send the rest, and pass the result to `callback`, possibly before returning."""
+        self._callback = callback
+        self.send_deltas(self._encoder.delta_count)
+
+    def _send_segment(self) -> None:
+        encoder = self._encoder
+        if encoder.has_segment(self._ready_count):
+            encoder.encode_segment()
+        self._is_running = encoder.has_segment(self._ready_count)
+        if self._is_running:
+            self._context.host.clock.call_later(0, self._send_segment)
+        elif self._callback is not None:
+            try:
+                weights, blob = encoder.get_result()
+            except ParallaxError as error:
+                self._callback(error)
+                return
+            self.result = CachedWeights(weights, self.diff.base_hash, blob)
+            self._callback(self.result)
+
+    def _send_part(self, part: bytes) -> None:
+        network, tree = self._context.network, self.diff.tree
+        network.send_on_tree(tree, None, self.diff.create_chunks(network.split_blob(tree, part)))
+
+
+def send_proposal(
+    context: Context,
+    proposal: Proposal,
+    tree: list[Branch],
+    result: CachedWeights | None,
+    push: UpdatePush | None,
+) -> None:
+    """Send `proposal`, and whatever `push` has not sent of `result` on this `tree`."""
+    network, chunks, end = context.network, [], None
+    if result is not None and result.diff is not None and result.base_hash is not None:
+        if push is not None and push.result is result and push.diff.tree == tree:
+            diff = push.diff
+        else:
+            diff = OutgoingDiff(context.create_id(), result.base_hash, tree)
+            chunks = diff.create_chunks(network.split_blob(tree, result.diff))
+        end = DiffEnd(diff.diff_id, diff.chunk_count, result.diff[diff.size :])
+    network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)

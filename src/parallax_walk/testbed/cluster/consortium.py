@@ -40,8 +40,8 @@ def create_training_settings(scenario: Scenario) -> TrainingSettings:
     if not scenario.private:
         return plain
     defaults = create_default_training(is_private=True, noise_tolerance=None)
-    # Padded shapes and the gradients per note take up to twice the time of plain passes.
-    unit_count = max(1, plain.steps_per_visit * plain.batch_size // 2)
+    # Padded shapes and the gradients per note take up to four times the time of plain passes.
+    unit_count = max(1, plain.steps_per_visit * plain.batch_size // 4)
     return replace(
         defaults,
         batch_size=plain.batch_size,

@@ -11,7 +11,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.protocol.records import Visit
-from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 
 if TYPE_CHECKING:
     from parallax_walk.testbed.simulator.host import SimulatedHost
@@ -69,6 +69,7 @@ class SimulatedTrainer:
         step: int,
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
+        report_deltas: DeltasCallback | None = None,
     ) -> None:
         if self._machine.crashes_on_token:
             self._host.crash(self._random.uniform(0.1, 1.5))
@@ -92,6 +93,8 @@ class SimulatedTrainer:
             update = create_update(weights, self._host.site, data_position)
             loss = self._random.random()
             visit = Visit(data_position, step_count, planned_count, train_s, loss, loss)
+            if report_deltas is not None:
+                report_deltas(update, update.deltas.size // 2)
             callback(TrainedUpdate(update, visit))
 
         self._loop.call_later(train_s, self._host, finish_visit)

@@ -33,6 +33,8 @@ _SURVEY_SUFFIX = ".lengths.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
 _MAX_ENTRY_DEVIATIONS = 1.5
+# The charge waits this long, so that the passes are running when it takes the interpreter lock.
+_CHARGE_DELAY_S = 0.002
 
 
 class VisitPlan(NamedTuple):
@@ -140,10 +142,13 @@ class PrivateTrainer:
         mechanism = Mechanism("training", plan.site.noise_multiplier, plan.site.sample_rate)
         end_position = plan.data_position + step_index + 1
         self._steps.prepare_step(plan.step, plan.block_indices)
+
+        def charge_step() -> float:
+            time.sleep(_CHARGE_DELAY_S)
+            return self._budget.charge_release(mechanism, plan.settings.privacy, end_position)
+
         with ThreadPoolExecutor(1) as executor:
-            charge = executor.submit(
-                self._budget.charge_release, mechanism, plan.settings.privacy, end_position
-            )
+            charge = executor.submit(charge_step)
             noisy_sum = self._steps.compute_noisy_sum(plan.step, plan.block_indices, timer)
             with timer.measure_pass():
                 limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
