@@ -68,6 +68,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The site certificate expires within 30 days. Ask the authority to renew it."
+      - alert: ParallaxVersionsHeld
+        expr: parallax_consecutive_held_versions > 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Versions fail their evaluation and are not served. See `parallax status`."
       - alert: ParallaxApiErrors
         expr: >
           sum by (instance) (rate(parallax_api_requests_total{status=~"5.."}[10m]))

@@ -86,7 +86,7 @@ def test_private_passes_have_the_same_shapes_for_any_notes(measure, monkeypatch)
     for seed in range(2):
         shapes.append([])
         measure(replace(PRIVATE, sequence_length=512), seed=seed)
-    assert shapes[0] == shapes[1] and shapes[0][-1] == (2, 128)
+    assert shapes[0] == shapes[1] and shapes[0][-1] == (4, 64)
 
 
 @pytest.mark.parametrize(

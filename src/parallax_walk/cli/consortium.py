@@ -185,6 +185,7 @@ def show_manifest(
         "revision": manifest.model.revision,
         "dtype": manifest.model.dtype,
         "rank": manifest.model.rank,
+        "evaluation_text_count": len(manifest.evaluation_texts),
     }
     print_result(
         as_json,

@@ -47,7 +47,10 @@ REFERENCE_TOKEN_COUNT = 48
 # The tokens of one forward pass, beyond one row. A completion waits for at most one pass.
 CPU_STEP_TOKEN_COUNT, GPU_STEP_TOKEN_COUNT = 256, 2048
 # A private report pads every unit to a whole window, which on a CPU takes longer than a visit.
-MAX_CPU_WINDOW_LENGTH = 128
+# The window depends on no measured speed, because losses are comparable only for equal windows.
+CPU_WINDOW_LENGTH, SHORT_CPU_WINDOW_LENGTH, SHORT_DURATION_S = 128, 64, 7.5
+# Without noise, fewer units give the same precision.
+MIN_PLAIN_SAMPLE_SIZE = 16
 
 
 class VersionMeasurer:
@@ -102,9 +105,8 @@ class VersionMeasurer:
         self._notes = notes = self._notes or open_notes(self._notes_config)
         length = self._get_window_length(request)
         unit_s = (3 if request.baseline_hash else 2) * length * self._token_s
-        sample_size = int(
-            np.clip(request.target_duration_s / unit_s, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE)
-        )
+        min_size = MIN_SAMPLE_SIZE if request.settings.privacy.enabled else MIN_PLAIN_SAMPLE_SIZE
+        sample_size = int(np.clip(request.target_duration_s / unit_s, min_size, MAX_SAMPLE_SIZE))
         if request.settings.privacy.enabled:
             return (yield from self._compare_privately(request, statistics, notes, sample_size))
         # Every version gets the same units, so that their differences are all that varies.
@@ -170,7 +172,9 @@ class VersionMeasurer:
 
     def _get_window_length(self, request: MeasurementRequest) -> int:
         length = request.settings.sequence_length
-        return min(length, MAX_CPU_WINDOW_LENGTH) if self._is_cpu else length
+        is_short = request.target_duration_s < SHORT_DURATION_S
+        cpu_length = SHORT_CPU_WINDOW_LENGTH if is_short else CPU_WINDOW_LENGTH
+        return min(length, cpu_length) if self._is_cpu else length
 
     def _find_string(self, rows: list[Row], string: str | None) -> Values:
         decode = self._model.tokenizer.decode_tokens
