@@ -108,11 +108,29 @@ def test_clipping_applies_to_the_selected_blocks(tmp_path, selection):
     assert_matches_peft(RowClipper(model), model, selections[selection])
 
 
-def test_bfloat16_gradients_match_autograd(tmp_path):
-    model = create_model(create_spec(tmp_path, "gpt2", dtype="bfloat16"))
-    expected = compute_expected_sum(model)
-    actual = compute_clipped_sum(RowClipper(model), model)
-    assert (actual - expected).norm() < 0.05 * expected.norm()
+@pytest.mark.parametrize(("architecture", "dtype"), [("gpt2", "bfloat16"), ("llama", "nf4")])
+def test_low_precision_gradients_match_peft(tmp_path, monkeypatch, architecture, dtype):
+    if dtype == "nf4":
+        pytest.importorskip("bitsandbytes")
+    options = {"hidden_size": 64, "intermediate_size": 64, "head_dim": 16} if dtype == "nf4" else {}
+    model = create_model(pin_model(save_model(tmp_path, architecture, **options), dtype=dtype).spec)
+    expected, clipper = compute_expected_sum(model), RowClipper(model)
+    assert clipper.is_vectorized
+    assert (compute_clipped_sum(clipper, model) - expected).norm() < 0.05 * expected.norm()
+    monkeypatch.setattr(memory, "get_free_size", lambda _: 0)
+    assert (compute_clipped_sum(clipper, model) - expected).norm() < 0.05 * expected.norm()
+
+
+def test_base_layer_of_another_type_runs_its_own_forward_pass():
+    class DoubledLinear(torch.nn.Linear):
+        def forward(self, inputs):
+            return 2 * super().forward(inputs)
+
+    model = create_model()
+    for module in model.module.modules():
+        if hasattr(module, "base_layer"):
+            module.base_layer.__class__ = DoubledLinear
+    assert_matches_peft(RowClipper(model), model)
 
 
 def test_one_note_changes_the_sum_by_the_clipping_norm():

@@ -15,6 +15,7 @@ from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import create_batch
+from parallax_walk.training.defaults import create_default_training
 from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.replay import replay_visit
 from parallax_walk.waiting import wait_until
@@ -48,6 +49,17 @@ def test_visit_matches_the_cpu_up_to_rounding(trained_weights):
     weights = apply_update(trained_weights, result.update)
     update_size = np.abs(expected.values - trained_weights.values).sum()
     assert np.abs(weights.values - expected.values).sum() < 0.05 * update_size
+
+
+def test_private_visit_changes_the_weights(trained_weights, tmp_path):
+    notes = replace(NOTES, privacy_budget_file=str(tmp_path / "budget"))
+    settings = replace(create_default_training(True, None), sequence_length=48)
+
+    async def run_visit():
+        async with start_trainer(replace(CUDA_CONFIG, notes=notes)) as trainer:
+            return await trainer.train(trained_weights, settings, 1, 0, TIMEOUT_S)
+
+    assert asyncio.run(run_visit()).update.deltas.any()
 
 
 def test_clipped_gradients_match_the_cpu(trained_weights):
@@ -103,7 +115,7 @@ def test_private_step_fits_the_free_memory():
 
 def test_trainer_recovers_from_exhausted_gpu_memory():
     # The tokens of one step alone exceed the free memory.
-    large_settings = replace(SETTINGS, batch_size=16384, sequence_length=256)
+    large_settings = replace(SETTINGS, batch_size=65536, sequence_length=256)
 
     async def run_visits():
         async with start_trainer(CUDA_CONFIG) as trainer:

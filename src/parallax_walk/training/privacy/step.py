@@ -48,7 +48,10 @@ class PrivateSteps:
         self._surveys = surveys
         self._wait_until = wait_until
         self._clipper = create_clipper(model)
-        self._is_routed = any("experts" in name for name, _ in model.module.named_modules())
+        self._is_routed = any(
+            "expert" in f"{name} {type(module).__name__}".lower()
+            for name, module in model.module.named_modules()
+        )
         self._pass_cost = _PASS_COSTS[model.device.type]
         self._sequence_length = 0
         self._sample_key: tuple[object, ...] | None = None
