@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import (
     Message,
@@ -12,7 +13,7 @@ from parallax_walk.engine.messages import (
     decode_message,
     encode_message,
 )
-from parallax_walk.engine.weights.cache import WeightCache
+from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
@@ -220,3 +221,24 @@ def test_walk_completes_rounds_beside_a_very_slow_site(mbit_s, is_visited):
     authors = {record.author for record in simulation.checker.chosen if record.visit}
     assert authors | {5} == set(range(SITE_COUNT))
     assert (5 in authors) == is_visited
+
+
+def test_source_of_a_damaged_snapshot_finds_the_damage_and_drops_its_file():
+    simulation = start_simulation(0, publish_interval_s=1000.0)
+    source, requester = simulation.hosts[0], simulation.hosts[1].engine
+    weights = Weights(simulation.initial_weights.values + 1)
+    source.engine.weights.add(CachedWeights(weights))
+    source.engine.weights.collect_garbage = lambda get_pinned_hashes: None
+    source.engine.weights.store(weights.weights_hash)
+    simulation.loop.run_for(6)
+    name = get_blob_name(weights.weights_hash, None)
+    source.store.write_blob(name, source.store.read_blob(name)[:-1])
+    requester.weights._fetcher._version_hashes.clear()
+    requester.weights._fetcher.observe_versions = lambda *hashes: None
+
+    def is_file_dropped():
+        requester.weights.require("test", weights.weights_hash, lambda: [[0]], PUBLICATION_PRIORITY)
+        return not source.engine.weights.has_file(weights.weights_hash)
+
+    assert simulation.loop.run_until(is_file_dropped, 5)
+    assert simulation.event_counts["weights_rejected"] == 1

@@ -6,8 +6,6 @@ sparse segment has a bitmap of its blocks. See journal/weight-codec.md.
 """
 
 import struct
-from collections import deque
-from collections.abc import Callable
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -45,48 +43,58 @@ class _Segment(msgspec.Struct, array_like=True):
 
 
 class UpdateEncoder:
-    """Passes each segment to `write`, and then applies it. Deltas of int8 may arrive meanwhile."""
+    """Encodes and applies an update by segments. Deltas of int8 may be written meanwhile."""
 
-    def __init__(self, parent: Weights, update: Update, write: Callable[[bytes], None]) -> None:
+    def __init__(self, parent: Weights, update: Update) -> None:
         self.delta_count = update.deltas.size
         self._parameter_count = count = parent.values.size
-        self._write = write
-        self._segments = deque(split_update(update, count))
+        self._segments = list(split_update(update, count))
         self._builder = WeightsBuilder(parent, update.grid_step, select_sum_type(parent, update))
         self._encoded_count = 0
         self._parts: list[bytes] = []
         header = _Header(count, self._builder.dtype.itemsize, update.grid_step)  # type: ignore[arg-type]
         self._prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(header)
 
-    def has_segment(self, ready_count: int) -> bool:
+    def can_encode(self, ready_count: int) -> bool:
         """Return whether there is a next segment within the first `ready_count` deltas."""
-        segments = self._segments
-        return bool(segments) and self._encoded_count + segments[0][0].size <= ready_count
+        index = len(self._parts)
+        if index == len(self._segments):
+            return False
+        return self._encoded_count + self._segments[index][0].size <= ready_count
 
-    def encode_segment(self) -> None:
-        (deltas, block_indices), bitmap = self._segments.popleft(), None
+    def can_apply(self) -> bool:
+        return self._builder.segment_count < len(self._parts)
+
+    def encode_segment(self) -> bytes:
+        """Return the next part of the stream."""
+        index, bitmap = len(self._parts), None
+        deltas, block_indices = self._segments[index]
         if block_indices is not None:
-            length = _get_segment_length(self._parameter_count, len(self._parts))
+            length = _get_segment_length(self._parameter_count, index)
             is_changed = np.zeros(count_blocks(length), bool)
             is_changed[block_indices] = True
             bitmap = np.packbits(is_changed).tobytes()
         frame = _encode_frame(_Segment(bitmap, encode_chunk(deltas, self._builder.dtype)))
-        self._parts.append(frame if self._parts else self._prefix + frame)
-        self._write(self._parts[-1])
-        self._builder.add_segment(deltas, block_indices)
+        self._parts.append(frame if index else self._prefix + frame)
         self._encoded_count += deltas.size
+        return self._parts[-1]
+
+    def apply_segment(self) -> None:
+        self._builder.add_segment(*self._segments[self._builder.segment_count])
 
     def get_result(self) -> tuple[Weights, bytes]:
-        """Encode what is left. Return the new weights, and the whole stream with its trailer."""
-        while self._segments:
+        """Do what is left. Return the new weights, and the whole stream with its trailer."""
+        while self.can_encode(self.delta_count):
             self.encode_segment()
+        while self.can_apply():
+            self.apply_segment()
         weights = self._builder.get_result()
         trailer = _encode_frame(weights.weights_hash[:CHECKSUM_SIZE])
         return weights, b"".join([*self._parts, trailer])
 
 
 def encode_update(parent: Weights, update: Update) -> tuple[Weights, bytes]:
-    return UpdateEncoder(parent, update, lambda part: None).get_result()
+    return UpdateEncoder(parent, update).get_result()
 
 
 class UpdateDecoder:

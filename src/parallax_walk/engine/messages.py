@@ -103,6 +103,8 @@ class WeightsRequest(Message, frozen=True, tag=13):
     weights_hashes: list[bytes]
     base_hashes: list[bytes]
     priority: int
+    # An earlier reply was damaged, so a source must verify a file before it sends it.
+    is_after_damage: bool = False
 
 
 class WeightsMissing(Message, frozen=True, tag=14):

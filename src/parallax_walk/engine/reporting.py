@@ -21,7 +21,7 @@ def get_node_status(site: Site) -> NodeStatus:
         manifest_serial=context.manifest.serial,
         is_caught_up=replica.is_caught_up,
         is_trainer_ready=context.host.trainer.is_ready(),
-        trainer_error=context.host.trainer.get_error(),
+        trainer_error=context.host.trainer.get_error() or _get_link_error(site),
         contribution=context.host.trainer.get_contribution(),
         storage_error=site.storage_error,
         generation=anchor.generation,
@@ -75,3 +75,13 @@ def list_version_statuses(site: Site) -> list[VersionStatus]:
 
 def _get_site_ids(context: Context, sites: list[int]) -> list[str]:
     return [context.get_site_id(site) for site in sites]
+
+
+def _get_link_error(site: Site) -> str | None:
+    view = site.context.topology.static_view
+    if site.context.site not in view.members - view.trainable:
+        return None
+    return (
+        "the site is left off the route, because its links are too slow for the adapter; correct "
+        "its uplink_mbit_s or its links' mbit_s, or raise walk.visit_deadline_s"
+    )

@@ -13,6 +13,9 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import Branch
 from parallax_walk.protocol.chain import Proposal
 
+# After the first, small segments are sent together, because each message costs CPU at every hop.
+MIN_PART_SIZE = 48 << 10
+
 
 @dataclass(slots=True)
 class OutgoingDiff:
@@ -34,7 +37,7 @@ class OutgoingDiff:
 
 
 class UpdatePush:
-    """Encodes, sends, applies and hashes one segment of an update per turn of the event loop.
+    """Encodes, sends, applies and hashes an update, about a segment per turn of the event loop.
 
     A segment takes under a millisecond. Threads were slower: see journal/critical-path.md.
     """
@@ -45,7 +48,7 @@ class UpdatePush:
         self.diff = OutgoingDiff(context.create_id(), parent.weights_hash, tree)
         self.result: CachedWeights | None = None
         self._context = context
-        self._encoder = UpdateEncoder(parent, update, self._send_part)
+        self._encoder = UpdateEncoder(parent, update)
         self._ready_count = 0
         self._is_running = False
         self._callback: Callable[[CachedWeights | ParallaxError], None] | None = None
@@ -54,20 +57,26 @@ class UpdatePush:
         """Send the segments within the first `ready_count` deltas."""
         self._ready_count = ready_count
         if not self._is_running:
-            self._send_segment()
+            self._run_step()
 
     def finish(self, callback: Callable[[CachedWeights | ParallaxError], None]) -> None:
         """Send the rest, and pass the result to `callback`, possibly before returning."""
         self._callback = callback
         self.send_deltas(self._encoder.delta_count)
 
-    def _send_segment(self) -> None:
-        encoder = self._encoder
-        if encoder.has_segment(self._ready_count):
-            encoder.encode_segment()
-        self._is_running = encoder.has_segment(self._ready_count)
+    def _run_step(self) -> None:
+        """The links come first: a segment is applied only when none can be encoded."""
+        encoder, ready_count = self._encoder, self._ready_count
+        if encoder.can_encode(ready_count):
+            part = encoder.encode_segment()
+            while self.diff.size and len(part) < MIN_PART_SIZE and encoder.can_encode(ready_count):
+                part += encoder.encode_segment()
+            self._send_part(part)
+        if not encoder.can_encode(ready_count) and encoder.can_apply():
+            encoder.apply_segment()
+        self._is_running = encoder.can_encode(ready_count) or encoder.can_apply()
         if self._is_running:
-            self._context.host.clock.call_later(0, self._send_segment)
+            self._context.host.clock.call_later(0, self._run_step)
         elif self._callback is not None:
             try:
                 weights, blob = encoder.get_result()

@@ -55,8 +55,8 @@ class Fetch:
     redirect_site: int | None = None
     # The weights whose snapshot goes to the disk instead of the memory cache.
     disk_hash: bytes | None = None
-    # Cleared by a reply that does not verify, because its base on this disk may be damaged.
-    uses_stored_base: bool = True
+    # A reply did not verify. The source's file may be damaged, or its base on this disk.
+    is_after_damage: bool = False
 
 
 class Fetcher:
@@ -195,7 +195,7 @@ class Fetcher:
         bases: dict[bytes, Weights | None] = {
             base.weights_hash: base for base in self._cache.list_newest(base_count)
         }
-        for version_hash in self._version_hashes if fetch.uses_stored_base else ():
+        for version_hash in () if fetch.is_after_damage else self._version_hashes:
             if self._files.has_snapshot(version_hash):
                 bases.setdefault(version_hash, None)
         request_id = context.create_id()
@@ -204,7 +204,10 @@ class Fetcher:
         fetch.request = Request(
             request_id, source, lineage, bases, priority, context.get_time(), path_sites
         )
-        context.network.send(source, WeightsRequest(request_id, lineage, list(bases), priority))
+        context.network.send(
+            source,
+            WeightsRequest(request_id, lineage, list(bases), priority, fetch.is_after_damage),
+        )
 
     def _find_fetch(self, request_id: int) -> tuple[Fetch, Request] | None:
         for fetch in self._fetches.values():
@@ -276,7 +279,7 @@ class Fetcher:
         fetch.is_busy = False
         self._context.request_poll()
         if isinstance(result, ParallaxError):
-            fetch.uses_stored_base = False
+            fetch.is_after_damage = True
             self._context.log_event(events.WeightsRejected(cause=str(result)))
         else:
             fetch.failed_sources.clear()

@@ -159,7 +159,8 @@ class WeightServer:
             else:
                 self._answer_from_memory(origin, request, result)
 
-        if self._files.has_snapshot(weights_hash) and not self._find_stored_base(request):
+        needs_weights = request.is_after_damage or self._find_stored_base(request)
+        if self._files.has_snapshot(weights_hash) and not needs_weights:
             self._files.read_snapshot(weights_hash, send_snapshot)
         else:
             self._files.load(weights_hash, finish_load)

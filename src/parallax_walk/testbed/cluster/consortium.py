@@ -19,6 +19,11 @@ from parallax_walk.training.defaults import create_default_training
 SCENARIO_FILE_NAME = "scenario.json"
 # Never dialed: every node.toml overrides the address of each neighbor.
 ADVERTISED_ADDRESS = "127.0.0.1:17400"
+PRIVATE_BATCH_SIZE = 2
+# Such a batch is padded to six rows with their own gradients. Each token of their length takes
+# less time than this many tokens of a visit without privacy.
+PRIVATE_TOKEN_COST = 32
+MIN_SEQUENCE_LENGTH = 8
 
 
 def create_walk_settings(scenario: Scenario, overrides: Mapping[str, Any]) -> WalkSettings:
@@ -40,13 +45,12 @@ def create_training_settings(scenario: Scenario) -> TrainingSettings:
     if not scenario.private:
         return plain
     defaults = create_default_training(is_private=True, noise_tolerance=None)
-    # Padded shapes and the gradients per note take up to four times the time of plain passes.
-    unit_count = max(1, plain.steps_per_visit * plain.batch_size // 4)
+    token_count = plain.steps_per_visit * plain.batch_size * plain.sequence_length
     return replace(
         defaults,
         batch_size=plain.batch_size,
-        sequence_length=plain.sequence_length,
-        privacy=replace(defaults.privacy, expected_batch_size=unit_count),
+        sequence_length=max(MIN_SEQUENCE_LENGTH, token_count // PRIVATE_TOKEN_COST),
+        privacy=replace(defaults.privacy, expected_batch_size=PRIVATE_BATCH_SIZE),
     )
 
 

@@ -2,7 +2,7 @@
 
 import math
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import NamedTuple
 
 import torch
@@ -75,6 +75,9 @@ class PrivateTrainer:
         self._steps = PrivateSteps(model, notes, surveys if hides_timing else None)
         self._settings = TrainingSettings()
         self._plan: VisitPlan | None = None
+        self._executor = ThreadPoolExecutor(1, "charge")
+        # The first job starts the thread, which would delay the first visit.
+        self._executor.submit(lambda: None)
 
     def prepare_visit(self, settings: TrainingSettings, data_position: int, limit_s: float) -> None:
         """Raise PrivacyBudgetError if the budget is spent."""
@@ -147,14 +150,16 @@ class PrivateTrainer:
             time.sleep(_CHARGE_DELAY_S)
             return self._budget.charge_release(mechanism, plan.settings.privacy, end_position)
 
-        with ThreadPoolExecutor(1) as executor:
-            charge = executor.submit(charge_step)
+        charge = self._executor.submit(charge_step)
+        try:
             noisy_sum = self._steps.compute_noisy_sum(plan.step, plan.block_indices, timer)
             with timer.measure_pass():
                 limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
                 norm = noisy_sum.clamp_(-limit, limit).norm().item()
             timer.finish_step()
-            return noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm), charge.result()
+        finally:
+            wait([charge])
+        return noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm), charge.result()
 
     def _take_plan(self, request: VisitRequest) -> VisitPlan:
         plan, limit_s = self._plan, request.deadline - time.monotonic()
