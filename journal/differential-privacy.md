@@ -1,5 +1,8 @@
 # Differential privacy, on by default
 
+The rate, schedule, noise and accountant chosen here were later replaced: see `private-steps.md` and
+`privacy-accountant.md`.
+
 ## Problem
 
 Updates leave the site, and acceptors see them one site at a time. The question was whether the

@@ -19,7 +19,7 @@ from parallax_walk.training.privacy.accountant import (
 )
 
 # Visit n may spend in proportion to 1 / (n + this), so that a short run is not held to the
-# noise of a long one. See journal/private-steps.md.
+# noise of a long one. See journal/privacy-accountant.md.
 _SPENDING_OFFSET = 10
 # Beyond some sample rate the noise must grow with the batch, and further notes add no signal.
 # The batch stops where the signal has this share of its limit.

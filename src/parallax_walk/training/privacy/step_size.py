@@ -2,7 +2,8 @@
 
 A visit that changes one in k weights, by sqrt(k) times as much, has on average the signal and the
 noise of one that changes all. A weak signal therefore shrinks the step down to the grid, and below
-that the share of the weights, where rounding would add noise. See journal/private-steps.md.
+that the share of the weights, where rounding would add noise. See journal/private-steps.md
+and journal/sparse-updates.md.
 """
 
 import math
