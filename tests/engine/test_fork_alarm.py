@@ -57,8 +57,11 @@ def test_every_site_stops_and_keeps_both_histories(simulation, fork_age_s):
         assert isinstance(read_version(simulation, site), ReadRefusedError)
 
 
-def test_recover_ends_the_alarm(simulation, monkeypatch):
+def test_recover_ends_the_alarm_and_drops_the_versions_of_the_other_history(
+    simulation, monkeypatch
+):
     simulation.loop.run_for(40)
+    abandoned = simulation.hosts[simulation.witness].engine.publisher.list_published()[-1]
     simulation.start_site(simulation.witness)
     simulation.loop.run_for(5)
     plans = []
@@ -69,6 +72,7 @@ def test_recover_ends_the_alarm(simulation, monkeypatch):
     assert plans[0].entry.record.author != simulation.witness
     engine = simulation.hosts[simulation.witness].engine
     assert simulation.loop.run_until(lambda: engine.replica.anchor.generation == 1, 10)
+    assert abandoned not in engine.publisher.list_published()
     saved_count = simulation.event_counts["saved"]
     simulation.loop.run_for(10)
     assert simulation.event_counts["saved"] > saved_count + 5

@@ -137,13 +137,11 @@ def _describe_request(request: "RecoveryRequest") -> str:
             "cannot continue until phase 2 is signed, even if the lost acceptors return."
         )
     record = request.plan.entry.record
-    if request.plan.may_have_lost_saved_updates:
-        warning = "Saved updates may have been lost."
-    else:
-        warning = "This assumes that no acceptor was restored from a backup since the last commit."
+    may_have_lost = request.plan.may_have_lost_saved_updates
+    warning = "\nSaved updates may have been lost." if may_have_lost else ""
     return (
         f"Phase 2 of 2: start generation {request.generation} at step {record.step}, with weights "
-        f"{record.weights_hash.hex()[:12]}.\n{request.plan.explanation}\n{warning}"
+        f"{record.weights_hash.hex()[:12]}.\n{request.plan.explanation}{warning}"
     )
 
 

@@ -30,6 +30,12 @@ def format_sites(site_ids: list[str]) -> str:
     return f"{text} and {omitted_count} more (see --json)" if omitted_count > 0 else text
 
 
+def format_required_sites(status: NodeStatus) -> str:
+    text = format_sites(status.required_sites)
+    is_choice = 0 < status.required_site_count < len(status.required_sites)
+    return f"any {status.required_site_count} of {text}" if is_choice else text
+
+
 def format_status(status: NodeStatus) -> str:
     trainer_state = "ready" if status.is_trainer_ready else "loading the model"
     expiry = status.certificate_expiry
@@ -38,7 +44,7 @@ def format_status(status: NodeStatus) -> str:
     rows = {
         "site": f"{status.site_id}, {'caught up' if status.is_caught_up else 'catching up'}",
         "walk": "running" if status.pause_reason is None else f"paused: {status.pause_reason}",
-        "required sites": format_sites(status.required_sites),
+        "required sites": format_required_sites(status),
         "step": f"{status.step} (published: {status.published_step})",
         "evaluating": f"step {status.evaluating_step}" if status.evaluating_step else "",
         "evaluation": status.evaluation_error,

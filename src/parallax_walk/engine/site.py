@@ -59,7 +59,9 @@ class Site:
         self.notices = notices = Notices(context, replica)
         self._fork_alarm = ForkAlarm(context, replica, neighbors)
         resumer = Resumer(context, replica, self._surveys, notices)
-        self.recovery_planner = RecoveryPlanner(context, replica, self._surveys)
+        self.recovery_planner = RecoveryPlanner(
+            context, replica, self._surveys, self.publisher.archive
+        )
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
         self._gossip = Gossip(context, replica, neighbors, self._link_state, self.manifests)
         self._ledger_sync = LedgerSync(context, replica, neighbors)

@@ -36,3 +36,13 @@ def has_other_election(first: Record, second: Record) -> bool:
     return first.election_id != second.election_id and newest_election_slot <= min(
         first.slot, second.slot
     )
+
+
+def may_have_other_history(anchor: Record, recovery: Record, fork: Fork | None) -> bool:
+    """Return whether a site at `anchor` may hold a history that `recovery` did not choose."""
+    if fork is None:
+        return has_other_election(anchor, recovery)
+    chosen = recovery.replace_fields(generation=anchor.generation)
+    records = (fork.own_row.record, fork.other_row.record)
+    abandoned = [record for record in records if is_conflict(record, chosen)]
+    return len(abandoned) != 1 or not is_conflict(abandoned[0], anchor)

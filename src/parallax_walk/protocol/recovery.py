@@ -1,6 +1,6 @@
 """What an operator's recovery can resume from, and whether it can lose a saved update."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Version
@@ -9,12 +9,15 @@ from parallax_walk.protocol.replica import ReplicaState
 from parallax_walk.protocol.resumption import Report, classify_acceptors, get_witness_count
 
 
-def list_candidates(chain: Chain) -> Iterator[tuple[Entry, Version]]:
+def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple[Entry, Version]]:
     """Yield parents for the recovery record, each with weights to resume from, best first."""
     for entry in reversed(chain.entries):
         yield entry, Version(entry.record.step, entry.record.weights_hash, 0)
-    yield chain.entries[0], chain.anchor.staged
-    yield chain.entries[0], chain.anchor.published
+    anchor = chain.anchor
+    if all(item.step != anchor.staged.step for item in anchor.review.held):
+        yield chain.entries[0], anchor.staged
+    for version in (anchor.published, *reversed(retained)):
+        yield chain.entries[0], version
 
 
 def explain_loss(

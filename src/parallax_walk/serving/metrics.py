@@ -57,6 +57,8 @@ class NodeCollector(Collector):
             "manifest_serial": (status.manifest_serial, "Serial of the installed manifest."),
             "commit_age_seconds": (status.commit_age_s, "Time since a new record was learned."),
             "walk_paused": (status.pause_reason is not None, "1 while the walk is paused."),
+            "fork_detected": (status.has_fork, "1 while this site knows two ledger histories."),
+            "manifest_conflict": (status.has_manifest_conflict, "1 while two manifests conflict."),
             "caught_up": (status.is_caught_up, "1 once the node has caught up."),
             "trainer_ready": (status.is_trainer_ready, "1 while the trainer can take a visit."),
             "trainer_failed": (status.trainer_error is not None, "1 after a trainer error."),

@@ -8,6 +8,7 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.holder import create_child
@@ -29,10 +30,13 @@ PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
 class RecoveryPlanner:
     """Asks every reachable site what it still has, once a majority has stopped voting."""
 
-    def __init__(self, context: Context, replica: Replica, surveys: Surveys) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, surveys: Surveys, archive: Archive
+    ) -> None:
         self._context = context
         self._replica = replica
         self._surveys = surveys
+        self._archive = archive
         # Each request is a survey, its deadline and the receiver of the plan.
         self._requests: list[tuple[Survey, float, PlanCallback]] = []
 
@@ -74,18 +78,19 @@ class RecoveryPlanner:
             for site in sorted(reports)
             for weights_hash in reports[site].stored_weights_hashes
         }
-        found = next(
-            (item for item in list_candidates(newest) if item[1].weights_hash in sources), None
-        )
+        candidates = list_candidates(newest, [manifest.genesis.published, *self._archive.versions])
+        found = next((item for item in candidates if item[1].weights_hash in sources), None)
         if found is None:
             raise ConfigurationError(
-                "no reachable site has the newest weights or a published version"
+                "no reachable site has the newest weights or any retained version"
             )
         parent_entry, weights = found
         parent = parent_entry.record
         step = parent.step + (weights.weights_hash != parent.weights_hash)
         version = Version(step, weights.weights_hash, parent.walk_time_ms)
-        published = parent.published
+        published, review = parent.published, parent.review
+        if review.baseline is not None and review.baseline.weights_hash not in sources:
+            review = review._replace(baseline=None, reference_loss=None)
         acceptors = tuple(map(context.topology.get_voter, choose_initial_acceptors(view)))
         entry = create_child(
             parent,
@@ -99,6 +104,7 @@ class RecoveryPlanner:
             weights_hash=weights.weights_hash,
             manifest_serial=manifest.serial,
             staged=version if step > published.step else published,
+            review=review,
         )
         loss = explain_loss(self._replica.state, newest, weights, reports)
         summary = f"Resumes after slot {parent.slot} with the weights of step {weights.step}. "

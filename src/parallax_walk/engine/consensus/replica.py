@@ -15,7 +15,7 @@ from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol import replica as core
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
-from parallax_walk.protocol.forks import Fork, has_other_election, is_conflict
+from parallax_walk.protocol.forks import Fork, is_conflict, may_have_other_history
 from parallax_walk.protocol.records import Certificate, Entry, Kind, LedgerRow, Record
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.replica import Ready, ReplicaState
@@ -96,7 +96,7 @@ class Replica:
             if self.anchor.step != old.anchor.step:
                 self.step_slot = self.anchor.slot
             if self.anchor.generation != old.anchor.generation:
-                self.has_left_fork = bool(old.fork) or has_other_election(old.anchor, self.anchor)
+                self.has_left_fork = may_have_other_history(old.anchor, self.anchor, old.fork)
             self.committed_at = self._context.get_time()
             for listener in self.commit_listeners:
                 listener(list(ready.committed_records))

@@ -124,7 +124,7 @@ class Archive:
             [
                 version
                 for message in self._neighbor_lists.values()
-                if message.generation == anchor.generation
+                if message.generation == anchor.generation and self._replica.state.fork is None
                 for version in message.published
             ]
         )
@@ -178,7 +178,8 @@ class Archive:
         if anchor.generation != self._generation:
             # Later versions belong to a lineage that the recovery abandoned.
             self._generation = anchor.generation
-            last_step = anchor.published.step if anchor.kind is Kind.RECOVER else 0
+            is_same_history = anchor.kind is Kind.RECOVER and not self._replica.has_left_fork
+            last_step = anchor.published.step if is_same_history else 0
             self._set_versions([item for item in self.versions if item.step <= last_step])
             self._anchor_versions, self._stored_step = None, min(self._stored_step, last_step)
         anchor_versions = (anchor.staged, anchor.published, anchor.review)

@@ -1,0 +1,39 @@
+"""`parallax recover` finds weights to resume from, and says truly what can be lost."""
+
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def test_plan_reports_no_loss_only_with_continuous_witnesses():
+    simulation = ScriptedSimulation(10)
+    assert not simulation.run_recover().may_have_lost_saved_updates
+    simulation.wait_for_saves(3)
+    gone = simulation.list_acceptors()[0]
+    simulation.stop_sites(simulation.sites)
+    for machine in simulation.machines:
+        machine.disk.counter.values = None
+    simulation.start_sites(simulation.list_others([gone]))
+    plan = simulation.run_recover()
+    assert plan.may_have_lost_saved_updates
+    assert "6 of 7 acceptors have rebooted" in plan.explanation
+    simulation.wait_for_saves(3)
+
+
+def test_plan_falls_back_to_an_older_version():
+    simulation = ScriptedSimulation(8)
+    simulation.loop.run_for(15)
+    older = simulation.hosts[0].engine.publisher.list_published()[-3]
+    simulation.stop_sites(simulation.sites)
+    for machine in simulation.machines:
+        blobs = machine.disk.blobs
+        machine.disk.delete_blobs([n for n in blobs if not n.startswith(older.weights_hash.hex())])
+    simulation.start_sites(simulation.sites)
+    assert simulation.loop.run_until(
+        lambda: simulation.get_status(0).pause_cause == "no_weights", 30
+    )
+    plan = simulation.run_recover()
+    assert plan.may_have_lost_saved_updates
+    assert plan.entry.record.weights_hash == older.weights_hash
+    simulation.wait_for_saves(10)
+    reads = []
+    simulation.send_read(0, None, lambda: reads.append(0))
+    assert simulation.loop.run_until(lambda: reads, 10)
