@@ -14,6 +14,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The walk is paused. `parallax status` names the cause and the sites it needs."
+      - alert: ParallaxTwoHistories
+        expr: parallax_fork_detected == 1 or parallax_manifest_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "This site has seen two histories and has stopped. See `parallax status`."
       - alert: ParallaxNoCommit
         # Keep the threshold above publish_interval_s and visit_deadline_s.
         expr: parallax_commit_age_seconds > 900 and parallax_walk_paused == 0

@@ -134,12 +134,13 @@ class CheckedCluster(LocalCluster):
         """Require new work from every member, fresh reads everywhere and an intact committee."""
         started_at, first_index, first_slot = time.monotonic(), len(self.events), self.saved_slot
         serial = Authority(self.authority_directory).load_manifest().serial
-        store_ids = {}
+        store_ids, voter_ids = {}, {}
 
         async def check_site(site_id: str) -> None:
             async def is_healthy() -> bool:
                 status = await self.fetch_json(site_id, "/admin/status")
                 store_ids[site_id] = status["store_id"]
+                voter_ids[site_id] = status["voter_id"]
                 return (
                     status["pause_reason"] is status["storage_error"] is None
                     and status["manifest_serial"] == serial
@@ -164,8 +165,8 @@ class CheckedCluster(LocalCluster):
             items = await self.fetch_json(self.members[0], route)
             self.acceptors = status["acceptors"]
             return bool(items) and all(
-                store_ids.get(manifest.sites[site].site_id) == store_id
-                for site, store_id in items[-1]["record"][9]
+                voter_ids.get(manifest.sites[site].site_id) == voter_id
+                for site, voter_id in items[-1]["fields"]["acceptors"]
             )
 
         await asyncio.gather(*map(check_site, self.members))

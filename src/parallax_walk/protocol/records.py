@@ -147,9 +147,12 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
     def __repr__(self) -> str:
         return f"<Record {self.kind.value} {self.generation}/{self.slot} {self.hash[:4].hex()}>"
 
+    def get_fields(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name in _FIELD_NAMES}
+
     def replace_fields(self, **changes: Any) -> "Record":
         """Return a record of the current format that has `changes` applied."""
-        return create_record(**({name: getattr(self, name) for name in _FIELD_NAMES} | changes))
+        return create_record(**(self.get_fields() | changes))
 
     @property
     def position(self) -> Position:

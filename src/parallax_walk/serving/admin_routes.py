@@ -45,6 +45,7 @@ class AdminRoutes:
                 parent_hash=record.parent_hash.hex(),
                 weights_hash=record.weights_hash.hex(),
                 record=record,
+                fields=record.get_fields(),
             )
             for record in records
         ]

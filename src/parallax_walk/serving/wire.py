@@ -1,6 +1,7 @@
 """The names and JSON types that the server and the client share."""
 
 import hashlib
+from typing import Any
 
 import msgspec
 
@@ -27,6 +28,8 @@ class LedgerItem(msgspec.Struct, frozen=True):
     parent_hash: str
     weights_hash: str
     record: Record
+    # The record's fields by name, for programs that cannot decode `record`.
+    fields: dict[str, Any] = {}
 
 
 def format_model_name(step: int) -> str:
