@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.overlay.topology import Advertisement, Topology
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.holder import create_child
@@ -10,6 +11,7 @@ from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.walk.static_view import create_static_view
+from tests.simulator.scripted import ScriptedSimulation
 
 
 def create_simulation(site_count):
@@ -131,3 +133,31 @@ def test_lost_advertisement_is_resent_while_another_site_keeps_restarting():
         simulation.start_site(flapping_site)
         simulation.loop.run_for(2)
     assert all(topologies[site].advertisements[0].sequence > 1000 for site in current.neighbors)
+
+
+def test_simple_walk_leaves_a_cluster_of_hung_trainers():
+    walk = WalkSettings(policy="simple", visit_deadline_s=6.0)
+    simulation = ScriptedSimulation(14, link_offsets=(1, 2), walk=walk)
+    simulation.min_visit_s = 1.0
+    holder = simulation.checker.chosen[-1].next_holder.site
+    for offset in range(-2, 3):
+        simulation.machines[(holder + offset) % 14].is_trainer_hung = True
+    while simulation.loop.now < 200:
+        simulation.wait_for_saves(1, timeout_s=45)
+
+
+def test_record_whose_only_copy_is_damaged_does_not_stop_a_quorum_beside_two_wiped_acceptors():
+    simulation = ScriptedSimulation(7)
+    for machine in simulation.machines[1:]:
+        machine.disk_slowdown = 2000
+    acceptor = simulation.hosts[0].engine.replica
+    assert simulation.loop.run_until(lambda: acceptor.state.acceptor.chain.uncommitted_count > 1, 5)
+    simulation.stop_sites(simulation.sites)
+    weights_hash = acceptor.state.acceptor.chain.tail.weights_hash.hex()
+    for machine in simulation.machines:
+        machine.disk_slowdown = 1
+        machine.disk.delete_blobs([n for n in machine.disk.blobs if n.startswith(weights_hash)])
+    for machine in simulation.machines[5:]:
+        machine.wipe_disk(simulation.create_disk(), simulation.loop.now)
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()

@@ -8,6 +8,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.network import Network
+from parallax_walk.engine.visit_backoff import VisitBackoff
 from parallax_walk.protocol.records import Holder, Voter
 
 
@@ -28,6 +29,7 @@ class Context:
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
         self.random = Random(host.boot_id)
+        self.visit_backoff = VisitBackoff(self.get_time)
         self.event_counts: Counter[str] = Counter()
         # Set when the process is about to stop and must hand on its duties.
         self.is_draining = False

@@ -12,7 +12,7 @@ from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, expl
 from parallax_walk.engine.versions.verdict import is_damage_lasting
 from parallax_walk.protocol.records import Kind, get_quorum_size
 
-MIN_REPORTED_SKIP_COUNT = 16
+MIN_REPORTED_SKIP_COUNT = 4
 
 
 class Pause(NamedTuple):

@@ -178,7 +178,9 @@ class Site:
         is_available = self.replica.is_caught_up and not self.context.is_draining
         is_durable = is_available and self.storage_error is None
         self._link_state.advertise(
-            is_trainable=is_durable and self._host.trainer.is_ready(),
+            is_trainable=is_durable
+            and self._host.trainer.is_ready()
+            and not self.context.visit_backoff.is_suspended,
             is_durable=is_durable,
             voter_id=self.context.voter.voter_id,
             manifest_serial=self.manifests.get_stored_serial(),

@@ -170,8 +170,10 @@ class Turn:
                 return
             if isinstance(result, ParallaxError):
                 context.log_event(events.VisitFailed(slot=parent.slot + 1, cause=str(result)))
+                context.visit_backoff.record_failure(context.get_time() - self.received_at)
                 self._outcome = Outcome(Kind.SKIP)
             else:
+                context.visit_backoff.record_success()
                 self._outcome = Outcome(Kind.UPDATE, result, visit)
             self._on_outcome()
 

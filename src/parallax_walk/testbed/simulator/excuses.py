@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 from typing import TYPE_CHECKING, NamedTuple
 
+from parallax_walk.engine.site import Site
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
 
@@ -46,16 +47,18 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         if (machine := simulation.machines[site]).is_damaged_since(started_at)
     }
     visible = {site for site, damage in damages.items() if damage and not damage.is_hidden}
+    engines = [simulation.hosts[site].engine for site in view.reachable]
     has_all_members = view.members <= view.reachable
     if anchor.kind is Kind.GENESIS and len(damages) > len(visible):
         is_plain = len(acceptors & view.reachable - visible) >= quorum_size
     elif len(damages) >= quorum_size:
-        is_plain = acceptors <= view.reachable and not visible
+        is_plain = (
+            acceptors | _find_last_receivers(anchor, engines) <= view.reachable and not visible
+        )
     else:
         return None
     if not (is_plain or has_all_members) or not view.has_majority:
         return None
-    engines = [simulation.hosts[site].engine for site in view.reachable]
     stored_hashes = {item for engine in engines for item in engine.weights.list_file_hashes()}
     traces = {engine.replica.anchor.hash for engine in engines} | {
         record_hash
@@ -70,6 +73,13 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         traces,
         max(engine.context.manifest.generation for engine in engines),
     )
+
+
+def _find_last_receivers(anchor: Record, engines: Iterable[Site]) -> set[int]:
+    """Return the site to which the best proposal after `anchor` sent the token, if it names one."""
+    proposals = [e.replica.latest for e in engines if e.replica.anchor.hash == anchor.hash]
+    holder = max(proposals, key=lambda proposal: proposal.rank).chain.tail.next_holder
+    return {holder.site} if holder else set()
 
 
 def find_excuse(

@@ -4,6 +4,7 @@ from functools import partial
 
 from parallax_walk.admin.audit import audit_rows
 from parallax_walk.engine.pauses import Pause, get_pause
+from parallax_walk.engine.status import PauseCause
 from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -27,7 +28,7 @@ def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
 
 def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause | None:
     """Wait until every healthy site has trained, or until all report a true pause: return one."""
-    checker, loop = simulation.checker, simulation.loop
+    checker, loop, hosts = simulation.checker, simulation.loop, simulation.hosts
     start = checker.chosen[-1]
     connected = find_largest_component(simulation, failed_sites)
     healthy = sorted(connected - failed_sites)
@@ -45,6 +46,8 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
             simulation.install_newest_manifest()
         loop.run_for(0.2)
         step = checker.chosen[-1].step
+        if any(hosts[site].engine.context.visit_backoff.is_suspended for site in unvisited):
+            settled_at = loop.now + SETTLING_S
         if loop.now < settled_at:
             settled_step = step
         if step != progress[0]:
@@ -54,12 +57,14 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
             problem = find_false_pause(simulation, connected, observers)
             if problem is None:
                 return get_pause(simulation.hosts[simulation.random.choice(observers)].engine)
-            if loop.now - progress[1] > STALL_TIMEOUT_S:
+            if (stall_s := loop.now - progress[1]) > _get_stall_timeout_s(simulation, observers):
                 raise ViolationError(
-                    f"liveness: no update in {STALL_TIMEOUT_S} s after step {step}; {problem}"
+                    f"liveness: no update in {stall_s:.0f} s after step {step}; {problem}"
                 )
         if step - settled_step > get_max_gap_updates(len(simulation.machines)):
             raise ViolationError(f"P5: site {unvisited[0]} is reachable and got no visit")
+    # Slow visits keep the remaining checks cheap.
+    simulation.min_visit_s = 1.0
     if problem := _find_recovery_problem(simulation, healthy, start.slot):
         # The walk can stop just after the last visit, when the links of a permanent cut time out.
         if find_false_pause(simulation, connected, healthy) is None:
@@ -68,6 +73,15 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
     if checker.excuse is None and healthy:
         _audit_site(simulation, simulation.random.choice(healthy))
     return None
+
+
+def _get_stall_timeout_s(simulation: Simulation, sites: list[int]) -> float:
+    """Each hung trainer may hold the token twice, provided that all `sites` report the skips."""
+    pauses = [get_pause(simulation.hosts[site].engine) for site in sites]
+    if not all(pause and pause.cause is PauseCause.SKIPPED_VISITS for pause in pauses):
+        return STALL_TIMEOUT_S
+    hung_count = sum(machine.is_trainer_hung for machine in simulation.machines)
+    return STALL_TIMEOUT_S + 2 * hung_count * simulation.manifest.walk.visit_deadline_s
 
 
 def _audit_site(simulation: Simulation, site: int) -> None:

@@ -213,7 +213,10 @@ def _draw_faults(
     for _ in range(random.randint(3, 16)):
         kind = random.choice(kinds)
         target = random.choices(list(TARGET_WEIGHTS), list(TARGET_WEIGHTS.values()))[0]
-        if kind == "permanent_loss":
+        if kind in ("wipe", "corrupt_database") and random.random() < 0.6:
+            # Larger targets mostly end in a pause, during which the later faults test little.
+            target = random.choice(("holder", "receiver", "acceptor", "three_acceptors"))
+        elif kind == "permanent_loss":
             target = random.choice(("three_acceptors", "two_regions"))
         at_s = random.uniform(0, duration_s * (0.4 if kind == "outage" else 1))
         if faults and random.random() < 0.4:
