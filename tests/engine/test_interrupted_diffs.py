@@ -1,5 +1,7 @@
 """Diffs of several chunks that arrive only in part, on a simulated clock."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 
@@ -69,3 +71,19 @@ def test_diff_that_only_the_receiver_has_is_committed_after_its_author_stops(mon
     handoff.simulation.loop.run_for(0.2)
     handoff.simulation.stop_site(handoff.record.author, is_silent=False)
     handoff.assert_committed_within(2.5)
+
+
+def test_no_site_gets_a_diff_twice_when_the_acceptors_change(monkeypatch):
+    diff_ids, receive_chunk = defaultdict(set), DiffInbox.receive_chunk
+
+    def record_chunk(inbox, author, chunk):
+        diff_ids[inbox._context.site, chunk.base_hash].add(chunk.diff_id)
+        receive_chunk(inbox, author, chunk)
+
+    monkeypatch.setattr(DiffInbox, "receive_chunk", record_chunk)
+    scenario = create_scenario(SITE_COUNT, train_ms=300)
+    simulation = Simulation(Schedule(0, scenario, WalkSettings(placement="route")))
+    simulation.start()
+    assert simulation.loop.run_until(lambda: simulation.event_counts["saved"] >= 30, 60)
+    assert sum(record.closes_term for record in simulation.checker.chosen) > 4
+    assert {len(ids) for ids in diff_ids.values()} == {1}

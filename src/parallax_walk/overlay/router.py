@@ -55,6 +55,22 @@ def create_tree(paths: Iterable[tuple[Path, int]]) -> list[Branch]:
     return roots
 
 
+def list_destinations(tree: list[Branch]) -> list[int]:
+    sites = [branch.site for branch in tree if branch.is_destination]
+    return sites + [site for branch in tree for site in list_destinations(branch.children)]
+
+
+def prune_tree(tree: list[Branch], excluded: list[int]) -> list[Branch]:
+    """Return the part of `tree` that leads to destinations other than `excluded`."""
+    branches = []
+    for branch in tree:
+        children = prune_tree(branch.children, excluded)
+        is_destination = branch.is_destination and branch.site not in excluded
+        if is_destination or children:
+            branches.append(Branch(branch.site, branch.priority, is_destination, children))
+    return branches
+
+
 class Router:
     def __init__(
         self,

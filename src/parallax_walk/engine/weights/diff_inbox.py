@@ -63,6 +63,7 @@ class IncomingDiff:
     trailer: bytes = b""
     decoder: UpdateDecoder | None = None
     decoded_chunk_count: int = 0
+    has_new_input: bool = True
 
 
 class DiffInbox:
@@ -134,7 +135,8 @@ class DiffInbox:
                 return
             if (diff.weights_hash or b"") in self._cache or diff.updated_at < deadline:
                 del self._diffs[key]
-            elif base := self._cache.get(diff.base_hash):
+            elif diff.has_new_input and (base := self._cache.get(diff.base_hash)):
+                diff.has_new_input = False
                 self._decode_new_chunks(key, diff, base.weights)
 
     def _get_diff(self, author: int, diff_id: int, base_hash: bytes) -> IncomingDiff:
@@ -143,7 +145,9 @@ class DiffInbox:
             self._diffs[author, diff_id] = IncomingDiff(base_hash, author, now, reachable)
             if len(self._diffs) > MAX_DIFF_COUNT:
                 del self._diffs[next(iter(self._diffs))]
-        return self._diffs[author, diff_id]
+        diff = self._diffs[author, diff_id]
+        diff.has_new_input = True
+        return diff
 
     def _find_live_diff(self, weights_hash: bytes) -> IncomingDiff | None:
         """A visit that is repeated without privacy gives a second diff for the same hash."""
@@ -192,7 +196,7 @@ class DiffInbox:
                 decoder.feed_bytes(b"".join(chunks[diff.decoded_chunk_count : index + 1]))
                 diff.decoded_chunk_count = index + 1
                 if index + 1 < len(chunks):
-                    self._is_decoding = True
+                    self._is_decoding = diff.has_new_input = True
                     self._context.host.clock.call_later(0, self._resume_decoding)
                     return None
         if not diff.assembly.is_complete:

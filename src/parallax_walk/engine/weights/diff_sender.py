@@ -10,7 +10,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import DiffChunk, DiffEnd, Propose
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.router import Branch
+from parallax_walk.overlay.router import Branch, list_destinations, prune_tree
 from parallax_walk.protocol.chain import Proposal
 
 # After the first, small segments are sent together, because each message costs CPU at every hop.
@@ -47,6 +47,8 @@ class UpdatePush:
     ) -> None:
         self.diff = OutgoingDiff(context.create_id(), parent.weights_hash, tree)
         self.result: CachedWeights | None = None
+        # The state of the network for which `tree` was planned.
+        self.digest = context.topology.digest
         self._context = context
         self._encoder = UpdateEncoder(parent, update)
         self._ready_count = 0
@@ -98,13 +100,19 @@ def send_proposal(
     result: CachedWeights | None,
     push: UpdatePush | None,
 ) -> None:
-    """Send `proposal`, and whatever `push` has not sent of `result` on this `tree`."""
-    network, chunks, end = context.network, [], None
-    if result is not None and result.diff is not None and result.base_hash is not None:
-        if push is not None and push.result is result and push.diff.tree == tree:
-            diff = push.diff
-        else:
-            diff = OutgoingDiff(context.create_id(), result.base_hash, tree)
-            chunks = diff.create_chunks(network.split_blob(tree, result.diff))
+    """Send `proposal` on `tree`, with whatever of `result` a destination has not been sent."""
+    network = context.network
+    if result is None or result.diff is None or result.base_hash is None:
+        network.send_on_tree(tree, Propose(proposal, is_repeat=False), [])
+        return
+    if push is not None and push.result is result and push.digest == context.topology.digest:
+        diff = push.diff
         end = DiffEnd(diff.diff_id, diff.chunk_count, result.diff[diff.size :])
-    network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)
+        network.send_on_tree(diff.tree, Propose(proposal, is_repeat=False, diff_end=end), [])
+        # A record that closes a term has acceptors that the push did not know.
+        tree = [] if tree is diff.tree else prune_tree(tree, list_destinations(diff.tree))
+    if tree:
+        diff = OutgoingDiff(context.create_id(), result.base_hash, tree)
+        chunks = diff.create_chunks(network.split_blob(tree, result.diff))
+        end = DiffEnd(diff.diff_id, diff.chunk_count, b"")
+        network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)
