@@ -47,6 +47,15 @@ def test_settings_that_cannot_train_are_not_signed(authority):
     assert "damage" in warning
 
 
+def test_calibrate_restores_the_defaults_and_keeps_the_guarantee(authority):
+    run_command(*INIT_COMMAND, "--set", "training.privacy.epsilon=4")
+    expected = Authority(authority).load_manifest().training
+    tuning = ("noise_tolerance=none", "decay_steps=1000", "privacy.noise_multiplier=0.8")
+    run_command("consortium", "set", *(f"training.{assignment}" for assignment in tuning))
+    assert run_command("consortium", "calibrate")["serial"] == 3
+    assert Authority(authority).load_manifest().training == expected
+
+
 def test_defaults_follow_the_privacy_mode_and_given_values_stay(authority):
     run_command(*INIT_COMMAND, "--set", "training.grid_ratio=2")
     private = Authority(authority).load_manifest().training

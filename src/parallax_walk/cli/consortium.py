@@ -23,6 +23,7 @@ from parallax_walk.cli.api_options import (
     UrlOption,
     create_client,
 )
+from parallax_walk.cli.calibrate import calibrate_training
 from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
 from parallax_walk.errors import ConfigurationError
@@ -270,6 +271,7 @@ consortium_app.command("revoke")(changes.revoke_certificates)
 consortium_app.command("link")(changes.set_link)
 consortium_app.command("unlink")(changes.remove_link)
 consortium_app.command("set")(changes.set_settings)
+consortium_app.command("calibrate")(calibrate_training)
 consortium_app.command("pause")(changes.pause_walk)
 consortium_app.command("resume")(changes.resume_walk)
 consortium_app.command("pin-texts")(changes.pin_evaluation_texts)

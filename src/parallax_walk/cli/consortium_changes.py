@@ -55,7 +55,7 @@ def add_site(
     site_id, _, key = load_signing_request(request_file)
     site = Site(site_id, region, (key.public_bytes_raw(),), address, uplink_mbit_s)
     manifest = changes.add_site(authority.load_manifest(), site, neighbor_ids or [])
-    _sign_change(authority, manifest, as_json, [site_id], validity_days)
+    sign_change(authority, manifest, as_json, [site_id], validity_days)
 
 
 def update_site(
@@ -79,7 +79,7 @@ def update_site(
         fields["address"] = None
     authority = open_authority(authority_directory)
     manifest = changes.update_site(authority.load_manifest(), site_id, **fields)
-    _sign_change(authority, manifest, as_json)
+    sign_change(authority, manifest, as_json)
 
 
 def remove_site(
@@ -91,7 +91,7 @@ def remove_site(
     from parallax_walk.admin import changes
 
     authority = open_authority(authority_directory)
-    _sign_change(authority, changes.remove_site(authority.load_manifest(), site_id), as_json)
+    sign_change(authority, changes.remove_site(authority.load_manifest(), site_id), as_json)
 
 
 def renew_certificates(
@@ -130,7 +130,7 @@ def renew_certificates(
                 f"the key of {site_id} is revoked; run `parallax site rekey` at the site, and "
                 "pass its request with --request"
             )
-    _sign_change(authority, manifest, as_json, site_ids, validity_days)
+    sign_change(authority, manifest, as_json, site_ids, validity_days)
 
 
 def revoke_certificates(
@@ -151,7 +151,7 @@ def revoke_certificates(
             f"{authority_directory} has no certificate of {site_id}; restore its issued "
             "directory, or remove the site"
         )
-    _sign_change(authority, changes.revoke_certificates(manifest, serials), as_json)
+    sign_change(authority, changes.revoke_certificates(manifest, serials), as_json)
 
 
 def set_link(
@@ -168,7 +168,7 @@ def set_link(
     authority = open_authority(authority_directory)
     fields = _select_given_options(mbit_s=mbit_s, rtt_ms=rtt_ms)
     manifest = changes.set_link(authority.load_manifest(), site_a, site_b, **fields)
-    _sign_change(authority, manifest, as_json)
+    sign_change(authority, manifest, as_json)
 
 
 def remove_link(
@@ -181,7 +181,7 @@ def remove_link(
     from parallax_walk.admin import changes
 
     authority = open_authority(authority_directory)
-    _sign_change(authority, changes.remove_link(authority.load_manifest(), site_a, site_b), as_json)
+    sign_change(authority, changes.remove_link(authority.load_manifest(), site_a, site_b), as_json)
 
 
 def set_settings(
@@ -195,7 +195,7 @@ def set_settings(
     from parallax_walk.admin import changes
 
     authority = open_authority(authority_directory)
-    _sign_change(authority, changes.set_settings(authority.load_manifest(), assignments), as_json)
+    sign_change(authority, changes.set_settings(authority.load_manifest(), assignments), as_json)
 
 
 def pause_walk(
@@ -242,7 +242,7 @@ def order_rollback(
 
         manifest = authority.load_manifest()
         ordered = order_import(manifest, adapter_directory, manifest.serial + 1)
-        _sign_change(authority, ordered, as_json)
+        sign_change(authority, ordered, as_json)
         return
     version = None
     if step is not None:
@@ -257,7 +257,7 @@ def order_rollback(
         if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
             raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
         version = Version(step, bytes.fromhex(weights_hash), 0)
-    _sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
+    sign_change(authority, changes.order_rollback(authority.load_manifest(), version), as_json)
 
 
 def pin_evaluation_texts(
@@ -276,14 +276,14 @@ def pin_evaluation_texts(
         raise ConfigurationError("pass either files or --clear")
     authority = open_authority(authority_directory)
     manifest = pin_texts(authority.load_manifest(), sources or [], text_column)
-    _sign_change(authority, manifest, as_json)
+    sign_change(authority, manifest, as_json)
 
 
 def _select_given_options(**options: Any) -> dict[str, Any]:
     return {name: value for name, value in options.items() if value is not None}
 
 
-def _sign_change(
+def sign_change(
     authority: "Authority",
     manifest: "Manifest",
     as_json: bool,

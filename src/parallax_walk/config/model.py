@@ -84,7 +84,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     grid_ratio: float = 3.0
     warmup_steps: int = 0
     # Cosine decay to final_learning_rate_ratio over this many steps after the warmup. 0 suits a
-    # walk with no planned end: the rate is constant, or with privacy falls as 1 / sqrt(step).
+    # walk with no planned end. With privacy, the rate also falls at least as 1 / sqrt(step).
     decay_steps: int = 0
     final_learning_rate_ratio: float = 0.1
     # Scales a site's steps by note_count / reference_note_count, within a factor of

@@ -31,3 +31,19 @@ def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> Trainin
     )
     names = [name for name, value in asdict(settings).items() if value == getattr(old, name)]
     return replace(settings, **{name: getattr(new, name) for name in names})
+
+
+def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> TrainingSettings:
+    """Return the defaults, with the guarantee, the horizon and the data's shape of `settings`."""
+    privacy = settings.privacy
+    return replace(
+        create_default_training(privacy.enabled, noise_tolerance),
+        batch_size=settings.batch_size,
+        gradient_accumulation_steps=settings.gradient_accumulation_steps,
+        sequence_length=settings.sequence_length,
+        reference_note_count=settings.reference_note_count,
+        max_site_weight=settings.max_site_weight,
+        privacy=PrivacySettings(
+            privacy.enabled, privacy.epsilon, privacy.delta, privacy.planned_visit_count
+        ),
+    )

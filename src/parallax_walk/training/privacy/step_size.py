@@ -22,7 +22,7 @@ FULL_SIGNAL = 256
 _WEAK_SIGNAL = 64
 # Above this signal, a step at the full learning rate overshoots.
 _STRONG_SIGNAL = 512
-# Without `training.decay_steps`, the rate is 1 / sqrt(1 + step / this) of the learning rate.
+# The rate is at most 1 / sqrt(1 + step / this) of the learning rate.
 _DECAY_STEP_COUNT = 80
 # The default sparsity changes at most this many weights, unless that exceeds _MAX_SPARSITY.
 _MAX_CHANGED_WEIGHT_COUNT = 600_000
@@ -62,10 +62,11 @@ def select_step_size(settings: TrainingSettings, parameter_count: int, signal: f
 
 def get_schedule_factor(settings: TrainingSettings, parameter_count: int, step: int) -> float:
     """Return the factor that all sites share. The default decay needs no planned end."""
-    factor = settings.get_schedule_factor(step)
-    if not settings.decay_steps:
-        factor /= math.sqrt(1 + max(0, step - settings.warmup_steps) / _DECAY_STEP_COUNT)
-    return min(factor, _MAX_SPARSE_GAIN / math.sqrt(get_sparsity(settings, parameter_count)))
+    return min(
+        settings.get_schedule_factor(step),
+        1 / math.sqrt(1 + max(0, step - settings.warmup_steps) / _DECAY_STEP_COUNT),
+        _MAX_SPARSE_GAIN / math.sqrt(get_sparsity(settings, parameter_count)),
+    )
 
 
 def get_rate_factor(
