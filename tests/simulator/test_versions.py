@@ -1,5 +1,6 @@
 """Evaluation, retention and rollback of versions, on the engine that ships."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from parallax_walk.engine.reporting import list_version_statuses
 from parallax_walk.errors import WorkerError
 from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.versions import Version
-from parallax_walk.storage.layout import get_blob_name
+from parallax_walk.storage.layout import VERSIONS_KEY, get_blob_name
 from parallax_walk.testbed.simulator import evaluator
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.simulator.scripted import ScriptedSimulation
@@ -191,3 +192,36 @@ def test_walk_waits_for_an_import_and_evaluates_it(monkeypatch, loss, is_publish
     simulation.loop.run_for(10)
     assert simulation.head.weights_hash == weights.weights_hash
     assert (simulation.head.published.weights_hash == weights.weights_hash) == is_published
+
+
+def test_fastest_of_several_slow_evaluators_does_not_decide_alone(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(10)
+    published = simulation.head.published
+
+    def start_evaluation(self, manifest, task, callback):
+        delay_s = 60 if self._host.site == 2 else 150
+        self._host.call_later(delay_s, lambda: callback(self.measure_version(task)))
+
+    monkeypatch.setattr(evaluator.SimulatedEvaluator, "start_evaluation", start_evaluation)
+    simulation.get_loss = lambda step, site: 4 if step <= published.step else 0 if site == 2 else 9
+    simulation.authority.pause_walk()()
+    simulation.wait_for_saves(3)
+    simulation.authority.pause_walk()
+    simulation.wait_until(lambda: simulation.head.review.held, timeout_s=200)
+    assert simulation.head.published == published
+
+
+def test_versions_of_release_0_2_0_stay_except_an_unpublished_one(monkeypatch):
+    simulation = VersionSimulation(monkeypatch)
+    simulation.wait_until(lambda: simulation.head.published.step > 40)
+    simulation.stop_sites([0])
+    disk = simulation.machines[0].disk
+    best, staged = Version(1, b"best", 0, 2.5), Version(10**6, b"staged", 0, 1.0)
+    disk.write_batch({VERSIONS_KEY: msgspec.msgpack.encode([best[:4], staged[:4]])}, [])
+    disk.sync()
+    simulation.start_sites([0])
+    simulation.wait_for_publication()
+    versions = simulation.hosts[0].engine.publisher.archive.versions
+    assert best in versions and staged not in versions

@@ -152,6 +152,9 @@ class Archive:
         known = (*reviewed, manifest.genesis.published, *versions, *self.versions, anchor.published)
         by_step = {item.step: item for item in known if item.step <= anchor.published.step}
         pinned_steps = {item.step for item in reviewed}
+        # The version that release 0.2.0 kept as its best.
+        if earlier := [v for v in by_step.values() if v.held_out_loss and not v.loss_source]:
+            pinned_steps.add(min(earlier, key=lambda item: item.held_out_loss or 0.0).step)
         if manifest.rollback is not None:
             pinned_steps.add(manifest.rollback.version.step)
         self._set_versions(

@@ -35,7 +35,7 @@ EVALUATOR_COUNT = 7
 # The others are waited for up to this multiple of the time that the first few reports took.
 STRAGGLER_FACTOR = 2
 MIN_TIMEOUT_S = 10.0
-# After this many timeouts, any report decides.
+# After this many timeouts, and this multiple of the first report's time, any report decides.
 LAST_TIMEOUT_COUNT = 4
 
 
@@ -47,7 +47,8 @@ class Evaluation:
     loss_source: str
     started_at: float
     reports: dict[int, EvaluationReport] = field(default_factory=dict)
-    # The time until the first few reports.
+    # The times until the first measurement, and until the first few.
+    first_report_s: float = float("inf")
     quorum_s: float = float("inf")
     is_running: bool = False
     failed_at: float = float("-inf")
@@ -85,7 +86,7 @@ class Evaluations:
         able_count -= len(current.reports) - len(reports)
         waited_s = self._context.get_time() - current.started_at
         required_count = EVALUATOR_COUNT
-        if waited_s >= LAST_TIMEOUT_COUNT * self._get_timeout_s():
+        if waited_s >= LAST_TIMEOUT_COUNT * max(self._get_timeout_s(), current.first_report_s):
             required_count = 1
         elif waited_s >= spread_s + STRAGGLER_FACTOR * current.quorum_s:
             required_count = MIN_ROBUST_REPORT_COUNT
@@ -219,11 +220,11 @@ class Evaluations:
         }
         if new_reports:
             current.reports |= new_reports
-            if (
-                sum(bool(r.measurement) for r in current.reports.values())
-                >= MIN_ROBUST_REPORT_COUNT
-            ):
-                waited_s = self._context.get_time() - current.started_at
+            count = sum(item.measurement is not None for item in current.reports.values())
+            waited_s = self._context.get_time() - current.started_at
+            if count >= 1:
+                current.first_report_s = min(current.first_report_s, waited_s)
+            if count >= MIN_ROBUST_REPORT_COUNT:
                 current.quorum_s = min(current.quorum_s, waited_s)
             self.broadcast.set_message(
                 EvaluationReports(current.version, current.loss_source, [*current.reports.values()])
