@@ -1,0 +1,62 @@
+# A private step whose time does not depend on its sample
+
+## Problem
+
+The accountant's amplification by sampling needs a secret sample. Version 0.2.0 computed only the
+sampled notes, and wrote the time into the ledger. With one long note among 199 short ones, a member
+could tell which visits had sampled it. docs/private-step.md has the figures before and after.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Sleep until a fixed time, with shapes that follow the sample | Every overrun on a busy machine leaks again, and the margin for overruns is paid in each step |
+| One full-width row for every unit that could be sampled | For notes of 37 tokens in a window of 256, over 85% of the compute is padding |
+| A capacity whose overflow is counted in delta | The probability must be near 1e-16 per step, or 8 standard deviations: 55% more rows at a batch of 256, before any padding of lengths |
+| Drop the units beyond the capacity | An added unit then displaces another, which doubles the sensitivity. At low noise the Rényi moment of that case is so large that it must be as rare as above |
+| Pack several units into a row | Estimated at 80% useful tokens for short notes. But recurrent and linear-attention layers do not isolate packed units, so the other layout is needed anyway, and one non-finite value would cross to other units |
+| Sample again after an overflow | It would allow a smaller margin. The worst case costs privacy above a noise multiplier of 1.2, and the reserved reading time multiplies |
+| **Rows of several widths, and noise alone after a randomized overflow** | Chosen |
+
+The first five were rejected on paper, not built. The step that made the choice possible: a step that
+overflows loses its gradient, so it reveals less in one way while it reveals more in another. If one
+unit can raise the overflow probability only by a bounded factor r, the total stays within the
+Gaussian mechanism's own divergence. A hard threshold has no such bound, so it is randomized. At low
+noise r is exp(1 / noise²): 4.8 at 0.8, which costs less than one row on average.
+
+The widths need the site's distribution of lengths, which is private. Adding the length to each
+step's noisy vector would need no separate release, but the first visit of every site, a whole round,
+would run at the worst-case width. A separate survey costs one step of budget.
+
+## The margin
+
+Each width has spare rows for z standard deviations. Simulated on token counts of the two corpora,
+with 48 surveys and 480 samples per cell; a cell gives the useful share of the tokens, and the
+overflow probability. Overflowed steps count as not useful.
+
+| Units, batch, noise | Corpus (mean tokens) | z = 1.7 | 2.0 | 2.3 | 2.6 | 2.9 |
+|---|---|---|---|---|---|---|
+| 20,000, 256, 0.8 | ontologies (37) | 61%, 10% | 63%, 5% | 63%, 4% | 63%, 2% | 62%, 1% |
+| | kernel (183) | 77%, 9% | 80%, 4% | 80%, 4% | 79%, 2% | 79%, 1% |
+| | all 256 tokens | 87%, 3% | 85%, 3% | 86%, 1% | 85%, 1% | 84%, 0% |
+| 200,000, 1,024, 0.6 | ontologies | 66%, 19% | 74%, 8% | 76%, 5% | 76%, 2% | 76%, 1% |
+| | kernel | 80%, 13% | 85%, 6% | 87%, 4% | 87%, 2% | 88%, 0% |
+| 5,000, 256, 1.5 | ontologies | 55%, 10% | 56%, 5% | 56%, 4% | 55%, 2% | 53%, 1% |
+| 2,000, 64, 1.2 | ontologies | 36%, 8% | 36%, 4% | 35%, 2% | 33%, 1% | 32%, 0% |
+| | kernel | 64%, 11% | 68%, 4% | 67%, 2% | 65%, 1% | 63%, 1% |
+
+The optimum is flat, and an overflow also wastes budget, so z is 2.5. Small batches of short notes
+remain mostly padding, because a few wide rows must wait for the rare long note.
+
+## Mistakes
+
+- The first overflow rule counted spare rows after every micro-batch, also between two of the same
+  width. At a noise multiplier of 3 it dropped 69% of the steps. Only a simulation showed it: such a
+  step looks like any other from outside.
+- LongRoPE picks its frequencies by the batch's width. An added unit could move another into a wider
+  shape and change its gradient entirely. The comparison with one backward pass per note caught it.
+- The first reserve for reading was 20 ms. A note may have 33 million characters, which take 50 to
+  70 ms to read, so the reserve now has 250 ms for it.
+- The survey was first kept in memory, and so was charged again at every start of a worker.
+- The deadline was first checked against full-width rows, which made a slow site's first batch of
+  short notes several times too small.
