@@ -104,6 +104,13 @@ def test_one_site_neither_vouches_for_damage_nor_raises_an_alarm(own_loss):
     assert judge.record.published.held_out_loss == pytest.approx(4.0)
 
 
+def test_site_whose_values_are_clipped_does_not_choose_the_best():
+    judge, skewed = Judge(), [3.4, 3.8, 4.0, 4.2, 4.4, 4.8]
+    judge.judge([5.0, *skewed])
+    assert judge.judge([0.0, *(loss + 0.1 for loss in skewed)]) is None
+    assert judge.record.review.best.step == 1
+
+
 def test_repeated_string_is_damage_unless_two_sites_have_it_in_their_notes():
     judge = Judge()
     assert judge.judge(3.0, repetition=0.9, shares=[1.0] + [0.0] * 6) is HoldCause.REPETITION

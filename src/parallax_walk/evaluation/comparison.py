@@ -15,6 +15,10 @@ from parallax_walk.protocol.versions import Comparison, Estimate
 
 Values = NDArray[np.float64]
 
+CHANGE_RADIUS, BASE_CHANGE_RADIUS, BASE_LOSS_RADIUS = 1.0, 2.0, 3.5
+# The first versions can be far from the base model, by an amount that nothing predicts.
+FIRST_BASE_CHANGE_RADIUS = 5.0
+
 
 class Statistic(NamedTuple):
     """A mean over units of a value that is clipped to `center` +- `radius`."""
@@ -40,12 +44,13 @@ def select_statistics(
     expected_base_change: float | None, base_reference_loss: float, has_string: bool
 ) -> Statistics:
     """Return the ranges and weights of a release. They depend on public values alone."""
-    # The first versions can be far from the base model, in a direction that nothing predicts.
-    base_radius = 2.0 if expected_base_change else 5.0
+    base_radius = BASE_CHANGE_RADIUS if expected_base_change else FIRST_BASE_CHANGE_RADIUS
     return Statistics(
-        Statistic(0.0, 1.0, 2.0, 0.25),
+        Statistic(0.0, CHANGE_RADIUS, 2.0, 0.25),
         Statistic(expected_base_change or 0.0, base_radius, 1.0, 0.4),
-        Statistic(base_reference_loss, 3.5, 3.0, 0.8) if expected_base_change is None else None,
+        Statistic(base_reference_loss, BASE_LOSS_RADIUS, 3.0, 0.8)
+        if expected_base_change is None
+        else None,
         Statistic(0.5, 0.5, 1.0, 0.3) if has_string else None,
     )
 

@@ -5,7 +5,7 @@ journal/version-evaluation.md has the measurements behind the constants.
 
 import math
 import statistics
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -13,9 +13,9 @@ from blake3 import blake3
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.pooling import (
     MIN_ROBUST_REPORT_COUNT,
-    drop_outlier,
+    drop_outlying_site,
     pool_estimates,
-    winsorize_estimates,
+    winsorize_comparisons,
 )
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import (
@@ -35,8 +35,6 @@ MAX_LISTED_HELD_COUNT = 4
 ERROR_MARGIN = 2.0
 # A string that two sites each have in this share of their notes is a template, not damage.
 MIN_TEMPLATE_SHARE = 0.1
-
-EstimateFilter = Callable[[Sequence[Estimate]], list[Estimate]]
 
 
 class Verdict(NamedTuple):
@@ -93,16 +91,14 @@ def judge_version(
     member_count = 1 if manifest.evaluation_texts else sum(not s.removed for s in manifest.sites)
     review = _set_initial_loss(manifest, review, comparisons, member_count)
 
-    def pool_changes(limit_influence: EstimateFilter) -> tuple[Estimate, Estimate]:
+    def pool_changes(sample: list[Comparison]) -> tuple[Estimate, Estimate]:
         """Return the change from the baseline and that from the base model."""
-        changes = limit_influence([item.baseline_change for item in comparisons])
-        base_changes = limit_influence([item.base_change for item in comparisons])
-        change = pool_estimates(changes, member_count)
-        base_change = pool_estimates(base_changes, member_count)
+        change = pool_estimates([item.baseline_change for item in sample], member_count)
+        base_change = pool_estimates([item.base_change for item in sample], member_count)
         return change, _combine_estimates(review, source, change, base_change)
 
     version = record.staged
-    changes = pool_changes(winsorize_estimates) if comparisons else (None, None)
+    changes = pool_changes(winsorize_comparisons(comparisons)) if comparisons else (None, None)
     if damage := _find_damage(manifest, review, measurements, *changes):
         held = HeldVersion(version.step, damage[0], round(damage[1], 3), baseline_step)
         review = review._replace(
@@ -111,7 +107,7 @@ def judge_version(
         )
         return Verdict(review, None)
     if comparisons and review.initial and review.initial.loss_source == source:
-        change, base_change = pool_changes(drop_outlier)
+        change, base_change = pool_changes(drop_outlying_site(comparisons))
         loss = (review.initial.held_out_loss or 0.0) + base_change.value
         version = _set_loss(version, Estimate(loss, base_change.error), source)
         baseline = review.baseline or review.initial
@@ -164,10 +160,10 @@ def _set_initial_loss(
     manifest: Manifest, review: Review, comparisons: list[Comparison], member_count: int
 ) -> Review:
     """The base model's loss is measured once, so its error is the same offset in every loss."""
-    losses = [item.base_loss for item in comparisons if item.base_loss]
+    losses = [item.base_loss for item in drop_outlying_site(comparisons) if item.base_loss]
     if not losses:
         return review
-    loss = pool_estimates(drop_outlier(losses), member_count)._replace(error=0.0)
+    loss = pool_estimates(losses, member_count)._replace(error=0.0)
     initial = _set_loss(manifest.genesis.published, loss, get_loss_source(manifest))
     return review._replace(initial=initial)
 
