@@ -90,7 +90,7 @@ def test_sparse_visit_changes_only_its_blocks_by_the_learning_rate(trainer, step
 
 
 def test_slow_site_takes_a_smaller_batch_and_step(trainer, monkeypatch):
-    monkeypatch.setattr(PrivateSteps, "measure_token_s", lambda _, length: 100 / length)
+    monkeypatch.setattr(PrivateSteps, "measure_token_s", lambda _, length, count: 100 / length)
     update, _, contribution = run_visit(trainer, limit_s=1500)
     assert contribution.is_limited_by_speed and "too slow" in contribution.describe_steps()
     assert 8 < contribution.expected_batch_size <= 9

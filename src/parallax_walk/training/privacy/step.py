@@ -1,6 +1,7 @@
 """The noisy gradient sum of one DP-SGD step, in shapes and time that the sample cannot change."""
 
 import functools
+import math
 import time
 from collections.abc import Callable
 
@@ -58,11 +59,11 @@ class PrivateSteps:
         self._batches: list[Batch] = []
         self._noise: torch.Tensor | None = None
 
-    def measure_token_s(self, sequence_length: int) -> float:
+    def measure_token_s(self, sequence_length: int, max_token_count: float = math.inf) -> float:
         """Time one batch of padding, and return the seconds per token of a step."""
         self._set_sequence_length(sequence_length)
         width = self._sequence_length
-        shape = Shape(max(1, 8 * self._pass_cost // width), width)
+        shape = Shape(max(1, int(min(8 * self._pass_cost, max_token_count)) // width), width)
         batch = self._sampler.create_padded_batch([], shape).move_to(self._model.device)
         start = time.monotonic()
         # Reading a value waits for the device.

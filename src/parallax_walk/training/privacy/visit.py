@@ -87,7 +87,10 @@ class PrivateTrainer:
         spent = self._budget.get_spent_cost("training", settings.privacy)
         site = plan_step(settings, unit_count, spent)
         # Neither the speed nor the shapes depend on a sample, so the batch size reveals nothing.
-        token_s = self._steps.measure_token_s(settings.sequence_length) if limit_s < math.inf else 0
+        token_s = 0.0
+        if limit_s < math.inf:
+            token_count = self._steps.count_tokens(_create_step_plan(settings, site))
+            token_s = self._steps.measure_token_s(settings.sequence_length, token_count)
         max_step_s, max_batch_size = limit_s * _DEADLINE_UTILIZATION, math.inf
         while True:
             step_s = token_s * self._steps.count_tokens(_create_step_plan(settings, site))
