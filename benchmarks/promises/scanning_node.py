@@ -3,7 +3,7 @@
 import logging
 
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.main import run_node
 from promises.history import MARKER
 
@@ -11,9 +11,9 @@ logger = logging.getLogger("parallax_walk.scanning_node")
 
 
 def run_scanning_node(config: NodeConfig) -> None:
-    receive_frame, marker, frame_count = Site.receive_frame, MARKER.encode(), 0
+    receive_frame, marker, frame_count = SiteEngine.receive_frame, MARKER.encode(), 0
 
-    def scan_frame(site: Site, neighbor: int, frame: bytes) -> None:
+    def scan_frame(site: SiteEngine, neighbor: int, frame: bytes) -> None:
         nonlocal frame_count
         frame_count += 1
         if frame_count % 100 == 0:
@@ -22,5 +22,5 @@ def run_scanning_node(config: NodeConfig) -> None:
             logger.error("marker_in_frame")
         receive_frame(site, neighbor, frame)
 
-    Site.receive_frame = scan_frame
+    SiteEngine.receive_frame = scan_frame
     run_node(config)

@@ -10,8 +10,8 @@ from parallax_walk.protocol.forks import is_conflict
 from parallax_walk.protocol.records import Ballot, Certificate, Holder, Kind, Signature, Voter
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.resumption import (
-    Report,
     Rule,
+    SiteReport,
     create_mandate,
     judge_reports,
     select_resumed_chain,
@@ -40,7 +40,7 @@ def create_state(site, continuity):
 
 def create_reports(absent=(), restored=(), has_rejoined=False):
     return {
-        site: Report(
+        site: SiteReport(
             create_identity(site, Continuity.RESTORED if site in restored else Continuity.REBOOTED),
             ACCEPTOR,
             ACCEPTOR.accepted,

@@ -47,9 +47,9 @@ def test_children_of_a_losing_closing_record_are_not_committed():
         return chain
 
     losing, winning = create_branch(Ballot(1, 1, 1)), create_branch(Ballot(2, 2, 2))
-    replica.observe(Proposal(Ballot(1, 1, 1), losing))
+    replica.observe_proposal(Proposal(Ballot(1, 1, 1), losing))
     anchor = create_child(winning.tail, Kind.SKIP, 2, b"")
-    replica.commit(create_chain(anchor))
+    replica.commit_chain(create_chain(anchor))
     assert committed_records == [anchor.record]
 
 
@@ -57,10 +57,10 @@ def test_version_that_was_staged_and_replaced_is_never_served():
     engine = create_detached_engine()
     abandoned, published = Version(1, b"abandoned", 0), Version(2, b"published", 0)
     first = create_child(engine.replica.anchor, Kind.UPDATE, 0, b"", staged=abandoned)
-    engine.replica.commit(create_chain(first))
+    engine.replica.commit_chain(create_chain(first))
     engine.publisher.archive.versions = [abandoned]
     second = create_child(first.record, Kind.UPDATE, 0, b"", staged=published, published=published)
-    engine.replica.commit(create_chain(second))
+    engine.replica.commit_chain(create_chain(second))
     assert engine.publisher.list_published() == []
 
 

@@ -68,7 +68,7 @@ class ManifestKeeper:
         self._replica.writer.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
         self._replica.fence_generations(manifest.generation)
         if manifest.recovery is not None:
-            self._replica.commit(create_root_chain(manifest.recovery))
+            self._replica.commit_chain(create_root_chain(manifest.recovery))
         self._replica.writer.call_when_stored(self._context.request_poll)
 
     def offer_manifests(self, neighbor: int, status: NeighborStatus) -> None:

@@ -10,7 +10,7 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import Ballot, Committee, LedgerRow, Position
-from parallax_walk.protocol.resumption import Report
+from parallax_walk.protocol.resumption import SiteReport
 from parallax_walk.protocol.versions import EvaluationReport, Version
 
 
@@ -83,7 +83,7 @@ class PreVoteGrant(Message, frozen=True, tag=10):
     promised_ballot: Ballot
 
 
-class Prepare(Message, frozen=True, tag=11):
+class PromiseRequest(Message, frozen=True, tag=11):
     """`participants` is empty except in a resumption."""
 
     committed: Chain
@@ -161,7 +161,7 @@ class SurveyReply(Message, frozen=True, tag=21):
     survey_id: int
     manifest_serial: int
     manifest_generation: int
-    report: Report
+    report: SiteReport
 
 
 class PauseNotice(Message, frozen=True, tag=40):
@@ -200,7 +200,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | Resign
     | PreVoteRequest
     | PreVoteGrant
-    | Prepare
+    | PromiseRequest
     | Promise
     | WeightsRequest
     | WeightsMissing

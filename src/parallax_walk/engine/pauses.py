@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.status import PauseCause
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.verdict import is_damage_lasting
@@ -24,7 +24,7 @@ class Pause(NamedTuple):
     site_count: int = 0
 
 
-def get_pause(site: Site) -> Pause | None:
+def get_pause(site: SiteEngine) -> Pause | None:
     context, replica = site.context, site.replica
     manifest = context.manifest
     if manifest.sites[context.site].removed:
@@ -39,7 +39,7 @@ def get_pause(site: Site) -> Pause | None:
     return _find_missing_sites(site) or _find_idle_cause(site)
 
 
-def _find_missing_sites(site: Site) -> Pause | None:
+def _find_missing_sites(site: SiteEngine) -> Pause | None:
     context, replica = site.context, site.replica
     topology, view = context.topology, context.topology.get_view()
     committee = replica.anchor.child_acceptors
@@ -90,7 +90,7 @@ def _find_missing_sites(site: Site) -> Pause | None:
     return _create_pause(context, PauseCause.NO_EVIDENCE, reason, absent, missing_count)
 
 
-def _find_idle_cause(site: Site) -> Pause | None:
+def _find_idle_cause(site: SiteEngine) -> Pause | None:
     context, anchor = site.context, site.replica.anchor
     settings, view = context.manifest.walk, context.topology.get_view()
     rollback = site.publisher.get_pending_rollback(anchor)

@@ -2,14 +2,14 @@
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pauses import get_pause
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.engine.versions.status import describe_held_versions, describe_versions
 from parallax_walk.engine.versions.verdict import is_verdict_pending
 from parallax_walk.walk.state import decode_walk_state
 
 
-def get_node_status(site: Site) -> NodeStatus:
+def get_node_status(site: SiteEngine) -> NodeStatus:
     context, replica, anchor = site.context, site.replica, site.replica.anchor
     view, live = context.topology.get_view(), site.neighbors.list_live()
     configured = [edge.neighbor for edge in context.topology.static_view.edges[context.site]]
@@ -53,7 +53,7 @@ def get_node_status(site: Site) -> NodeStatus:
     )
 
 
-def list_site_statuses(site: Site) -> list[SiteStatus]:
+def list_site_statuses(site: SiteEngine) -> list[SiteStatus]:
     context, view = site.context, site.context.topology.get_view()
     known = context.topology.advertisements
     return [
@@ -69,7 +69,7 @@ def list_site_statuses(site: Site) -> list[SiteStatus]:
     ]
 
 
-def list_version_statuses(site: Site) -> list[VersionStatus]:
+def list_version_statuses(site: SiteEngine) -> list[VersionStatus]:
     review = site.replica.anchor.review
     return describe_versions(site.context.manifest, review, site.publisher.list_published())
 
@@ -78,7 +78,7 @@ def _get_site_ids(context: Context, sites: list[int]) -> list[str]:
     return [context.get_site_id(site) for site in sites]
 
 
-def _get_link_error(site: Site) -> str | None:
+def _get_link_error(site: SiteEngine) -> str | None:
     view = site.context.topology.static_view
     if site.context.site not in view.members - view.trainable:
         return None

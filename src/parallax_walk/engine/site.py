@@ -33,7 +33,7 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 
 
-class Site:
+class SiteEngine:
     """`signed_manifest` is the configured one. A newer one in the store takes precedence."""
 
     def __init__(
@@ -195,10 +195,10 @@ class Site:
 
     def _receive_proposal(self, origin: int, message: Propose) -> None:
         replica, chain = self.replica, message.proposal.chain
-        if not replica.learn(chain):
+        if not replica.learn_chain(chain):
             return
         self.weights.expect_diff(origin, message)
-        proposal = replica.observe(message.proposal)
+        proposal = replica.observe_proposal(message.proposal)
         is_behind = chain.anchor.position < replica.anchor.position
         if is_behind and (message.is_repeat or proposal is None):
             self.context.network.send(origin, Commit(replica.committed))

@@ -11,7 +11,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import reporting
 from parallax_walk.engine.consensus.recovery import RecoveryPlan
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError, ReadRefusedError, StorageError
@@ -35,7 +35,7 @@ async def wait_for_callback(start: Callable[[Callable[[T | ParallaxError], None]
 class SiteBackend:
     """Implements `NodeBackend`."""
 
-    def __init__(self, site: Site, host: AsyncioHost, config: NodeConfig) -> None:
+    def __init__(self, site: SiteEngine, host: AsyncioHost, config: NodeConfig) -> None:
         self._site = site
         self._host = host
         self._certificates = CertificateMonitor(config)

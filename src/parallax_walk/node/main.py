@@ -12,7 +12,7 @@ import uvloop
 
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import events
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.consent import Consent, record_enrolment
@@ -53,7 +53,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         stack.enter_context(closing(store))
         host = stack.enter_context(closing(AsyncioHost(config, store)))
         signed_manifest = Path(config.manifest_file).read_bytes()
-        site = Site(host, config.site_id, signed_manifest, config.retained_version_count)
+        site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
@@ -80,7 +80,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         await _drain_site(site)
 
 
-async def _drain_site(site: Site) -> None:
+async def _drain_site(site: SiteEngine) -> None:
     site.drain()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
     with suppress(TimeoutError):

@@ -6,7 +6,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Version
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.replica import ReplicaState
-from parallax_walk.protocol.resumption import Report, classify_acceptors, get_witness_count
+from parallax_walk.protocol.resumption import SiteReport, classify_acceptors, get_witness_count
 
 
 def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple[Entry, Version]]:
@@ -21,7 +21,7 @@ def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple
 
 
 def explain_loss(
-    state: ReplicaState, newest: Chain, weights: Version, reports: Mapping[int, Report]
+    state: ReplicaState, newest: Chain, weights: Version, reports: Mapping[int, SiteReport]
 ) -> str | None:
     """Return why resuming from `weights` can lose a saved update, or None if it provably cannot.
 

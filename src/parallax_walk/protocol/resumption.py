@@ -17,7 +17,7 @@ from parallax_walk.protocol.records import Ballot, Committee, Kind, Voter, get_q
 from parallax_walk.protocol.rejoin import Continuity, Identity, get_continuity
 
 
-class Report(msgspec.Struct, frozen=True, array_like=True):
+class SiteReport(msgspec.Struct, frozen=True, array_like=True):
     """One site's answer to a survey.
 
     `has_rejoined` means that its process was already running when the walk last had a quorum.
@@ -51,7 +51,7 @@ def get_witness_count(committee: Committee) -> int:
 
 
 def classify_acceptors(
-    committed: Chain, committee: Committee, reports: Mapping[int, Report]
+    committed: Chain, committee: Committee, reports: Mapping[int, SiteReport]
 ) -> dict[Continuity, set[int]]:
     """Group the sites of `committee` that have reported, by their continuity in its term."""
     certified = [committed, *(report.acceptor.chain for report in reports.values())]
@@ -63,7 +63,7 @@ def classify_acceptors(
     return groups
 
 
-def find_receivers(committed: Chain, reports: Iterable[Report]) -> set[int]:
+def find_receivers(committed: Chain, reports: Iterable[SiteReport]) -> set[int]:
     """Return the sites that last got the token, and so may have saved or authored more."""
     chain = select_chain(committed, (report.latest for report in reports))
     holders = [entry.record.next_holder for entry in chain.entries[1:] or chain.entries]
@@ -71,7 +71,7 @@ def find_receivers(committed: Chain, reports: Iterable[Report]) -> set[int]:
 
 
 def judge_reports(
-    committed: Chain, reports: Mapping[int, Report], members: Set[int], writable_sites: Set[int]
+    committed: Chain, reports: Mapping[int, SiteReport], members: Set[int], writable_sites: Set[int]
 ) -> Verdict:
     """Decide whether the term after `committed`, the newest certificate reported, may be closed."""
     committee = committed.anchor.child_acceptors
@@ -110,7 +110,7 @@ class Mandate(NamedTuple):
     rule: Rule
     # The current processes of the acceptors that can write. All of them must promise.
     participants: Committee
-    reports: Mapping[int, Report]
+    reports: Mapping[int, SiteReport]
 
     def list_ballots(self) -> list[Ballot]:
         """Return the ballots that the resumption's ballot must exceed."""
@@ -121,7 +121,7 @@ class Mandate(NamedTuple):
 def create_mandate(
     committed: Chain,
     rule: Rule,
-    reports: Mapping[int, Report],
+    reports: Mapping[int, SiteReport],
     members: Set[int],
     writable_sites: Set[int],
 ) -> Mandate | None:
@@ -177,7 +177,7 @@ def select_resumed_chain(
     return select_chain(committed, [*accepted.values(), *reported])
 
 
-def list_stored_proposals(committed: Chain, reports: Collection[Report]) -> Iterator[Proposal]:
+def list_stored_proposals(committed: Chain, reports: Collection[SiteReport]) -> Iterator[Proposal]:
     """Yield each prefix of a reported proposal for which some site has stored the weights."""
     stored_hashes = {item for report in reports for item in report.stored_weights_hashes}
     for report in reports:

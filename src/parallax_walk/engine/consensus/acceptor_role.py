@@ -5,9 +5,9 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import (
     Commit,
-    Prepare,
     PreVoteGrant,
     PreVoteRequest,
+    PromiseRequest,
     ReadIndexReply,
     ReadIndexRequest,
     Reject,
@@ -26,13 +26,13 @@ class AcceptorRole:
         self._weights = weights
         self._watchdog = watchdog
         context.network.subscribe(PreVoteRequest, self._receive_pre_vote_request)
-        context.network.subscribe(Prepare, self._receive_prepare)
+        context.network.subscribe(PromiseRequest, self._receive_prepare)
         context.network.subscribe(ReadIndexRequest, self._receive_read_index_request)
 
     def poll(self) -> None:
         replica = self._replica
         if replica.latest.chain.uncommitted_count and self._can_store():
-            replica.apply(voting.accept_latest(replica.state, self._weights.is_stored))
+            replica.apply_ready(voting.accept_latest(replica.state, self._weights.is_stored))
 
     def answer_proposal(self, origin: int, proposal: Proposal, is_repeat: bool) -> None:
         """Reject a fenced proposal, and vote again for a repeated one. `proposal` is rebased."""
@@ -44,7 +44,7 @@ class AcceptorRole:
             return
         self._watchdog.record_heartbeat(origin, proposal)
         if is_repeat and self._can_store():
-            replica.apply(voting.repeat_votes(replica.state, proposal.ballot, origin))
+            replica.apply_ready(voting.repeat_votes(replica.state, proposal.ballot, origin))
 
     def _can_store(self) -> bool:
         """Return False while replies would only pile up behind a failed write."""
@@ -58,7 +58,7 @@ class AcceptorRole:
     def _is_current(self, origin: int, committed: Chain) -> bool:
         """Return whether `committed` is this site's anchor too. If it is older, send that."""
         replica = self._replica
-        if not replica.learn(committed):
+        if not replica.learn_chain(committed):
             return False
         if committed.anchor.position < replica.anchor.position:
             self._context.network.send(origin, Commit(replica.committed))
@@ -75,14 +75,16 @@ class AcceptorRole:
             grant = PreVoteGrant(request.attempt_id, state.identity.voter_id, ballot)
             self._context.network.send(origin, grant)
 
-    def _receive_prepare(self, origin: int, request: Prepare) -> None:
+    def _receive_prepare(self, origin: int, request: PromiseRequest) -> None:
         replica = self._replica
         if request.ballot.site != origin or not self._is_current(origin, request.committed):
             return
         if request.ballot < replica.state.acceptor.promised_ballot:
             self._send_rejection(origin)
             return
-        replica.apply(voting.receive_prepare(replica.state, request.ballot, request.participants))
+        replica.apply_ready(
+            voting.receive_prepare(replica.state, request.ballot, request.participants)
+        )
         self._watchdog.record_heartbeat(origin)
 
     def _receive_read_index_request(self, origin: int, request: ReadIndexRequest) -> None:

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
@@ -11,10 +12,6 @@ from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.policies import repair_walk
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 
-# If no trainer is ready after this time, the candidate takes the token itself, to publish the last
-# updates and carry out orders.
-IDLE_ELECTION_DELAY_S = 10.0
-
 
 def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkState | None:
     """Return the walk after a regeneration at the tail of `chain`, or None to wait."""
@@ -23,7 +20,7 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
         start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))
         if len(view.trainable) < start_site_count:
             return None
-    elif not view.trainable and stall_s > IDLE_ELECTION_DELAY_S:
+    elif not view.trainable and stall_s > timeouts.IDLE_ELECTION_DELAY_S:
         view = replace(view, trainable=frozenset([context.site]))
     # A named holder that is still running keeps its turn, but only once.
     has_failed = parent.next_holder is not None and (

@@ -42,7 +42,7 @@ class HolderRole:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
-        replica.apply(holder.take_token(replica.state))
+        replica.apply_ready(holder.take_token(replica.state))
         if self._turn is None and holder.has_token(replica.state):
             self._start_turn()
         turn = self._turn
@@ -93,12 +93,12 @@ class HolderRole:
         self._turn, turn.is_ended = None, True
         if handoff.update is not None:
             self._weights.add(handoff.update)
-        replica.apply(holder.propose_child(replica.state, handoff.entry))
+        replica.apply_ready(holder.propose_child(replica.state, handoff.entry))
         self._proposer.send_proposal(replica.latest, handoff.route, handoff.update)
 
     def _drop_token(self, turn: Turn, cause: str) -> None:
         self._turn, turn.is_ended = None, True
-        self._replica.apply(holder.drop_token(self._replica.state))
+        self._replica.apply_ready(holder.drop_token(self._replica.state))
         self._context.log_event(events.TokenDropped(slot=turn.parent.slot + 1, cause=cause))
 
     def _resign(self, turn: Turn, cause: str) -> None:

@@ -78,6 +78,6 @@ class QuorumReads:
         voter = Voter(origin, reply.voter_id)
         known_round_id = self._replies[voter].round_id if voter in self._replies else 0
         is_needed = bool(self._reads) and known_round_id < reply.round_id <= self._round_id
-        if is_needed and self._replica.learn(reply.accepted):
+        if is_needed and self._replica.learn_chain(reply.accepted):
             self._replies[voter] = Reply(reply.round_id, reply.accepted)
             self._context.request_poll()

@@ -59,7 +59,7 @@ class ReceiverRole:
                 self._weights.store(record.weights_hash)
             elif save.is_committed and self._context.get_time() >= self._quiet_until:
                 del self._pending[record_hash]
-                self._replica.apply(acknowledge_save(self._replica.state, record, save.round))
+                self._replica.apply_ready(acknowledge_save(self._replica.state, record, save.round))
 
     def _record_commits(self, records: list[Record]) -> None:
         for record in records:
@@ -101,5 +101,5 @@ class ReceiverRole:
             *(voter.site for voter in (*record.acceptors, *record.child_acceptors)),
             *decode_walk_state(entry.walk_state).route,
         }
-        self._replica.commit(committed)
+        self._replica.commit_chain(committed)
         self._context.network.multicast(destinations - {self._context.site}, Commit(committed))

@@ -14,7 +14,7 @@ from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Entry, Kind, Version
 from parallax_walk.protocol.recovery import explain_loss, list_candidates
-from parallax_walk.protocol.resumption import Report, list_stored_proposals
+from parallax_walk.protocol.resumption import SiteReport, list_stored_proposals
 from parallax_walk.walk.placement import choose_initial_acceptors
 
 
@@ -60,7 +60,7 @@ class RecoveryPlanner:
                 else:
                     callback(plan)
 
-    def _create_plan(self, reports: dict[int, Report]) -> RecoveryPlan:
+    def _create_plan(self, reports: dict[int, SiteReport]) -> RecoveryPlan:
         context, committed = self._context, self._replica.committed
         manifest, view = context.manifest, context.topology.get_view()
         if manifest.generation <= committed.anchor.generation:

@@ -10,7 +10,13 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Prepare, PreVoteGrant, PreVoteRequest, Promise, Reject
+from parallax_walk.engine.messages import (
+    PreVoteGrant,
+    PreVoteRequest,
+    Promise,
+    PromiseRequest,
+    Reject,
+)
 from parallax_walk.engine.status import PauseCause
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.store import WeightStore
@@ -138,11 +144,13 @@ class Regenerator:
             self._attempt = None
         else:
             request = PreVoteRequest(attempt.attempt_id, replica.committed)
-            self._resend(attempt, request, timeouts.PRE_VOTE_RESEND_INTERVAL_S)
+            self._resend_request(attempt, request, timeouts.PRE_VOTE_RESEND_INTERVAL_S)
 
     def _open_ballot(self, attempt: Attempt, seen_ballots: list[Ballot]) -> None:
         context, replica = self._context, self._replica
-        replica.apply(candidate.open_ballot(replica.state, [self._rejecting_ballot, *seen_ballots]))
+        replica.apply_ready(
+            candidate.open_ballot(replica.state, [self._rejecting_ballot, *seen_ballots])
+        )
         attempt.ballot = ballot = replica.state.own_ballot
         attempt.progress_at, attempt.sent_at = context.get_time(), float("-inf")
         self._attempt_count += 1
@@ -160,7 +168,7 @@ class Regenerator:
         chain = self._select_chain(attempt)
         if chain is not None and self._require_weights(attempt, chain):
             self._end_attempt()
-            self._propose(chain, ballot, attempt.mandate)
+            self._propose_chain(chain, ballot, attempt.mandate)
             return
         progress_at = max(attempt.progress_at, self._weights.get_progress_time())
         timeout_s = self._get_timeout_s()
@@ -168,8 +176,8 @@ class Regenerator:
             timeout_s += self._weights.get_stall_timeout_s()
         if context.get_time() - progress_at <= timeout_s:
             participants = attempt.mandate.participants if attempt.mandate else ()
-            request = Prepare(replica.committed, ballot, participants)
-            self._resend(attempt, request, timeouts.PREPARE_RESEND_INTERVAL_S)
+            request = PromiseRequest(replica.committed, ballot, participants)
+            self._resend_request(attempt, request, timeouts.PREPARE_RESEND_INTERVAL_S)
             return
         if chain is not None:
             if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
@@ -208,17 +216,17 @@ class Regenerator:
         purpose = "regeneration"
         return bool(self._weights.require(purpose, weights_hash, find_sources, TOKEN_PRIORITY))
 
-    def _propose(self, chain: Chain, ballot: Ballot, mandate: Mandate | None) -> None:
+    def _propose_chain(self, chain: Chain, ballot: Ballot, mandate: Mandate | None) -> None:
         context, replica = self._context, self._replica
         self._blocking_record = None
         stall_s = context.get_time() - replica.committed_at
         if extended := elected_records.extend_chain(context, chain, ballot, stall_s, mandate):
             chain, route = extended
-            replica.apply(candidate.propose_chain(replica.state, chain))
+            replica.apply_ready(candidate.propose_chain(replica.state, chain))
             self._proposer.send_proposal(Proposal(ballot, chain), route)
 
-    def _resend(
-        self, attempt: Attempt, message: PreVoteRequest | Prepare, interval_s: float
+    def _resend_request(
+        self, attempt: Attempt, message: PreVoteRequest | PromiseRequest, interval_s: float
     ) -> None:
         now = self._context.get_time()
         if now - attempt.sent_at >= interval_s:
@@ -249,7 +257,7 @@ class Regenerator:
     def _receive_promise(self, origin: int, promise: Promise) -> None:
         attempt, state = self._attempt, promise.state
         if (
-            self._replica.learn(state.chain)
+            self._replica.learn_chain(state.chain)
             and attempt is not None
             and attempt.ballot == state.promised_ballot
             and attempt.term_id == get_term_id(state.chain.anchor)

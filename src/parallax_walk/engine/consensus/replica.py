@@ -1,4 +1,4 @@
-"""Owns a site's protocol state. `apply` is the only way to change it."""
+"""Owns a site's protocol state. `apply_ready` is the only way to change it."""
 
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -77,7 +77,7 @@ class Replica:
             self._context.log_event(events.RestoreDetected(self.anchor.slot, cause))
         self._log_fork()
 
-    def apply(self, ready: Ready) -> None:
+    def apply_ready(self, ready: Ready) -> None:
         """Adopt `ready.state`, store it with `ready.rows`, and then send `ready.outputs`."""
         old, state = self.state, ready.state
         if state is old and not ready.outputs:
@@ -103,7 +103,7 @@ class Replica:
         if state.latest is not old.latest or ready.committed_records or state.fork is not old.fork:
             self._context.request_poll()
 
-    def learn(self, chain: Chain) -> bool:
+    def learn_chain(self, chain: Chain) -> bool:
         """Adopt the anchor of a peer's `chain` if it is newer.
 
         Return False if the chain needs a newer manifest, or belongs to another history.
@@ -123,28 +123,28 @@ class Replica:
             ):
                 return False
             self.verify_certificate(anchor, chain.certificate)
-            self.commit(chain.get_prefix(1))
+            self.commit_chain(chain.get_prefix(1))
         return anchor.position <= self.anchor.position and not is_conflict(anchor, self.anchor)
 
     def verify_certificate(self, record: Record, certificate: Certificate) -> None:
         keys = [site.public_keys for site in self._context.manifest.sites]
         verify_certificate(record, certificate, keys, self._context.host.signer.verify_signature)
 
-    def commit(self, committed: Chain) -> None:
+    def commit_chain(self, committed: Chain) -> None:
         """Adopt `committed`, a single entry whose certificate has been verified."""
-        self.apply(core.commit_chain(self.state, committed))
+        self.apply_ready(core.commit_chain(self.state, committed))
 
-    def observe(self, proposal: Proposal) -> Proposal | None:
+    def observe_proposal(self, proposal: Proposal) -> Proposal | None:
         """Record `proposal`, whose anchor is learned. Return it rebased, or None if it is stale."""
-        self.apply(core.observe_proposal(self.state, proposal))
+        self.apply_ready(core.observe_proposal(self.state, proposal))
         return proposal.rebase(self.committed)
 
     def report_fork(self, own_row: LedgerRow, other_row: LedgerRow) -> None:
         """Stop if these committed rows belong to two histories of the current generation."""
-        self.apply(core.record_fork(self.state, Fork(own_row, other_row)))
+        self.apply_ready(core.record_fork(self.state, Fork(own_row, other_row)))
 
     def fence_generations(self, min_generation: int) -> None:
-        self.apply(core.fence_generations(self.state, min_generation))
+        self.apply_ready(core.fence_generations(self.state, min_generation))
 
     def mark_caught_up(self) -> None:
         self.is_caught_up = True
@@ -153,7 +153,7 @@ class Replica:
 
     def mark_rejoined(self) -> None:
         self.has_rejoined = True
-        self.apply(core.finish_rejoin(self.state))
+        self.apply_ready(core.finish_rejoin(self.state))
         self._context.log_event(events.Rejoined(slot=self.anchor.slot, source="quorum"))
 
     def get_pinned_hashes(self) -> Iterator[bytes]:
@@ -165,7 +165,7 @@ class Replica:
             yield chain.tail.staged.weights_hash
 
     def _receive_commit(self, origin: int, message: Commit) -> None:
-        self.learn(message.committed)
+        self.learn_chain(message.committed)
 
     def _set_state(self, state: ReplicaState) -> None:
         self.state, self.anchor = state, state.anchor

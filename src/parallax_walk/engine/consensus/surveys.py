@@ -7,7 +7,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import SurveyReply, SurveyRequest
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol.resumption import Report
+from parallax_walk.protocol.resumption import SiteReport
 from parallax_walk.storage.layout import MANIFEST_KEY
 
 
@@ -17,7 +17,7 @@ class Survey:
 
     survey_id: int
     min_generation: int
-    reports: dict[int, Report] = field(default_factory=dict)
+    reports: dict[int, SiteReport] = field(default_factory=dict)
     # Sites whose reply needs a manifest that has not arrived yet. They are asked again.
     newer_sites: set[int] = field(default_factory=set)
     sent_at: float = float("-inf")
@@ -56,7 +56,7 @@ class Surveys:
         is_fencing = manifest.generation > state.anchor.generation
         if is_fencing and not replica.writer.is_value_stored(MANIFEST_KEY):
             return
-        report = Report(
+        report = SiteReport(
             state.identity,
             state.acceptor,
             state.latest,
@@ -74,7 +74,9 @@ class Surveys:
         )
         if survey is None:
             return
-        is_learned = replica.learn(report.acceptor.chain) and replica.learn(report.latest.chain)
+        is_learned = replica.learn_chain(report.acceptor.chain) and replica.learn_chain(
+            report.latest.chain
+        )
         if reply.manifest_serial > self._context.manifest.serial or not (
             is_learned or (replica.state.fork and report.acceptor.chain.entries)
         ):

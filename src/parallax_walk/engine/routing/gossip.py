@@ -74,7 +74,7 @@ class Gossip:
             neighbor, status = max(statuses, key=lambda item: item[1].committed.anchor.position)
             if status.committed.anchor.position > self._replica.anchor.position:
                 try:
-                    self._replica.learn(status.committed)
+                    self._replica.learn_chain(status.committed)
                 except InvalidMessageError as error:
                     self._neighbors.statuses[neighbor] = None
                     self._context.log_event(
@@ -105,7 +105,7 @@ class Gossip:
         )
         is_fork = is_conflict(status.committed.anchor, self._replica.anchor)
         if is_urgent or is_fork or not self._replica.is_caught_up:
-            self._replica.learn(status.committed)
+            self._replica.learn_chain(status.committed)
         if origin not in self._neighbors.statuses:
             return
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status

@@ -62,7 +62,7 @@ class LinkState:
         self._own = msgspec.structs.replace(self._own, sequence=sequence, **fields)
         self._topology.merge(self._own)
         self._unsent[self._own.site] = self._own.site
-        self._note_change()
+        self._record_change()
 
     def _receive_advertisements(self, origin: int, message: Advertisements) -> None:
         is_changed = False
@@ -78,9 +78,9 @@ class LinkState:
                 self._unsent[site] = origin
                 is_changed = True
         if is_changed:
-            self._note_change()
+            self._record_change()
 
-    def _note_change(self) -> None:
+    def _record_change(self) -> None:
         self._changed_at = self._context.get_time()
         if not self._is_batch_open:
             self._is_batch_open = True

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 from typing import TYPE_CHECKING, NamedTuple
 
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
 
@@ -75,7 +75,7 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
     )
 
 
-def _find_last_receivers(anchor: Record, engines: Iterable[Site]) -> set[int]:
+def _find_last_receivers(anchor: Record, engines: Iterable[SiteEngine]) -> set[int]:
     """Return the site to which the best proposal after `anchor` sent the token, if it names one."""
     proposals = [e.replica.latest for e in engines if e.replica.anchor.hash == anchor.hash]
     holder = max(proposals, key=lambda proposal: proposal.rank).chain.tail.next_holder

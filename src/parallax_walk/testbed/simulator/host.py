@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
-from parallax_walk.engine.site import Site
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError
 from parallax_walk.testbed.simulator.evaluator import SimulatedEvaluator
 from parallax_walk.testbed.simulator.event_loop import Process, ProcessCrash
@@ -44,7 +44,7 @@ class SimulatedHost(Process):
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
         self.trainer = SimulatedTrainer(simulation, machine, self)
         self.evaluator = SimulatedEvaluator(simulation, self)
-        self.engine = Site(
+        self.engine = SiteEngine(
             self,
             simulation.get_site_id(self.site),
             machine.signed_manifest,
