@@ -34,6 +34,7 @@ DAMAGED_SITE_INDEX, DAMAGED_ROW_COUNT = 3, 5000
 # The rate is raised once this many versions have been served.
 HEALTHY_VERSION_COUNT = 4
 SAMPLE_COUNT = 32
+TEST_TEXT_COUNT = 48
 
 
 def create_damaged_rows(case):
@@ -145,7 +146,13 @@ def main():
     parser.add_argument("--model", default="EleutherAI/pythia-14m")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.NAME=VALUE")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the sites")
-    counts = {"seconds": 600, "threads": 1, "first-port": 7400, "rate-factor": 30}
+    counts = {
+        "seconds": 600,
+        "threads": 1,
+        "score-threads": 3,
+        "first-port": 7400,
+        "rate-factor": 30,
+    }
     for name, default in counts.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
@@ -166,7 +173,8 @@ def main():
                 stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log)).terminate)
             client = stack.enter_context(Client(url, state_directory=directory / "client"))
             versions, summary = observe_versions(directory, client, url, arguments)
-        torch.set_num_threads(arguments.threads)
+        torch.set_num_threads(arguments.score_threads)
+        topics = [item._replace(test_texts=item.test_texts[:TEST_TEXT_COUNT]) for item in topics]
         print_scores(directory, versions, summary, topics, arguments.model)
 
 
