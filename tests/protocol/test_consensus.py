@@ -12,15 +12,9 @@ from parallax_walk.protocol.acceptor import (
 from parallax_walk.protocol.candidate import has_quorum, open_ballot, select_promised_chain
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.reads import is_published_step_confirmed
-from parallax_walk.protocol.records import (
-    INITIAL_BALLOT,
-    Holder,
-    Kind,
-    Version,
-    Voter,
-    get_quorum_size,
-)
+from parallax_walk.protocol.records import INITIAL_BALLOT, Holder, Kind, Voter, get_quorum_size
 from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.versions import Version
 from tests.protocol.chains import (
     FIRST_BALLOT,
     NEXT_VOTERS,

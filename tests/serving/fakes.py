@@ -20,7 +20,8 @@ from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.model.spec import create_tiny_model_spec
-from parallax_walk.protocol.records import Kind, Version, Visit, Voter, create_genesis_record
+from parallax_walk.protocol.records import Kind, Visit, Voter, create_genesis_record
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.serving.wire import hash_api_key
 

@@ -6,7 +6,8 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.overlay.topology import Advertisement, Topology
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Kind, Version
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Kind
+from parallax_walk.protocol.versions import Version
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation

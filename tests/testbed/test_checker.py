@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Version, Visit, compute_hash
+from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Visit, compute_hash
+from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.checks.checker import find_violations
 from parallax_walk.testbed.checks.history import FiredFault, History, Read, Saved

@@ -13,7 +13,7 @@ from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.manifest import Link, Manifest, Rollback, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.records import Version
+from parallax_walk.protocol.versions import Version
 from parallax_walk.training.defaults import change_privacy_mode, create_default_training
 
 

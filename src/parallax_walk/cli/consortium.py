@@ -24,6 +24,7 @@ from parallax_walk.cli.api_options import (
     create_client,
 )
 from parallax_walk.cli.calibrate import calibrate_training
+from parallax_walk.cli.consortium_versions import order_rollback, pin_evaluation_texts
 from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
 from parallax_walk.errors import ConfigurationError
@@ -274,7 +275,7 @@ consortium_app.command("set")(changes.set_settings)
 consortium_app.command("calibrate")(calibrate_training)
 consortium_app.command("pause")(changes.pause_walk)
 consortium_app.command("resume")(changes.resume_walk)
-consortium_app.command("pin-texts")(changes.pin_evaluation_texts)
-consortium_app.command("rollback")(changes.order_rollback)
+consortium_app.command("pin-texts")(pin_evaluation_texts)
+consortium_app.command("rollback")(order_rollback)
 consortium_app.command("reconcile")(reconcile_manifests)
 consortium_app.command("sign-recovery")(sign_recovery)

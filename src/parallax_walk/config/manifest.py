@@ -6,7 +6,8 @@ import msgspec
 
 from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.model import ModelSpec, TrainingSettings
-from parallax_walk.protocol.records import Entry, Record, Version
+from parallax_walk.protocol.records import Entry, Record
+from parallax_walk.protocol.versions import Version
 
 MANIFEST_FORMAT_VERSION = 1
 

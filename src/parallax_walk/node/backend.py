@@ -17,7 +17,8 @@ from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.certificate_monitor import CertificateMonitor
-from parallax_walk.protocol.records import LedgerRow, Record, Version
+from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.versions import Version
 
 T = TypeVar("T")
 

@@ -3,10 +3,11 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry, Version
+from parallax_walk.protocol.records import Entry
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.replica import ReplicaState
 from parallax_walk.protocol.resumption import SiteReport, classify_acceptors, get_witness_count
+from parallax_walk.protocol.versions import Version
 
 
 def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple[Entry, Version]]:

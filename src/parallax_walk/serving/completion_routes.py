@@ -10,7 +10,7 @@ from aiohttp import web
 
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.inference.types import GenerationChunk
-from parallax_walk.protocol.records import Version
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_logprobs import format_chat_logprobs, format_text_logprobs

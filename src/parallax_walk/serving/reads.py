@@ -8,7 +8,7 @@ from functools import partial
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import WorkerError
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
-from parallax_walk.protocol.records import Version
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_request import CompletionRequest
 from parallax_walk.serving.responses import ApiError

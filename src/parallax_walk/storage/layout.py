@@ -5,7 +5,7 @@ from typing import TypeVar
 import msgspec
 
 from parallax_walk.protocol.record_format_1 import wrap_records
-from parallax_walk.protocol.records import Version
+from parallax_walk.protocol.versions import Version
 
 T = TypeVar("T")
 

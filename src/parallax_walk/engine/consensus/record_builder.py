@@ -9,7 +9,8 @@ from parallax_walk.engine.versions.publisher import Publisher, get_version_field
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Version, Visit
+from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Visit
+from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 

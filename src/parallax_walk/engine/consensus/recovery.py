@@ -12,9 +12,10 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Entry, Kind, Version
+from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.protocol.recovery import explain_loss, list_candidates
 from parallax_walk.protocol.resumption import SiteReport, list_stored_proposals
+from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.placement import choose_initial_acceptors
 
 

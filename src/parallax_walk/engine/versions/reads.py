@@ -9,7 +9,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.errors import ReadRefusedError
-from parallax_walk.protocol.records import Version
+from parallax_walk.protocol.versions import Version
 
 ReadCallback = Callable[[Version | ReadRefusedError], None]
 

@@ -9,15 +9,8 @@ import msgspec
 from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
-from parallax_walk.protocol.records import (
-    Ballot,
-    Certificate,
-    Kind,
-    LedgerRow,
-    Record,
-    Version,
-    Voter,
-)
+from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow, Record, Voter
+from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
