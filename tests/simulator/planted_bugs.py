@@ -5,15 +5,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from parallax_walk.engine.consensus import turn
+from parallax_walk.engine import pauses
+from parallax_walk.engine.consensus import recovery, replica, resumer, turn
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
+from parallax_walk.engine.ledger.stored_rows import LedgerScanner
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.protocol import candidate, reads, records, voting
+from parallax_walk.protocol import candidate, reads, records, rejoin, resumption, voting
+from parallax_walk.protocol import replica as core
 from parallax_walk.protocol.acceptor import accept_proposal
 from parallax_walk.protocol.records import INITIAL_BALLOT
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.walk import policies
 
@@ -115,6 +119,99 @@ def never_suspect_holder(monkeypatch):
     monkeypatch.setattr(Watchdog, "update_suspicion", lambda watchdog: not watchdog.get_watched())
 
 
+def misread_continuity(monkeypatch, actual, assumed):
+    def renew_identity(stored, continuity, new_id):
+        return rejoin.renew_identity(
+            stored, assumed if continuity is actual else continuity, new_id
+        )
+
+    monkeypatch.setattr(replica, "renew_identity", renew_identity)
+
+
+def keep_voter_id_after_reboot(monkeypatch):
+    misread_continuity(monkeypatch, Continuity.REBOOTED, Continuity.CONTINUOUS)
+
+
+def treat_restore_as_reboot(monkeypatch):
+    misread_continuity(monkeypatch, Continuity.RESTORED, Continuity.REBOOTED)
+
+
+def change_verdicts(monkeypatch, change):
+    monkeypatch.setattr(
+        resumer, "judge_reports", lambda *args: change(resumption.judge_reports(*args))
+    )
+
+
+def skip_missing_sites(monkeypatch, rule):
+    change_verdicts(
+        monkeypatch, lambda item: resumption.Verdict(rule) if item.rule is rule else item
+    )
+
+
+def resume_blackout_without_all_acceptors(monkeypatch):
+    skip_missing_sites(monkeypatch, resumption.Rule.BLACKOUT)
+
+
+def resume_restore_without_all_members(monkeypatch):
+    skip_missing_sites(monkeypatch, resumption.Rule.ALL_MEMBERS)
+
+
+def demand_needless_recovery(monkeypatch):
+    change_verdicts(
+        monkeypatch, lambda item: item._replace(rule=None) if item.restored_sites else item
+    )
+
+
+def ignore_receivers(monkeypatch):
+    monkeypatch.setattr(resumption, "find_receivers", lambda committed, reports: set())
+
+
+def ignore_reported_proposals(monkeypatch):
+    monkeypatch.setattr(resumption, "list_stored_proposals", lambda committed, reports: ())
+
+
+def ignore_forgotten_votes(monkeypatch):
+    for module in (rejoin, core):
+        monkeypatch.setattr(module, "has_forgotten_vote", lambda *args: False)
+
+
+def ignore_second_history(monkeypatch):
+    monkeypatch.setattr(core, "record_fork", lambda state, fork: core.Ready(state))
+
+
+def ignore_recovery_fence(monkeypatch):
+    monkeypatch.setattr(core, "fence_generations", lambda state, generation: core.Ready(state))
+
+
+def conceal_loss(monkeypatch):
+    monkeypatch.setattr(recovery, "explain_loss", lambda *args: None)
+
+
+def name_reachable_sites(monkeypatch):
+    def create_pause(context, cause, reason, *args):
+        return pauses.Pause(cause, reason, (context.site,), 1)
+
+    monkeypatch.setattr(pauses, "_create_pause", create_pause)
+
+
+def repeat_rollback(monkeypatch):
+    get_pending_rollback = Publisher.get_pending_rollback
+    monkeypatch.setattr(
+        Publisher,
+        "get_pending_rollback",
+        lambda publisher, parent: get_pending_rollback(
+            publisher, parent.replace_fields(rollback_serial=0)
+        ),
+    )
+
+
+def keep_abandoned_rows(monkeypatch):
+    find_gaps = LedgerScanner.find_gaps
+    monkeypatch.setattr(
+        LedgerScanner, "find_gaps", lambda scanner, slot, _: find_gaps(scanner, slot, None)
+    )
+
+
 PLANTED_BUGS = [
     PlantedBug(skip_fsync, ("power_loss",), "P2: .* unsynced"),
     PlantedBug(shrink_quorum, ("partition",), "P1: .* without a quorum"),
@@ -129,4 +226,9 @@ PLANTED_BUGS = [
     PlantedBug(repeat_training_data, ("kill",), "P2: replaying"),
     PlantedBug(starve_last_site, ("clock_jump",), "P5: "),
     PlantedBug(never_suspect_holder, ("kill",), "liveness: no update"),
+    PlantedBug(keep_voter_id_after_reboot, ("blackout",), "P1: .* kept its voter id"),
+    PlantedBug(demand_needless_recovery, ("restore", "blackout"), "liveness: .*needs_recovery"),
+    PlantedBug(ignore_recovery_fence, ("recover",), "P2: recover reported no loss"),
+    PlantedBug(name_reachable_sites, ("permanent_loss", "blackout"), "liveness: no update"),
+    PlantedBug(repeat_rollback, ("rollback",), "P2: .* repeats a rollback"),
 ]

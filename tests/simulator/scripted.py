@@ -52,7 +52,8 @@ class ScriptedSimulation(Simulation):
 
     def wait_for_saves(self, count, timeout_s=60):
         expected_count = len(self.checker.saved) + count
-        assert self.loop.run_until(lambda: len(self.checker.saved) >= expected_count, timeout_s)
+        is_saved = self.loop.run_until(lambda: len(self.checker.saved) >= expected_count, timeout_s)
+        assert is_saved, f"fewer than {count} saves in {timeout_s} s; excuse: {self.checker.excuse}"
 
     def stop_sites(self, sites):
         for site in sites:
@@ -82,7 +83,9 @@ class ScriptedSimulation(Simulation):
         """Return a running site's pause, after all have reported a true one without progress."""
         step = self.checker.chosen[-1].step
         self.loop.run_for(duration_s)
-        assert (self.checker.chosen[-1].step, self.checker.excuse) == (step, None)
+        assert (self.checker.chosen[-1].step, self.checker.excuse) == (step, None), (
+            "the walk did not pause"
+        )
         running = [site for site in self.sites if self.hosts[site].is_alive]
         assert find_false_pause(self, set(running), running) is None
         return self.get_pause(running[0])

@@ -54,6 +54,8 @@ def test_abandoned_rows_are_removed_after_a_failed_write():
     simulation.start_sites([9])
     simulation.loop.run_for(25)
     records = list_stored_records(simulation, 9)
+    assert all(record in simulation.checker.history.newest for record in records), (
+        "abandoned rows remain"
+    )
     assert len(attempts) == 2
-    assert all(record in simulation.checker.history.newest for record in records)
     assert records[: slot + 3] == simulation.checker.chosen[1 : slot + 4]

@@ -1,15 +1,59 @@
 import re
+from functools import partial
 
 import pytest
 
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.runner import run_schedule
 from parallax_walk.testbed.simulator.schedule import draw_schedule
-from tests.simulator.planted_bugs import PLANTED_BUGS
+from tests.simulator import planted_bugs as bugs
+from tests.simulator import test_ledger_sync as ledger_cases
+from tests.simulator import test_restores as cases
 
 MAX_SCHEDULE_COUNT = 150
+FORK = ViolationError, "P4: two records"
+STALE_MAJORITY = cases.test_restored_acceptors_in_a_stale_majority_wait_for_the_others
+# Bugs that drawn schedules expose too rarely: the scripted case that must fail, and its error.
+DIRECTED_BUGS = {
+    bugs.treat_restore_as_reboot: (partial(STALE_MAJORITY, 4, "file_copy_and_reboot"), *FORK),
+    bugs.resume_blackout_without_all_acceptors: (
+        partial(STALE_MAJORITY, 3, "block_and_reboot"),
+        *FORK,
+    ),
+    bugs.resume_restore_without_all_members: (partial(STALE_MAJORITY, 3, "file_copy"), *FORK),
+    bugs.ignore_receivers: (
+        cases.test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone,
+        *FORK,
+    ),
+    bugs.ignore_reported_proposals: (
+        cases.test_record_without_a_certificate_outlives_the_restore_of_its_voters,
+        (ViolationError, AssertionError),
+        "P4: two records|fewer than 3 saves",
+    ),
+    bugs.ignore_forgotten_votes: (
+        cases.test_certificate_exposes_a_hidden_restore_after_a_blackout,
+        AssertionError,
+        "did not pause",
+    ),
+    bugs.ignore_second_history: (
+        cases.test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwards,
+        AssertionError,
+        "did not stop",
+    ),
+    bugs.conceal_loss: (
+        cases.test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss,
+        ViolationError,
+        "recover reported no loss",
+    ),
+    bugs.keep_abandoned_rows: (
+        ledger_cases.test_abandoned_rows_are_removed_after_a_failed_write,
+        AssertionError,
+        "abandoned rows",
+    ),
+}
 
 
-@pytest.mark.parametrize("bug", PLANTED_BUGS, ids=lambda bug: bug.install.__name__)
+@pytest.mark.parametrize("bug", bugs.PLANTED_BUGS, ids=lambda bug: bug.install.__name__)
 def test_planted_bug_is_caught(bug, monkeypatch):
     bug.install(monkeypatch)
     for seed in range(MAX_SCHEDULE_COUNT):
@@ -20,3 +64,11 @@ def test_planted_bug_is_caught(bug, monkeypatch):
         pytest.fail(f"no violation matches {bug.pattern!r} in {MAX_SCHEDULE_COUNT} schedules")
     monkeypatch.undo()
     assert run_schedule(schedule).violation is None
+
+
+@pytest.mark.parametrize("install", DIRECTED_BUGS, ids=lambda install: install.__name__)
+def test_planted_bug_fails_its_scripted_case(install, monkeypatch):
+    run_case, error_type, pattern = DIRECTED_BUGS[install]
+    install(monkeypatch)
+    with pytest.raises(error_type, match=pattern):
+        run_case()

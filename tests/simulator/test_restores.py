@@ -4,6 +4,7 @@ import pytest
 
 from parallax_walk.engine.status import PauseCause
 from parallax_walk.testbed.simulator.excuses import Excuse
+from parallax_walk.testbed.simulator.links import MessageFaults
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
 
 LINK_OFFSETS = (1, 2, 5, 9)
@@ -38,11 +39,13 @@ def test_three_of_five_sites_restored_beside_a_stale_one_wait_for_the_fifth(meth
     simulation.expect_resumption()
 
 
-@pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot"])
-def test_three_restored_acceptors_in_a_stale_majority_wait_for_the_others(method):
-    simulation = create_stale_majority(3, method)
-    simulation.start_sites(simulation.expect_pause().sites)
-    simulation.loop.run_for(10)
+@pytest.mark.parametrize(
+    ("restore_count", "method"),
+    [(3, "file_copy"), (3, "block_and_reboot"), (4, "file_copy_and_reboot")],
+)
+def test_restored_acceptors_in_a_stale_majority_wait_for_the_others(restore_count, method):
+    simulation = create_stale_majority(restore_count, method)
+    assert simulation.expect_pause().cause is PauseCause.NO_EVIDENCE
     simulation.start_sites(simulation.sites)
     simulation.expect_resumption()
 
@@ -63,6 +66,58 @@ def test_blackout_after_a_save_waits_for_the_receivers_region(restore_count, met
     assert set(simulation.expect_pause().sites) <= set(region)
     simulation.start_sites(region)
     simulation.expect_resumption()
+
+
+def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
+    simulation = ScriptedSimulation(16)
+    backups, saved = simulation.create_backups(), simulation.checker.saved
+    while True:
+        simulation.wait_for_saves(1)
+        record = next(reversed(saved.values()))
+        receiver, acceptors = record.next_holder.site, list(dict(record.acceptors))
+        if not {receiver, record.author} & {*acceptors, *simulation.list_acceptors()}:
+            break
+        backups = simulation.create_backups()
+    simulation.cut_power(simulation.sites)
+    simulation.restore_sites(acceptors, backups, "block_and_reboot")
+    simulation.start_sites(simulation.list_others([receiver]))
+    assert simulation.expect_pause().sites == (receiver,)
+    simulation.start_sites([receiver])
+    simulation.expect_resumption()
+
+
+def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
+    simulation = ScriptedSimulation(16)
+    backups, acceptors = simulation.create_backups(), simulation.list_acceptors()
+
+    def drop_votes(now, site, event, fields):
+        if event == "proposed" and int(fields["receiver"][1:]) not in acceptors:
+            simulation.links.message_faults.update(
+                dict.fromkeys(acceptors, MessageFaults(1, 0, 0, 0))
+            )
+            simulation.listeners.remove(drop_votes)
+
+    simulation.listeners.append(drop_votes)
+    assert simulation.loop.run_until(lambda: simulation.links.message_faults, 10)
+    assert simulation.checker.chosen[-1].hash not in simulation.checker.saved
+    simulation.restore_sites(acceptors, backups, "file_copy")
+    simulation.links.message_faults.clear()
+    simulation.start_sites(acceptors)
+    simulation.expect_resumption()
+
+
+def test_certificate_exposes_a_hidden_restore_after_a_blackout():
+    simulation = ScriptedSimulation(16)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(2)
+    record = next(reversed(simulation.checker.saved.values()))
+    certificate = simulation.hosts[record.next_holder.site].engine.replica.committed.certificate
+    restored = [vote.site for vote in certificate.votes if vote.site != record.next_holder.site]
+    absent = simulation.list_others([*simulation.list_acceptors(), record.next_holder.site])[-1]
+    simulation.cut_power(simulation.sites)
+    simulation.restore_sites(restored[:1], backups, "block_and_reboot")
+    simulation.start_sites(simulation.list_others([absent]))
+    assert simulation.expect_pause().sites == (absent,)
 
 
 @pytest.mark.parametrize("method", RESTORE_METHODS[:3])
@@ -139,7 +194,8 @@ def test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwa
     simulation.loop.run_for(5)
     simulation.start_sites(simulation.sites)
     simulation.loop.run_for(10)
-    assert {simulation.get_pause(site).cause for site in simulation.sites} == {PauseCause.FORK}
+    pauses = map(simulation.get_pause, simulation.sites)
+    assert all(pause and pause.cause is PauseCause.FORK for pause in pauses), "a site did not stop"
     read_count = simulation.event_counts["read"]
     simulation.loop.run_for(5)
     assert simulation.event_counts["read"] == read_count

@@ -36,15 +36,15 @@ class Resumption(NamedTuple):
 
 def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None:
     """Describe the resumption that `site` starts, or return None if it can excuse nothing."""
-    engine, history = simulation.hosts[site].engine, simulation.checker.history
+    engine = simulation.hosts[site].engine
     anchor, view = engine.replica.anchor, engine.context.topology.get_view()
     committee = anchor.child_acceptors
     acceptors, quorum_size = {voter.site for voter in committee}, get_required_vote_count(committee)
-    started_at = history.get_term_start_time(anchor)
     damages = {
-        site: machine.last_damage
-        for site in acceptors & view.reachable
-        if (machine := simulation.machines[site]).is_damaged_since(started_at)
+        voter.site: machine.last_damage
+        for voter in committee
+        if voter.site in view.reachable
+        and (machine := simulation.machines[voter.site]).is_damaged_as(voter)
     }
     visible = {site for site, damage in damages.items() if damage and not damage.is_hidden}
     engines = [simulation.hosts[site].engine for site in view.reachable]

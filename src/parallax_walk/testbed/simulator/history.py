@@ -88,13 +88,6 @@ class History:
             record = self.proposed[record.parent_hash]
         return record.hash == ancestor.hash
 
-    def get_term_start_time(self, anchor: Record) -> float:
-        """Return when the oldest voter id of the committee after `anchor` was first named."""
-        record, voters = anchor, set(anchor.child_acceptors)
-        while record.slot and not voters.isdisjoint(record.acceptors):
-            record = self.proposed[record.parent_hash]
-        return self.proposal_times[record.hash]
-
     def is_chosen(self, record: Record) -> bool:
         """A recovery record also commits the uncommitted records that it adopts."""
         return any(record in lineage for lineage in self.lineages.values())

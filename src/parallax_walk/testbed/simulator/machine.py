@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from parallax_walk.protocol.records import Voter
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.testbed.simulator.disk import SimulatedDisk, VolatileCounter
 
 
@@ -17,7 +19,7 @@ class CrashPoint:
 
 @dataclass(slots=True)
 class Damage:
-    """A wipe or a restore. A hidden one is block-level, and a reboot has erased its only trace."""
+    """A wipe or a restore. A hidden one has left no trace, as at block level with a reboot."""
 
     time: float
     is_block_restore: bool
@@ -40,15 +42,18 @@ class Machine:
     last_damage: Damage | None = None
     # Counts the events after which the site cannot know that its disk has every write.
     incarnation: int = 0
+    # When each process started, by its boot id. A new voter id is the boot id of its process.
+    start_times: dict[int, float] = field(default_factory=dict)
     # The counters of replaced disks, which a restore to one of their backups would meet again.
     former_counters: list[VolatileCounter] = field(default_factory=list)
 
     def reboot(self) -> None:
         """Clear volatile storage. The process must have stopped."""
         damage, disk = self.last_damage, self.disk
-        is_unnoticed = disk.counter.values is not disk.synced_values and not disk.has_changed_marker
-        if damage is not None and damage.is_block_restore and is_unnoticed:
-            damage.is_hidden = True
+        if damage is not None and disk.has_changed_marker:
+            damage.is_hidden = False
+        elif damage is not None and disk.continuity is Continuity.RESTORED:
+            damage.is_hidden = damage.is_block_restore
         for counter in (disk.counter, *self.former_counters):
             counter.values = None
         self.incarnation += 1
@@ -56,14 +61,16 @@ class Machine:
     def restore_disk(self, backup: SimulatedDisk, is_file_copy: bool, now: float) -> None:
         disk = backup.create_backup()
         disk.has_changed_marker |= is_file_copy
-        is_hidden = not disk.has_changed_marker and disk.counter.values is None
+        is_hidden = disk.continuity is not Continuity.RESTORED
         self._replace_disk(disk, Damage(now, not is_file_copy, is_hidden))
 
     def wipe_disk(self, empty_disk: SimulatedDisk, now: float) -> None:
         self._replace_disk(empty_disk, Damage(now, is_block_restore=False))
 
-    def is_damaged_since(self, time: float) -> bool:
-        return self.last_damage is not None and self.last_damage.time >= time
+    def is_damaged_as(self, voter: Voter) -> bool:
+        """Return whether the disk was wiped or restored after the site first became `voter`."""
+        started_at = self.start_times.get(voter.voter_id, 0.0)
+        return self.last_damage is not None and self.last_damage.time >= started_at
 
     def _replace_disk(self, disk: SimulatedDisk, damage: Damage) -> None:
         # A backup with the newest write of its store id takes no vote back.

@@ -86,8 +86,7 @@ def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
     committee = anchor.child_acceptors
     if len(members) < len(machines):
         return True
-    started_at = simulation.checker.history.get_term_start_time(anchor)
-    damaged = {site for site, _ in committee if machines[site].is_damaged_since(started_at)}
+    damaged = {voter.site for voter in committee if machines[voter.site].is_damaged_as(voter)}
     online = [
         site for site in members - damaged if simulation.hosts[site].engine.replica.has_rejoined
     ]
