@@ -31,8 +31,8 @@ VARIANTS = {
     "sweep, rate-blind": ("sweep", False, {}),
     "sweep, no transfer discount": ("sweep", True, {"TRANSFER_DISCOUNT": 0.0}),
     "sweep, no pending-neighbor penalty": ("sweep", True, {"PENDING_NEIGHBOR_PENALTY": 0.0}),
-    "sweep, relay penalty 0.1": ("sweep", True, {"RELAY_PENALTY": 0.1}),
-    "sweep, relay penalty 2": ("sweep", True, {"RELAY_PENALTY": 2.0}),
+    "sweep, relay penalty 0.6": ("sweep", True, {"RELAY_PENALTY": 0.6}),
+    "sweep, 40 expansions": ("sweep", True, {"SEARCH_EXPANSION_COUNT": 40}),
     "sweep, region limit 3": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 3}),
     "sweep, region limit 12": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 12}),
     "sweep, no region limit": ("sweep", True, {"MAX_REGION_RUN_LENGTH": NO_LIMIT}),
@@ -141,6 +141,7 @@ def main():
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
     topologies = {
+        "consortium-private": (load_scenario_view("consortium-private"), 150_000),
         "consortium": (load_scenario_view("consortium"), 450_000),
         "consortium-tiny": (load_scenario_view("consortium-tiny"), 14_000),
         "uneven-600": (generate_view([380, 120, 60, 25, 10, 5], 0.0), 450_000),

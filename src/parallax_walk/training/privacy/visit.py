@@ -159,10 +159,11 @@ class PrivateTrainer:
             with timer.measure_pass():
                 limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
                 norm = noisy_sum.clamp_(-limit, limit).norm().item()
+                direction = noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm)
             timer.finish_step()
         finally:
             wait([charge])
-        return noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm), charge.result()
+        return direction, charge.result()
 
     def _take_plan(self, request: VisitRequest) -> VisitPlan:
         plan, limit_s = self._plan, request.deadline - time.monotonic()
