@@ -1,7 +1,9 @@
 """Measures placement policies and regional outages in the simulator, on a scenario's network.
 
-Usage: python benchmarks/simulate_outages.py {cut,loss,throughput} SCENARIO [options]
+Usage: python benchmarks/simulate_outages.py EXPERIMENT SCENARIO [options]
 cut: isolates the holder's region for 15 s, repeatedly. loss: destroys one region per run.
+pair: destroys each pair of regions in turn. restore: a blackout follows a save, the acceptors are
+restored at block level, and the receiver's region stays off for a while.
 Times are simulated. There are no readers or versions, and CPU time is zero except for the codec.
 """
 
@@ -11,11 +13,13 @@ import json
 import statistics
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import combinations
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.pauses import get_pause
 from parallax_walk.testbed.scenario import Readers, load_scenario
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
@@ -108,6 +112,59 @@ def measure_loss(arguments, seed):
     return [observe_outage(simulation, events, region) | {"surviving_copies": copy_count}]
 
 
+def measure_pair_loss(arguments, seed):
+    simulation, events = start_walk(arguments, seed)
+    loop, regions = simulation.loop, simulation.static_view.regions
+    pairs = list(combinations(sorted(set(regions)), 2))
+    lost = {site for site, region in enumerate(regions) if region in pairs[seed % len(pairs)]}
+    loop.run_for(simulation.random.uniform(5, 25))
+    acceptor_count = len(lost.intersection(dict(simulation.checker.chosen[-1].child_acceptors)))
+    for site in sorted(lost):
+        simulation.stop_site(site, is_silent=True)
+    start, read_times = loop.now, []
+    reader_site = simulation.random.choice(sorted(simulation.hosts.keys() - lost))
+
+    def record_read():
+        read_times.append(loop.now - start)
+
+    for delay_s in range(int(OUTAGE_S)):
+        loop.call_later(delay_s, None, simulation.send_read, reader_site, None, record_read)
+    outage = observe_outage(simulation, events, lost)
+    return [outage | {"lost_acceptors": acceptor_count, "read_s": min(read_times, default=None)}]
+
+
+def measure_restore(arguments, seed):
+    """The checker raises on a fork or a lost save, unless it records an excuse."""
+    simulation, _ = start_walk(arguments, seed)
+    loop, checker, machines = simulation.loop, simulation.checker, simulation.machines
+    backups = [machine.disk.create_backup() for machine in machines]
+    saved_count = len(checker.saved) + 1 + seed % 3
+    loop.run_until(lambda: len(checker.saved) >= saved_count, 60)
+    record = next(reversed(checker.saved.values()))
+    region = list_region_sites(simulation, record.next_holder.site)
+    restored = [site for site, _ in record.acceptors if site != record.next_holder.site]
+    for machine in machines:
+        simulation.stop_site(machine.site, is_silent=True)
+        if machine.site in restored[: 5 + seed % 3]:
+            machine.restore_disk(backups[machine.site], False, loop.now)
+        machine.reboot()
+    for site in simulation.hosts.keys() - region:
+        simulation.start_site(site)
+    saved_count = len(checker.saved)
+    loop.run_for(2 * OUTAGE_S)
+    pause = get_pause(simulation.hosts[min(simulation.hosts.keys() - region)].engine)
+    result = {
+        "saves_while_off": len(checker.saved) - saved_count,
+        "names_only_the_region": bool(pause and pause.sites and set(pause.sites) <= region),
+    }
+    start = loop.now
+    for site in sorted(region):
+        simulation.start_site(site)
+    has_resumed = loop.run_until(lambda: len(checker.saved) > saved_count, 120)
+    stall_s = loop.now - start if has_resumed else None
+    return [result | {"stall_s": stall_s, "excused": checker.excuse is not None}]
+
+
 def measure_throughput(arguments, seed):
     simulation, _ = start_walk(arguments, seed)
     loop, chosen, update_count = simulation.loop, simulation.checker.chosen, len(simulation.hosts)
@@ -139,7 +196,13 @@ def summarize_results(results):
 
 
 def main():
-    experiments = {"cut": measure_cuts, "loss": measure_loss, "throughput": measure_throughput}
+    experiments = {
+        "cut": measure_cuts,
+        "loss": measure_loss,
+        "pair": measure_pair_loss,
+        "restore": measure_restore,
+        "throughput": measure_throughput,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("experiment", choices=experiments)
     parser.add_argument("scenario", type=Path)

@@ -24,7 +24,7 @@ def run_simulate_command(
     job_count: Annotated[int, typer.Option("--jobs", min=1, help="Worker processes.")] = 1,
     site_count: Annotated[
         int | None,
-        typer.Option("--sites", min=1, max=2000, help="By default each seed draws 7 to 40."),
+        typer.Option("--sites", min=1, max=2000, help="By default each seed draws 5 to 40."),
     ] = None,
     trace: Annotated[
         bool, typer.Option("--trace", help="Write every event to stderr as a JSON line.")

@@ -10,6 +10,7 @@ from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
 from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow, Record, Voter
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
@@ -57,8 +58,8 @@ class Checker:
         # Set by a conflict that no protocol could have prevented. It ends all further checks.
         self.excuse: Excuse | None = None
         self._resumptions: list[Resumption] = []
-        # The incarnation of its machine in which each voter first signed.
-        self._incarnations: dict[Voter, int] = {}
+        # The boot id of the process in which each voter first signed.
+        self._first_signers: dict[Voter, int] = {}
         self.proposed = self.history.proposed
         # By site, the position of its newest chosen update.
         self.last_update_positions = [(0, 0)] * site_count
@@ -100,8 +101,8 @@ class Checker:
         if self.excuse is not None:
             return
         record, voter = self.proposed[record_hash], host.engine.context.voter
-        incarnation = self._simulation.machines[host.site].incarnation
-        if self._incarnations.setdefault(voter, incarnation) != incarnation:
+        is_inherited = self._first_signers.setdefault(voter, host.boot_id) != host.boot_id
+        if is_inherited and host.continuity_at_start is not Continuity.CONTINUOUS:
             raise ViolationError(
                 f"P1: site {host.site} kept its voter id after a reboot or restore"
             )

@@ -22,12 +22,13 @@ def get_required_vote_count(committee: Sequence[Voter]) -> int:
 class Lineage:
     """One chain from genesis. `records` is indexed by slot."""
 
-    def __init__(self, genesis: Record, initial_weights: "Weights") -> None:
+    def __init__(self, genesis: Record, weights: dict[bytes, "Weights"]) -> None:
+        """`weights` is shared by all lineages, because an order can name an abandoned version."""
         self.records = [genesis]
         self.published = {genesis.published}
         # The slots whose weights a later recovery record could not resume from.
         self.discarded_slots: set[int] = set()
-        self._weights = {genesis.weights_hash: initial_weights}
+        self._weights = weights
         self._versions = {(0, genesis.weights_hash)}
         self._data_positions: Counter[int] = Counter()
 
@@ -55,8 +56,8 @@ class Lineage:
             weights_hash = rollbacks[record.rollback_serial].weights_hash
         elif record.kind is Kind.RECOVER and record.weights_hash in self._weights:
             weights_hash = record.weights_hash
-            source = next(r for r in reversed(self.records) if r.weights_hash == weights_hash)
-            self.discarded_slots.update(range(source.slot + 1, record.slot))
+            slots = [item.slot for item in self.records if item.weights_hash == weights_hash]
+            self.discarded_slots.update(range(max(slots, default=0) + 1, record.slot))
         if record.weights_hash != weights_hash:
             raise ViolationError(
                 f"P2: replaying the ledger gives other weights in slot {record.slot}"
@@ -75,9 +76,9 @@ class History:
         self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
         self.proposal_times = {manifest.genesis.hash: 0.0}
         self.rollbacks: dict[int, Version] = {}
-        self.newest = Lineage(manifest.genesis, initial_weights)
+        self._weights = {manifest.genesis.weights_hash: initial_weights}
+        self.newest = Lineage(manifest.genesis, self._weights)
         self.lineages = {0: self.newest}
-        self._initial_weights = initial_weights
 
     def add_proposal(self, record: Record, now: float) -> None:
         self.proposed[record.hash], self.proposal_times[record.hash] = record, now
@@ -99,7 +100,7 @@ class History:
 
     def start_generation(self, record: Record, now: float) -> Lineage:
         self.add_proposal(record, now)
-        self.newest = Lineage(self.newest.records[0], self._initial_weights)
+        self.newest = Lineage(self.newest.records[0], self._weights)
         self.lineages[record.generation] = self.newest
         self._extend_lineage(self.newest, record)
         return self.newest

@@ -34,6 +34,7 @@ class SimulatedHost(Process):
         super().__init__()
         self.site = machine.site
         self.store = machine.disk
+        self.continuity_at_start = machine.disk.continuity
         self.clock = self.disk = self.signer = self
         self.boot_id = simulation.random.getrandbits(53)
         self.clock_offset_s = simulation.random.uniform(0, 1e5)

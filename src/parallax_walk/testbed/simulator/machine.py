@@ -40,8 +40,6 @@ class Machine:
     crashes_on_token: bool = False
     is_trainer_hung: bool = False
     last_damage: Damage | None = None
-    # Counts the events after which the site cannot know that its disk has every write.
-    incarnation: int = 0
     # When each process started, by its boot id. A new voter id is the boot id of its process.
     start_times: dict[int, float] = field(default_factory=dict)
     # The counters of replaced disks, which a restore to one of their backups would meet again.
@@ -56,7 +54,6 @@ class Machine:
             damage.is_hidden = damage.is_block_restore
         for counter in (disk.counter, *self.former_counters):
             counter.values = None
-        self.incarnation += 1
 
     def restore_disk(self, backup: SimulatedDisk, is_file_copy: bool, now: float) -> None:
         disk = backup.create_backup()
@@ -73,8 +70,6 @@ class Machine:
         return self.last_damage is not None and self.last_damage.time >= started_at
 
     def _replace_disk(self, disk: SimulatedDisk, damage: Damage) -> None:
-        # A backup with the newest write of its store id takes no vote back.
-        self.incarnation += disk.counter.values is not disk.synced_values
         if (counter := self.disk.counter) is not disk.counter:
             counter.values = None if counter.values is None else {}
             self.former_counters.append(counter)

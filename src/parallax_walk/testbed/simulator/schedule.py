@@ -8,7 +8,8 @@ import msgspec
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
-MIN_SITE_COUNT, MAX_DRAWN_SITE_COUNT = 7, 40
+# Small networks are drawn more often: their committees overlap every fault, and they cost less.
+SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 46, (13, 20): 16, (21, 40): 6}
 LARGE_SITE_COUNT = 100
 
 FaultKind = Literal[
@@ -123,10 +124,10 @@ def draw_schedule(
 ) -> Schedule:
     """Return the schedule of `seed`. By default it has a random subset of the fault kinds."""
     random = Random(f"schedule {seed}")
-    # Small networks are drawn more often: their committees overlap every fault.
-    size_range = MAX_DRAWN_SITE_COUNT - MIN_SITE_COUNT + 1
-    drawn_count = MIN_SITE_COUNT + int(size_range * random.random() ** 2.5)
-    site_count = site_count or drawn_count
+    [(min_count, max_count)] = random.choices(
+        list(SITE_COUNT_WEIGHTS), list(SITE_COUNT_WEIGHTS.values())
+    )
+    site_count = site_count or Random(f"size {seed}").randint(min_count, max_count)
     sites, links = _draw_topology(random, site_count)
     train_ms = random.choice(
         [20, 40] if site_count >= LARGE_SITE_COUNT else [15, 120, 250, 500, 900]
