@@ -58,3 +58,5 @@ median 0.3 s later than in 0.1.0, and at most 2.3 s (136 simulated runs). With 1
 
 Ten real nodes were upgraded from 0.1.0 one at a time under reader load, with a restart of all ten
 halfway. Three runs had no violation, at most 1.2 s between saves, and a clean audit at every site.
+
+This design was replaced: see [restores.md](restores.md).
