@@ -64,3 +64,27 @@ def test_required_sites_restore_the_majority_and_the_paths_to_the_acceptors(link
     required = status.required_sites[-status.required_site_count :]
     simulation.start_sites([int(site_id[1:]) for site_id in required])
     simulation.wait_for_saves(3)
+
+
+def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver():
+    simulation = ScriptedSimulation(20)
+    backups = [machine.disk.create_backup() for machine in simulation.machines]
+    chosen = simulation.checker.chosen
+    slot = chosen[-1].slot
+
+    def is_new_update_chosen():
+        record = chosen[-1]
+        return record.slot > slot and record.author not in dict(record.acceptors)
+
+    while not is_new_update_chosen():
+        simulation.loop.run_for(0.0005)
+    record = chosen[-1]
+    restored = {record.next_holder.site, *dict(record.acceptors)}
+    simulation.stop_sites(restored)
+    simulation.loop.run_for(20)
+    assert simulation.hosts[record.author].engine.replica.anchor.slot < record.slot
+    for site in restored:
+        simulation.machines[site].disk = backups[site]
+    simulation.start_sites(restored)
+    simulation.wait_for_saves(3)
+    assert chosen[record.slot] == record

@@ -121,7 +121,7 @@ def test_after_a_restore_all_members_must_answer(restored, has_rejoined, expecte
 def test_resumption_continues_a_proposal_that_only_its_receiver_remembers():
     chain, reports = append_record(COMMITTED), create_reports(restored=range(7))
     latest, hashes = Proposal(FIRST_BALLOT, chain), [chain.tail.weights_hash]
-    reports[12] = replace(reports[12], latest=latest, stored_weights_hashes=hashes)
+    reports[12] = replace(reports[12], latest=latest, weights_hashes=hashes)
     mandate = create_mandate(COMMITTED, Rule.ALL_MEMBERS, reports, MEMBERS, MEMBERS)
     promises = dict.fromkeys(mandate.participants, ACCEPTOR)
     assert select_resumed_chain(COMMITTED, mandate, promises, ()) == chain

@@ -167,7 +167,7 @@ def ignore_receivers(monkeypatch):
 
 
 def ignore_reported_proposals(monkeypatch):
-    monkeypatch.setattr(resumption, "list_stored_proposals", lambda committed, reports: ())
+    monkeypatch.setattr(resumption, "list_obtainable_proposals", lambda committed, reports: ())
 
 
 def ignore_forgotten_votes(monkeypatch):

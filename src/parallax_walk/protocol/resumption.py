@@ -26,7 +26,8 @@ class SiteReport(msgspec.Struct, frozen=True, array_like=True):
     identity: Identity
     acceptor: AcceptorState
     latest: Proposal
-    stored_weights_hashes: list[bytes]
+    # The weights on its disk, and those of `latest` in its memory.
+    weights_hashes: list[bytes]
     has_rejoined: bool
 
 
@@ -171,19 +172,21 @@ def select_resumed_chain(
         accepted = usable
     reported = [
         proposal
-        for proposal in list_stored_proposals(committed, reports.values())
+        for proposal in list_obtainable_proposals(committed, reports.values())
         if proposal.chain.tail.hash not in unobtainable_hashes
     ]
     return select_chain(committed, [*accepted.values(), *reported])
 
 
-def list_stored_proposals(committed: Chain, reports: Collection[SiteReport]) -> Iterator[Proposal]:
-    """Yield each prefix of a reported proposal for which some site has stored the weights."""
-    stored_hashes = {item for report in reports for item in report.stored_weights_hashes}
+def list_obtainable_proposals(
+    committed: Chain, reports: Collection[SiteReport]
+) -> Iterator[Proposal]:
+    """Yield each prefix of a reported proposal for which some site has the weights."""
+    known_hashes = {item for report in reports for item in report.weights_hashes}
     for report in reports:
         for proposal in (report.acceptor.accepted, report.latest):
             if (rebased := proposal.rebase(committed)) is None:
                 continue
             for count, entry in enumerate(rebased.chain.entries[1:], 2):
-                if rebased.is_votable(entry.record) and entry.record.weights_hash in stored_hashes:
+                if rebased.is_votable(entry.record) and entry.record.weights_hash in known_hashes:
                     yield Proposal(rebased.ballot, rebased.chain.get_prefix(count))

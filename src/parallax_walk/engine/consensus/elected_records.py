@@ -1,12 +1,13 @@
 """Filling in the record that a candidate appends to the chain that it adopts."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Ballot, Kind
+from parallax_walk.protocol.records import Ballot, Committee, Kind, Record
 from parallax_walk.protocol.resumption import Mandate
 from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.policies import repair_walk
@@ -32,6 +33,13 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
     )
 
 
+def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
+    """A site that has not been heard keeps its id, or its return would look like a restore."""
+    topology = context.topology
+    unheard = {v.site: v for v in parent.child_acceptors if v.site not in topology.advertisements}
+    return tuple(unheard.get(site) or topology.get_voter(site) for site in sites)
+
+
 def extend_chain(
     context: Context, chain: Chain, ballot: Ballot, stall_s: float, mandate: Mandate | None
 ) -> tuple[Chain, tuple[int, ...]] | None:
@@ -45,7 +53,7 @@ def extend_chain(
         # The next term elects the holder, so reads resume even if no site can train.
         kept = [voter.site for voter in mandate.participants]
         sites = choose_next_acceptors(topology.get_view(), kept, (), "spread", 0, parent.hash)
-        committee = tuple(map(topology.get_voter, sites or kept))
+        committee = create_committee(context, sites or kept, parent)
         changes = {"next_holder": None, "next_acceptors": committee}
     elif walk := plan_repaired_walk(context, chain, stall_s):
         route, walk_state = walk.route, encode_walk_state(walk)

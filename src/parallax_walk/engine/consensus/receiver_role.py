@@ -7,6 +7,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Commit, Votes
 from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Certificate, Entry, Kind, Record, Signature, encode_vote
 from parallax_walk.protocol.verification import is_valid_vote
@@ -48,6 +49,7 @@ class ReceiverRole:
         self._quiet_until = self._context.get_time() + timeouts.QUIET_PERIOD_S
 
     def poll(self) -> None:
+        self._store_stranded_weights()
         if not self._pending:
             return
         anchor = self._replica.anchor
@@ -60,6 +62,15 @@ class ReceiverRole:
             elif save.is_committed and self._context.get_time() >= self._quiet_until:
                 del self._pending[record_hash]
                 self._replica.apply_ready(acknowledge_save(self._replica.state, record, save.round))
+
+    def _store_stranded_weights(self) -> None:
+        """Without a quorum, keep the uncommitted weights: their voters may come back restored."""
+        chain = self._replica.latest.chain
+        voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
+        if chain.uncommitted_count and not has_quorum(chain.anchor, voters):
+            for entry in chain.entries[1:]:
+                if not self._weights.is_stored(entry.record.weights_hash):
+                    self._weights.store(entry.record.weights_hash)
 
     def _record_commits(self, records: list[Record]) -> None:
         for record in records:

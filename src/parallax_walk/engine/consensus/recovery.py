@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.elected_records import create_committee
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
@@ -14,7 +15,7 @@ from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.protocol.recovery import explain_loss, list_candidates
-from parallax_walk.protocol.resumption import SiteReport, list_stored_proposals
+from parallax_walk.protocol.resumption import SiteReport, list_obtainable_proposals
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.placement import choose_initial_acceptors
 
@@ -72,12 +73,12 @@ class RecoveryPlanner:
                 f"{manifest.generation} and answered; a recovery needs a majority"
             )
         accepted = [report.acceptor.accepted for report in reports.values()]
-        stored = list_stored_proposals(committed, reports.values())
+        stored = list_obtainable_proposals(committed, reports.values())
         newest = select_chain(committed, [*accepted, *stored])
         sources = {
             weights_hash: site
             for site in sorted(reports)
-            for weights_hash in reports[site].stored_weights_hashes
+            for weights_hash in reports[site].weights_hashes
         }
         candidates = list_candidates(newest, [manifest.genesis.published, *self._archive.versions])
         found = next((item for item in candidates if item[1].weights_hash in sources), None)
@@ -92,7 +93,7 @@ class RecoveryPlanner:
         published, review = parent.published, parent.review
         if review.baseline is not None and review.baseline.weights_hash not in sources:
             review = review._replace(baseline=None, reference_loss=None)
-        acceptors = tuple(map(context.topology.get_voter, choose_initial_acceptors(view)))
+        acceptors = create_committee(context, choose_initial_acceptors(view), parent)
         entry = create_child(
             parent,
             Kind.RECOVER,

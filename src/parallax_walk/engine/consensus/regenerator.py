@@ -208,9 +208,7 @@ class Regenerator:
             ]
             if attempt.mandate is not None:
                 reports = attempt.mandate.reports.items()
-                likely = [
-                    s for s, report in reports if weights_hash in report.stored_weights_hashes
-                ]
+                likely = [s for s, report in reports if weights_hash in report.weights_hashes]
             return [likely, get_acceptor_sites(chain) + get_recent_holder_sites(chain)]
 
         purpose = "regeneration"

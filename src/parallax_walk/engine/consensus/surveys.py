@@ -56,11 +56,12 @@ class Surveys:
         is_fencing = manifest.generation > state.anchor.generation
         if is_fencing and not replica.writer.is_value_stored(MANIFEST_KEY):
             return
+        recent_hashes = [entry.record.weights_hash for entry in state.latest.chain.entries]
         report = SiteReport(
             state.identity,
             state.acceptor,
             state.latest,
-            self._weights.list_file_hashes(),
+            [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)],
             replica.has_rejoined,
         )
         reply = SurveyReply(request.survey_id, manifest.serial, manifest.generation, report)
