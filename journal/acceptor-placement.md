@@ -8,7 +8,7 @@ diff anyway, for prefetching. But the route is local, so one regional outage can
 ## Options
 
 Both run in the simulator on the 600 sites of `consortium.json`, with `benchmarks/simulate_outages.py`.
-The figures and commands are in [the verification page](../docs/verification.md#placement-and-regional-outages).
+The figures and commands are [below](#figures-for-release-020).
 
 - `spread`: well-connected sites in different regions, the oldest replaced every 64 slots. It resumed
   after all 40 cuts and all 6 losses of the holder's region, in 3.6 to 4.3 s.
@@ -31,3 +31,28 @@ and have a single region, where spreading protects nothing.
 Two details: the rotation skips an acceptor that is the only site of its region,
 if replacing it would put three in another; and a committee that an outage crowded into three regions
 is rebalanced after 8 slots instead of waiting up to seven rotations.
+
+## Figures for release 0.2.0
+
+These use the 600 sites and links of `scenarios/consortium.json`. Times are simulated, with no readers,
+no publication and almost no CPU time, so the shares of the ceiling only compare the placements. A cut
+or loss hits the 100 sites of the holder's region.
+
+| | `spread` | `route` |
+|---|---|---|
+| Cuts of 15 s after which the large side resumed within 10 s | 40 of 40 | 1 of 10 |
+| Time from the cut to the next save | 3.6 to 4.3 s | |
+| New epochs, candidates and commits on the small side, in every cut | 1, 1, 0 | up to 1, 2, 3 |
+| Permanent losses after which the walk resumed | 6 of 6 | 1 of 6 |
+| Fewest surviving copies of the last saved update | 5 | 1 |
+| Share of the ceiling and bytes on all links per update, 440 kB diffs | 86%, 18.6 MB | 69%, 14.0 MB |
+| The same on `consortium-tiny.json`, 14 kB diffs | 77%, 1.3 MB | 77%, 1.1 MB |
+
+```sh
+python benchmarks/simulate_outages.py cut scenarios/consortium.json --runs 2 --cuts 20
+python benchmarks/simulate_outages.py loss scenarios/consortium.json --runs 6
+python benchmarks/simulate_outages.py throughput scenarios/consortium.json --runs 1 --parameters 2200000
+python benchmarks/simulate_outages.py throughput scenarios/consortium-tiny.json --runs 1 --parameters 68000
+```
+
+Add `--placement route` for the second column, whose cuts used `--runs 1 --cuts 10`.

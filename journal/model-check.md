@@ -26,3 +26,26 @@ model, records are identified by ancestry, and two rival closing records both ha
 children in ballot 0 of the next term. A site that had seen the losing branch stored it as committed.
 The simulator and a partition on separate machines hit the same bug. A model of the voting rules says
 nothing about shortcuts taken around them.
+
+## Sizes checked for release 0.2.0
+
+The quorum was five of seven, and the model had a fixed number of restorable acceptors.
+
+| Quorum | Restored | Handoffs | Ballots | Terms | Reader | States | Seconds | CI |
+|---|---|---|---|---|---|---|---|---|
+| 5 of 7 | 2 | 1 | 1 | 1 | no | 5,164 | 0.13 | yes |
+| 5 of 7 | 2 | 1 | 2 | 1 | no | 4,102,622 | 222 | no |
+| 5 of 7 | 2 | 2 | 1 | 2 | no | 4,217,712 | 259 | no |
+| 5 of 7 | 2 | 3 | 0 | 2 | yes | 4,366,813 | 332 | no |
+| 3 of 4 | 1 | 3 | 0 | 2 | yes | 110,863 | 4.12 | yes |
+| 3 of 4 | 1 | 2 | 1 | 2 | yes | 1,603,515 | 51.2 | no |
+| 3 of 4 | 1 | 2 | 2 | 2 | no | 22,093,648 | 761 | no |
+| 2 of 3 | 0 | 1 | 2 | 2 | no | 83,718 | 1.48 | yes |
+| 2 of 3 | 0 | 3 | 1 | 2 | no | 144,546 | 3.42 | yes |
+| 2 of 3 | 0 | 1 | 3 | 1 | no | 717,612 | 13 | no |
+| 2 of 3 | 0 | 4 | 1 | 3 | no | 1,442,874 | 36.1 | no |
+| 2 of 3 | 0 | 2 | 2 | 2 | no | 1,786,723 | 34.6 | no |
+| 2 of 3 | 0 | 2 | 2 | 3 | no | 2,181,555 | 45 | no |
+| 2 of 3 | 0 | 3 | 2 | 2 | no | 22,437,571 | 621 | no |
+
+Five of seven with three handoffs, one ballot and two terms did not finish within 15 minutes.

@@ -50,7 +50,7 @@ generator had counted a restored site as caught up once it had any newer row. It
 site's ledger is complete again. The weights and the chain were unaffected. The limit remains that a
 row which no disk holds stops every site's gapless prefix, and with it retention, until a recovery.
 
-## Two findings are open
+## Two findings that release 0.2.0 left open
 
 In seed 287763 two of seven acceptors are wiped, and a third has the only copy of a record that it
 accepted, on top of a corrupt weight file. The one remaining quorum must continue that record, because
@@ -63,3 +63,15 @@ random walk moves among them and loses a visit deadline at each step. It leaves 
 first update, at 109 s. The sweep gives each such site one turn per round. Excluding a site for
 longer after a hang would also lengthen its wait after a single transient one, so neither the engine
 nor the checker was changed.
+
+## Runs for release 0.2.0
+
+At most two sites at a time had lost data. The runs took 51 CPU-hours on AMD EPYC virtual machines.
+
+| Commit | Sites | Seeds | Paused | Faults | Updates | Regenerations | Violations of P1 to P4 | Of P5 | Liveness timeouts |
+|---|---|---|---|---|---|---|---|---|---|
+| `b42beff` | 7 to 40 | 200000 to 249999 | 954 | 501,174 | 2,842,261 | 81,322 | 0 | 0 | 0 |
+| `1e9f0c1` | 7 to 40 | 200000 to 299999 | 1,842 | 1,002,599 | 5,648,726 | 162,524 | 0 | 1 | 1 |
+| `1e9f0c1` | 600 | 1000 to 1099 | 0 | 1,206 | 115,475 | 173 | 0 | 0 | 0 |
+
+The only source change between the two commits fixes that P5 violation. The timeout is seed 287763.
