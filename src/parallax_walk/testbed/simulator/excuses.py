@@ -65,6 +65,7 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         for engine in engines
         for record_hash, entry in engine.replica.state.uncommitted.items()
         if entry.record.weights_hash in stored_hashes
+        or engine.weights.get(entry.record.weights_hash)
     }
     return Resumption(
         anchor,
