@@ -5,6 +5,7 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.testbed.scenario import create_scenario
@@ -87,3 +88,12 @@ def test_no_site_gets_a_diff_twice_when_the_acceptors_change(monkeypatch):
     assert simulation.loop.run_until(lambda: simulation.event_counts["saved"] >= 30, 60)
     assert sum(record.closes_term for record in simulation.checker.chosen) > 4
     assert {len(ids) for ids in diff_ids.values()} == {1}
+
+
+def test_diffs_of_several_segments_are_applied_and_saved():
+    scenario = create_scenario(8, train_ms=300)
+    schedule = Schedule(0, scenario, WalkSettings(), parameter_count=3 * CHUNK_LENGTH + 1)
+    simulation = Simulation(schedule)
+    simulation.start()
+    assert simulation.loop.run_until(lambda: simulation.event_counts["saved"] >= 4, 10)
+    assert not simulation.event_counts["diff_rejected"] + simulation.event_counts["visit_failed"]

@@ -19,10 +19,10 @@ from parallax_walk.training.defaults import create_default_training
 SCENARIO_FILE_NAME = "scenario.json"
 # Never dialed: every node.toml overrides the address of each neighbor.
 ADVERTISED_ADDRESS = "127.0.0.1:17400"
-PRIVATE_BATCH_SIZE = 2
-# Such a batch is padded to six rows with their own gradients. Each token of their length takes
+PRIVATE_BATCH_SIZE = 1
+# Such a batch is padded to four rows with their own gradients. Each token of their length takes
 # less time than this many tokens of a visit without privacy.
-PRIVATE_TOKEN_COST = 32
+PRIVATE_TOKEN_COST = 48
 MIN_SEQUENCE_LENGTH = 8
 
 
