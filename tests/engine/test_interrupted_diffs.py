@@ -1,5 +1,6 @@
 """Diffs of several chunks that arrive only in part, on a simulated clock."""
 
+import gc
 from collections import defaultdict
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
+from parallax_walk.engine.weights.diff_sender import UpdatePush
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -97,3 +99,15 @@ def test_diffs_of_several_segments_are_applied_and_saved():
     simulation.start()
     assert simulation.loop.run_until(lambda: simulation.event_counts["saved"] >= 4, 10)
     assert not simulation.event_counts["diff_rejected"] + simulation.event_counts["visit_failed"]
+
+
+def test_a_finished_turn_frees_its_weights_without_a_garbage_collection():
+    simulation = Simulation(Schedule(0, create_scenario(8, train_ms=300), WalkSettings()))
+    gc.collect()
+    gc.disable()
+    try:
+        simulation.start()
+        assert simulation.loop.run_until(lambda: simulation.event_counts["saved"] >= 6, 10)
+        assert sum(type(item) is UpdatePush for item in gc.get_objects()) <= 1
+    finally:
+        gc.enable()

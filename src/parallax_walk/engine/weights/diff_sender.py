@@ -72,8 +72,8 @@ class UpdatePush:
         if error is None:
             self._is_applying = False
             self.send_deltas(self._ready_count)
-        elif self._callback is not None:
-            self._callback(error)
+        else:
+            self._report_result(error)
 
     def _run_step(self) -> None:
         """The links come first: a segment is applied only when none can be encoded."""
@@ -92,10 +92,16 @@ class UpdatePush:
             try:
                 weights, blob = encoder.get_result()
             except ParallaxError as error:
-                self._callback(error)
+                self._report_result(error)
                 return
             self.result = CachedWeights(weights, self.diff.base_hash, blob)
-            self._callback(self.result)
+            self._report_result(self.result)
+
+    def _report_result(self, result: CachedWeights | ParallaxError) -> None:
+        """The callback is in a reference cycle, which would keep two copies of the weights."""
+        callback, self._callback = self._callback, None
+        if callback is not None:
+            callback(result)
 
     def _can_apply(self) -> bool:
         return not self._is_applying and self._encoder.can_apply()
