@@ -31,6 +31,7 @@ class Judge:
         self.manifest = Simulation(draw_schedule(0, site_count)).manifest
         self.record = self.manifest.genesis
         self.losses = {0: [BASE_LOSS] * 7}
+        self.base_losses = [BASE_LOSS] * 7
         self.random = random.Random(0)
 
     def judge(self, losses, error=0.0, reference_loss=5.0, repetition=0.0, shares=None):
@@ -47,7 +48,7 @@ class Judge:
             return Comparison(
                 estimate(losses[site] - self.losses[baseline_step][site], 1),
                 estimate(losses[site] - BASE_LOSS, 3),
-                None if review.initial else Estimate(BASE_LOSS, error),
+                None if review.initial else Estimate(self.base_losses[site], error),
                 Estimate(shares[site], 0.02) if shares else None,
             )
 
@@ -109,6 +110,13 @@ def test_site_whose_values_are_clipped_does_not_choose_the_best():
     judge.judge([5.0, *skewed])
     assert judge.judge([0.0, *(loss + 0.1 for loss in skewed)]) is None
     assert judge.record.review.best.step == 1
+
+
+def test_site_of_garbage_does_not_shift_the_loss_of_step_0():
+    judge = Judge()
+    judge.base_losses = [7.0, 4.4, 4.6, 5.0, 5.0, 5.2, 5.4]
+    judge.judge(4.5)
+    assert judge.record.review.initial.held_out_loss == pytest.approx(5.0, abs=0.1)
 
 
 def test_repeated_string_is_damage_unless_two_sites_have_it_in_their_notes():

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections.abc import Sequence
 
-from parallax_walk.evaluation.comparison import BASE_CHANGE_RADIUS, BASE_LOSS_RADIUS, CHANGE_RADIUS
+from parallax_walk.evaluation.comparison import BASE_CHANGE_RADIUS, CHANGE_RADIUS
 from parallax_walk.protocol.versions import Comparison, Estimate
 
 # With fewer reports, one site could decide alone.
@@ -16,7 +16,7 @@ OUTLIER_DISTANCE, MIN_OUTLIER_DEVIATION = 5.0, 0.05
 OUTLIER_RADIUS_SHARE = 0.7
 
 
-def _winsorize_estimates(estimates: Sequence[Estimate]) -> list[Estimate]:
+def winsorize_estimates(estimates: Sequence[Estimate]) -> list[Estimate]:
     """Replace the extreme values by their neighbors, so that no site moves the mean far."""
     if len(estimates) < MIN_ROBUST_REPORT_COUNT:
         return list(estimates)
@@ -25,8 +25,8 @@ def _winsorize_estimates(estimates: Sequence[Estimate]) -> list[Estimate]:
 
 
 def winsorize_comparisons(comparisons: Sequence[Comparison]) -> list[Comparison]:
-    changes = _winsorize_estimates([item.baseline_change for item in comparisons])
-    base_changes = _winsorize_estimates([item.base_change for item in comparisons])
+    changes = winsorize_estimates([item.baseline_change for item in comparisons])
+    base_changes = winsorize_estimates([item.base_change for item in comparisons])
     return [
         item._replace(baseline_change=change, base_change=base_change)
         for item, change, base_change in zip(comparisons, changes, base_changes, strict=True)
@@ -38,14 +38,13 @@ def drop_outlying_site(comparisons: Sequence[Comparison]) -> list[Comparison]:
     candidates = [
         _find_outlier([item.base_change for item in comparisons], BASE_CHANGE_RADIUS),
         _find_outlier([item.baseline_change for item in comparisons], CHANGE_RADIUS),
-        _find_outlier([item.base_loss for item in comparisons], BASE_LOSS_RADIUS),
     ]
     outlier = next((index for index in candidates if index is not None), None)
     return [item for index, item in enumerate(comparisons) if index != outlier]
 
 
-def _find_outlier(estimates: Sequence[Estimate | None], clipping_radius: float) -> int | None:
-    values = {index: item.value for index, item in enumerate(estimates) if item is not None}
+def _find_outlier(estimates: Sequence[Estimate], clipping_radius: float) -> int | None:
+    values = {index: item.value for index, item in enumerate(estimates)}
     if len(values) < MIN_ROBUST_REPORT_COUNT:
         return None
     median = statistics.median(values.values())

@@ -16,6 +16,7 @@ from parallax_walk.engine.versions.pooling import (
     drop_outlying_site,
     pool_estimates,
     winsorize_comparisons,
+    winsorize_estimates,
 )
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import (
@@ -160,10 +161,10 @@ def _set_initial_loss(
     manifest: Manifest, review: Review, comparisons: list[Comparison], member_count: int
 ) -> Review:
     """The base model's loss is measured once, so its error is the same offset in every loss."""
-    losses = [item.base_loss for item in drop_outlying_site(comparisons) if item.base_loss]
+    losses = [item.base_loss for item in comparisons if item.base_loss]
     if not losses:
         return review
-    loss = pool_estimates(losses, member_count)._replace(error=0.0)
+    loss = pool_estimates(winsorize_estimates(losses), member_count)._replace(error=0.0)
     initial = _set_loss(manifest.genesis.published, loss, get_loss_source(manifest))
     return review._replace(initial=initial)
 
