@@ -63,11 +63,7 @@ class UpdateEncoder:
         return self._encoded_count + self._segments[index][0].size <= ready_count
 
     def can_apply(self) -> bool:
-        """Return whether a segment has been encoded and not yet applied."""
         return self._builder.segment_count < len(self._parts)
-
-    def count_unapplied_segments(self) -> int:
-        return len(self._segments) - self._builder.segment_count
 
     def encode_segment(self) -> bytes:
         """Return the next part of the stream."""
@@ -86,16 +82,12 @@ class UpdateEncoder:
     def apply_segment(self) -> None:
         self._builder.add_segment(*self._segments[self._builder.segment_count])
 
-    def apply_remaining_segments(self) -> None:
-        """All deltas must be final. Another thread may encode meanwhile."""
-        while self.count_unapplied_segments():
-            self.apply_segment()
-
     def get_result(self) -> tuple[Weights, bytes]:
         """Do what is left. Return the new weights, and the whole stream with its trailer."""
         while self.can_encode(self.delta_count):
             self.encode_segment()
-        self.apply_remaining_segments()
+        while self.can_apply():
+            self.apply_segment()
         weights = self._builder.get_result()
         trailer = _encode_frame(weights.weights_hash[:CHECKSUM_SIZE])
         return weights, b"".join([*self._parts, trailer])

@@ -37,7 +37,10 @@ class OutgoingDiff:
 
 
 class UpdatePush:
-    """Encodes, sends, applies and hashes an update, about a segment per turn of the event loop."""
+    """Encodes, sends, applies and hashes an update, about a segment per turn of the event loop.
+
+    A segment takes under a millisecond, and threads gained nothing: see journal/critical-path.md.
+    """
 
     def __init__(
         self, context: Context, parent: Weights, update: Update, tree: list[Branch]
@@ -49,7 +52,7 @@ class UpdatePush:
         self._context = context
         self._encoder = UpdateEncoder(parent, update)
         self._ready_count = 0
-        self._is_running = self._is_applying = False
+        self._is_running = False
         self._callback: Callable[[CachedWeights | ParallaxError], None] | None = None
 
     def send_deltas(self, ready_count: int) -> None:
@@ -61,19 +64,7 @@ class UpdatePush:
     def finish(self, callback: Callable[[CachedWeights | ParallaxError], None]) -> None:
         """Send the rest, and pass the result to `callback`, possibly before returning."""
         self._callback = callback
-        if self._encoder.count_unapplied_segments() > 1:
-            # Copying and hashing release the interpreter lock, so they overlap with encoding.
-            self._is_applying = True
-            job = self._encoder.apply_remaining_segments
-            self._context.host.run_compute(job, self._finish_applying)
         self.send_deltas(self._encoder.delta_count)
-
-    def _finish_applying(self, error: ParallaxError | None) -> None:
-        if error is None:
-            self._is_applying = False
-            self.send_deltas(self._ready_count)
-        else:
-            self._report_result(error)
 
     def _run_step(self) -> None:
         """The links come first: a segment is applied only when none can be encoded."""
@@ -83,12 +74,12 @@ class UpdatePush:
             while self.diff.size and len(part) < MIN_PART_SIZE and encoder.can_encode(ready_count):
                 part += encoder.encode_segment()
             self._send_part(part)
-        if not encoder.can_encode(ready_count) and self._can_apply():
+        if not encoder.can_encode(ready_count) and encoder.can_apply():
             encoder.apply_segment()
-        self._is_running = encoder.can_encode(ready_count) or self._can_apply()
+        self._is_running = encoder.can_encode(ready_count) or encoder.can_apply()
         if self._is_running:
             self._context.host.clock.call_later(0, self._run_step)
-        elif self._callback is not None and not self._is_applying:
+        elif self._callback is not None:
             try:
                 weights, blob = encoder.get_result()
             except ParallaxError as error:
@@ -102,9 +93,6 @@ class UpdatePush:
         callback, self._callback = self._callback, None
         if callback is not None:
             callback(result)
-
-    def _can_apply(self) -> bool:
-        return not self._is_applying and self._encoder.can_apply()
 
     def _send_part(self, part: bytes) -> None:
         network, tree = self._context.network, self.diff.tree
