@@ -80,11 +80,17 @@ def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
 
 
 def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
-    """An operator is needed only for removed sites, or if a quorum lost its disks in an outage."""
+    """An acceptor or a receiver was removed, or a quorum lost its disks during an outage."""
     engine, machines = simulation.hosts[site].engine, simulation.machines
     anchor, members = engine.replica.anchor, engine.context.topology.static_view.members
     committee = anchor.child_acceptors
-    if len(members) < len(machines):
+    holders = {
+        entry.record.next_holder.site
+        for member in members
+        for entry in simulation.hosts[member].engine.replica.latest.chain.entries
+        if entry.record.next_holder and entry.record.position >= anchor.position
+    }
+    if not members >= holders | {voter.site for voter in committee}:
         return True
     damaged = {voter.site for voter in committee if machines[voter.site].is_damaged_as(voter)}
     online = [
