@@ -49,3 +49,25 @@ The quorum was five of seven, and the model had a fixed number of restorable acc
 | 2 of 3 | 0 | 3 | 2 | 2 | no | 22,437,571 | 621 | no |
 
 Five of seven with three handoffs, one ballot and two terms did not finish within 15 minutes.
+
+## Modeling any number of restores
+
+Once a voter could no longer forget, the token model needed no restores at all. Resumption went into a
+second model that decides a single slot, because the first already checks chains and terms.
+
+| Attempt | Result |
+|---|---|
+| Full state for the holder and the receiver, and a survey that interleaves with everything | No search finished in 100 s, even with two of three and one ballot |
+| The two sites reduced to one flag; survey and promise merged; restores only just before a promise | 1,284 states, but false forks with two ballots: a process could promise before another participant's process existed |
+| A survey that names all processes first, and a candidate that promises its own ballot first | 11,127 states with one ballot, and true findings with two |
+
+The model found three forks in the rules as they were first written, each with detected restores only.
+
+- An acceptor that could not write was left out of a resumption if it had rebooted. It could still vote
+  in an earlier resumption that had named it. Now every acceptor must take part.
+- The `witnesses` rule allowed spare participants, so a restored one could replace a witness in the
+  certificate. It now names exactly a quorum.
+- The `first_start` rule counted acceptors that could not write.
+
+The first invariant was too strong. It required that all voters of one record had forgotten their votes,
+but forgotten promises also allow a fork, if votes of processes that have ended are still in flight.

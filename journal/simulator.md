@@ -75,3 +75,42 @@ At most two sites at a time had lost data. The runs took 51 CPU-hours on AMD EPY
 | `1e9f0c1` | 600 | 1000 to 1099 | 0 | 1,206 | 115,475 | 173 | 0 | 0 | 0 |
 
 The only source change between the two commits fixes that P5 violation. The timeout is seed 287763.
+
+## Any number of restores
+
+The generator used to admit at most two damaged sites, so it could never show the forks that three
+restores caused. Without that limit a schedule may rightly end in a pause, or in a conflict that no
+protocol could prevent. The checker needed to tell those from bugs.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Is a stall right? | Count it as paused if no quorum is left. An engine that always pauses would pass, and so would a wrong list of sites | Each cause has a predicate on the true state. A simulated operator repairs only what the pause names, and the walk must then resume |
+| Is a fork excusable? | Trust the rule that the engine logged. A bug in that rule would excuse itself | A predicate on the machines' damage and on what the reachable sites held when the resumption began. The run then continues, and must end in the fork alarm |
+| Do random faults find the forks? | Independent restores. They rarely line up with a stale majority | The `outage` fault scripts the whole shape: some sites stop, the rest walk on and fail, and stale and restored sites start first |
+| How is a planted bug caught? | Drawn schedules alone. Of 14 new bugs, five were caught by none of 60 schedules aimed at them, and two only after seed 40 | A bug that is rare fails a scripted case instead |
+
+A planted bug that lets the holder take a token twice was dropped: once a holder has proposed, its
+child is the tail, so the rule is never reached. The Spin mutant with two children covers it.
+
+A schedule cost 1.4 CPU-seconds after these changes: 0.6 with 7 sites and 3 with over 31. Slowing the
+trainers during the final ledger check gained nothing measurable. Drawing fewer large networks
+did, and made room for five and six sites, which have a resumption rule of their own.
+
+| Finding | Rate | Fix |
+|---|---|---|
+| A state directory that was moved away, replaced and moved back passed as continuous | 2 in 3,000 | A new store ends the counters of earlier ones at its path |
+| The first committee named unheard sites with voter id 0, which later counted as restores | 6 in 10,000 | Such a site keeps its old id |
+| `recover` failed for good when only older versions had survived | 1 in 3,000 | It falls back to any retained version |
+| The only copy of the newest weights was corrupt, and was served and rejected forever, with no true pause | 1 in 4,000 | The source verifies its file after a rejection |
+| A record that named an added site was rejected as invalid by sites with the older manifest | 1 in 200 | They wait for the manifest |
+| A chosen record was dropped although its online author had the weights in memory | a scripted case | Reports list weights in memory |
+
+The checker was wrong more often than the engine. It counted a rollback as an update that a site had
+waited for, confused equal saves of two generations, and treated the restore of a disk's newest state
+as damage.
+
+The two open findings are closed. With a quorum of four, two wiped acceptors and one with a damaged
+file leave a quorum. For the hung trainers, the earlier worry was a longer wait after one transient
+hang, so a site now stays out only from its second failure in a row, for as long as those failures took.
+With 5 of 14 neighbors hung under the `simple` policy, the longest time without a save in five runs of
+300 s fell from 49-91 s to 25-31 s.

@@ -61,9 +61,9 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         return None
     stored_hashes = {item for engine in engines for item in engine.weights.list_file_hashes()}
     traces = {engine.replica.anchor.hash for engine in engines} | {
-        record_hash
+        entry.record.hash
         for engine in engines
-        for record_hash, entry in engine.replica.state.uncommitted.items()
+        for entry in engine.replica.latest.chain.entries
         if entry.record.weights_hash in stored_hashes
         or engine.weights.get(entry.record.weights_hash)
     }
