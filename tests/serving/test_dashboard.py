@@ -9,6 +9,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from parallax_walk.serving import ledger_summary
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
+from parallax_walk.serving.throttle import Throttle
 from tests.serving.fakes import API_KEYS, FakeBackend
 
 MARKUP = '<img src="x" id="injected">'
@@ -36,7 +37,7 @@ class TestSummary:
         monkeypatch.setattr(ledger_summary, "REFRESH_INTERVAL_S", 0)
         backend = FakeBackend(site_count=600, newest_slot=newest_slot)
         backend.oldest_slot = oldest_slot
-        summarizer = LedgerSummarizer(backend)
+        summarizer = LedgerSummarizer(backend, Throttle(1))
         summary = asyncio.run(summarizer.get_summary())
         assert backend.read_record_count < 11_000
         assert 64 <= len(summary.curve) <= 128
@@ -50,7 +51,9 @@ class TestSummary:
         assert summary.last_visits[record.author].held_out_loss == record.visit.held_out_loss
 
     def test_empty_ledger(self):
-        summary = asyncio.run(LedgerSummarizer(FakeBackend(newest_slot=0)).get_summary())
+        summary = asyncio.run(
+            LedgerSummarizer(FakeBackend(newest_slot=0), Throttle(1)).get_summary()
+        )
         assert (summary.curve, summary.last_visits) == ([], {})
 
 

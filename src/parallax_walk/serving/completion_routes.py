@@ -19,6 +19,7 @@ from parallax_walk.serving.completion_request import (
     parse_completion_request,
     parse_model_name,
 )
+from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.reads import Reader, RunningAnswer
 from parallax_walk.serving.responses import (
     build_json_response,
@@ -169,6 +170,7 @@ async def stream_answer(
 
     try:
         async for index, chunk in answer.iterate_chunks():
+            await get_connection(request).wait_for_slice()
             if len(chunk.logprobs or ()) > 1:
                 choice = await asyncio.to_thread(formatter.format_choice, index, [chunk])
             else:

@@ -6,18 +6,22 @@ from aiohttp import web
 
 from parallax_walk.serving.access import Authenticator
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.responses import ApiError, build_json_response
+from parallax_walk.serving.throttle import Throttle
 
 STATIC_DIRECTORY = files(__package__) / "static"
 CONTENT_TYPES = {"css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 
 
 class DashboardRoutes:
-    def __init__(self, backend: NodeBackend, authenticator: Authenticator) -> None:
+    def __init__(
+        self, backend: NodeBackend, authenticator: Authenticator, throttle: Throttle
+    ) -> None:
         self._backend = backend
         self._authenticator = authenticator
-        self._summarizer = LedgerSummarizer(backend)
+        self._summarizer = LedgerSummarizer(backend, throttle)
 
     async def get_page(self, request: web.Request) -> web.Response:
         """The page holds no data. It is also the body of the 401 response, and asks for a key."""
@@ -53,6 +57,7 @@ class DashboardRoutes:
 
     async def get_history(self, request: web.Request) -> web.Response:
         summary = await self._summarizer.get_summary()
+        await get_connection(request).wait_for_slice()
         sites = self._backend.list_sites()
         return build_json_response(
             {

@@ -9,6 +9,7 @@ import msgspec
 
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
 
 MAX_CURVE_POINT_COUNT = 128
@@ -55,8 +56,9 @@ class Summary(msgspec.Struct, frozen=True):
 class LedgerSummarizer:
     """Reads only when asked, and then only the records that it has not summarized yet."""
 
-    def __init__(self, backend: NodeBackend) -> None:
+    def __init__(self, backend: NodeBackend, throttle: Throttle) -> None:
         self._backend = backend
+        self._throttle = throttle
         self._lock = asyncio.Lock()
         self._summary = Summary(0, [], {}, [])
         self._expiry_time = 0.0
@@ -90,9 +92,9 @@ class LedgerSummarizer:
         self._events.clear()
 
     async def _read_records(self, first_slot: int, limit: int) -> list[Record]:
-        # The backend may read without suspending, and votes must not wait for a whole summary.
-        await asyncio.sleep(0)
-        return await self._backend.read_ledger(first_slot, limit)
+        records = await self._backend.read_ledger(first_slot, limit)
+        await self._throttle.request_slice(self)
+        return records
 
     async def _read_recent_slots(self, newest_slot: int, site_count: int) -> None:
         first_slot = newest_slot - max(MIN_RECENT_SLOT_COUNT, RECENT_SLOTS_PER_SITE * site_count)

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import aclosing, asynccontextmanager
-from functools import partial
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import WorkerError
@@ -12,6 +11,7 @@ from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_request import CompletionRequest
 from parallax_walk.serving.responses import ApiError
+from parallax_walk.serving.shared_loads import SharedLoads
 from parallax_walk.workers.inference_client import InferenceClient
 
 WEIGHTS_CACHE_S = 10.0
@@ -68,7 +68,8 @@ class Reader:
         self.inference = inference
         self.inference_timeout_s = inference_timeout_s
         self._backend = backend
-        self._loads: dict[Version, asyncio.Task[Weights]] = {}
+        self._load_lock = asyncio.Lock()
+        self._weights = SharedLoads(self._read_weights, WEIGHTS_CACHE_S)
 
     async def resolve_version(self, min_step: int | None, pinned_step: int | None) -> Version:
         if pinned_step is None:
@@ -106,13 +107,9 @@ class Reader:
 
     async def load_weights(self, version: Version) -> Weights:
         """Share one load among concurrent reads. An idle node keeps no copy."""
-        if version not in self._loads:
-            self._loads[version] = asyncio.create_task(self._backend.load_weights(version))
-            self._loads[version].add_done_callback(partial(self._schedule_eviction, version))
-        return await asyncio.shield(self._loads[version])
+        return await self._weights.get_value(version)
 
-    def _schedule_eviction(self, version: Version, load: asyncio.Task[Weights]) -> None:
-        if load.cancelled() or load.exception():
-            del self._loads[version]
-        else:
-            asyncio.get_running_loop().call_later(WEIGHTS_CACHE_S, self._loads.pop, version)
+    async def _read_weights(self, version: Version) -> Weights:
+        # Decoding occupies one of the threads that the walk needs for its diffs.
+        async with self._load_lock:
+            return await self._backend.load_weights(version)

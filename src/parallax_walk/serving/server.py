@@ -13,12 +13,14 @@ from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator, is_loopba
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import CompletionRoutes
+from parallax_walk.serving.connections import ConnectionAcceptor, get_connection
 from parallax_walk.serving.dashboard_routes import DashboardRoutes
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.serving.metrics import Metrics
 from parallax_walk.serving.readiness import ProbeRoutes
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import ApiError, convert_exception
+from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.version_routes import VersionRoutes
 from parallax_walk.serving.wire import GENESIS_HEADER
 from parallax_walk.workers.inference_client import InferenceClient
@@ -29,7 +31,6 @@ Access = Literal["public", "analyst", "operator"]
 
 SHUTDOWN_TIMEOUT_S = 2.0
 KEEPALIVE_TIMEOUT_S = 75.0
-LISTEN_BACKLOG = 1024
 CLIENT_CLOSED_STATUS = 499
 SECURITY_HEADERS = {
     "Cache-Control": "no-store",
@@ -51,6 +52,8 @@ class ApiServer:
         self._authenticator = Authenticator(config.api)
         self.inference = InferenceClient(config, backend.get_manifest().model)
         self._metrics = Metrics(backend)
+        self._throttle = Throttle(config.api.max_cpu_share)
+        self._acceptor: ConnectionAcceptor | None = None
         self._access_by_handler: dict[Handler, Access] = {}
         # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
         protocol_logger = logging.Logger("parallax_walk.serving.http", logging.CRITICAL)
@@ -70,28 +73,28 @@ class ApiServer:
             fields = {"listen_address": self._config.listen_address}
             logger.warning("api_listens_without_tls", extra={"fields": fields})
         await self._runner.setup()
-        listener = web.TCPSite(
-            self._runner, self._host, self.port, ssl_context=tls_context, backlog=LISTEN_BACKLOG
-        )
+        assert self._runner.server is not None
+        self._acceptor = ConnectionAcceptor(self._runner.server, self._throttle, tls_context)
         try:
-            await listener.start()
+            self.port = await self._acceptor.listen(self._host, self.port)
         except OSError as error:
             address = self._config.listen_address
             message = f"cannot listen on api.listen_address {address}: {error.strerror}"
             raise ConfigurationError(message) from None
-        self.port = self._runner.addresses[0][1]
 
     async def close(self) -> None:
+        if self._acceptor is not None:
+            await self._acceptor.stop_listening()
         await self._runner.cleanup()
         await self.inference.close()
 
     def _build_application(self) -> web.Application:
         reader = Reader(self._backend, self.inference, self._config.inference_timeout_s)
         completions = CompletionRoutes(self._config, self._backend, reader)
-        versions = VersionRoutes(self._backend, reader)
+        versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend)
         probes = ProbeRoutes(self._backend)
-        dashboard = DashboardRoutes(self._backend, self._authenticator)
+        dashboard = DashboardRoutes(self._backend, self._authenticator, self._throttle)
         routes: list[tuple[str, str, Access, Handler]] = [
             ("GET", "/healthz", "public", probes.check_health),
             ("GET", "/readyz", "public", probes.check_readiness),
@@ -132,6 +135,8 @@ class ApiServer:
         start_time = time.monotonic()
         status = CLIENT_CLOSED_STATUS
         try:
+            # One read can hold many pipelined requests.
+            await get_connection(request).wait_for_slice()
             self._authorize_request(request)
             response = await handler(request)
             status = response.status
@@ -153,6 +158,8 @@ class ApiServer:
         if access == "public":
             return
         principal = request[PRINCIPAL_KEY] = self._authenticator.authenticate_request(request)
+        connection = get_connection(request)
+        connection.client, connection.is_authenticated = principal, True
         principal.count_request()
         if access == "operator" and principal.role != "operator":
             raise ApiError(403, "role_required", f"{request.path} needs a key with role operator")

@@ -3,7 +3,10 @@
 import asyncio
 import os
 import tempfile
+import threading
+import weakref
 import zipfile
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -14,8 +17,10 @@ from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import read_min_step_header
+from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import (
     ApiError,
@@ -23,21 +28,35 @@ from parallax_walk.serving.responses import (
     parse_natural_number,
     read_body,
 )
+from parallax_walk.serving.shared_loads import SharedLoads
+from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.wire import STEP_HEADER, format_adapter_name
 
 MAX_DOWNLOAD_COUNT = 4
 DOWNLOAD_CHUNK_BYTES = 256 * 1024
 WRITE_TIMEOUT_S = 60.0
+ARCHIVE_CACHE_S = 10.0
 # A snapshot has at most 4 bytes per weight, and a header.
 MAX_SNAPSHOT_HEADER_BYTES = 1 << 20
 
 
+class Archive:
+    """An unlinked zip file that several downloads read. It is closed with its last reference."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self.descriptor = file.fileno()
+        self.size = os.fstat(self.descriptor).st_size
+        # Closing frees the file's blocks, which takes about 25 ms for 64 MB.
+        weakref.finalize(self, lambda: threading.Thread(target=file.close).start()).atexit = False
+
+
 class VersionRoutes:
-    def __init__(self, backend: NodeBackend, reader: Reader) -> None:
+    def __init__(self, backend: NodeBackend, reader: Reader, throttle: Throttle) -> None:
         self._backend = backend
         self._reader = reader
         self._download_slots = asyncio.Semaphore(MAX_DOWNLOAD_COUNT)
-        self._archive_lock = asyncio.Lock()
+        self._throttle = throttle
+        self._archives = SharedLoads(self._create_archive, ARCHIVE_CACHE_S)
 
     async def list_versions(self, request: web.Request) -> web.Response:
         return build_json_response({"object": "list", "data": self._backend.list_versions()})
@@ -51,24 +70,23 @@ class VersionRoutes:
             raise ApiError(429, "rate_limit_exceeded", message)
         name = format_adapter_name(version.step)
         async with self._download_slots:
-            weights = await self._reader.load_weights(version)
-            # Shielded, so that the lock covers the thread even if the client disconnects.
-            archive = await asyncio.shield(self._create_archive(name, weights))
-            try:
-                response = web.StreamResponse(
-                    headers={
-                        "Content-Type": "application/zip",
-                        "Content-Length": str(os.fstat(archive.fileno()).st_size),
-                        "Content-Disposition": f'attachment; filename="{name}.zip"',
-                        STEP_HEADER: str(version.step),
-                    }
+            archive = await self._archives.get_value(version)
+            response = web.StreamResponse(
+                headers={
+                    "Content-Type": "application/zip",
+                    "Content-Length": str(archive.size),
+                    "Content-Disposition": f'attachment; filename="{name}.zip"',
+                    STEP_HEADER: str(version.step),
+                }
+            )
+            await response.prepare(request)
+            for offset in range(0, archive.size, DOWNLOAD_CHUNK_BYTES):
+                chunk = await asyncio.to_thread(
+                    os.pread, archive.descriptor, DOWNLOAD_CHUNK_BYTES, offset
                 )
-                await response.prepare(request)
-                while chunk := await asyncio.to_thread(archive.read, DOWNLOAD_CHUNK_BYTES):
-                    await asyncio.wait_for(response.write(chunk), WRITE_TIMEOUT_S)
-            finally:
-                # Closing frees the file's blocks, which takes about 25 ms for 64 MB.
-                await asyncio.to_thread(archive.close)
+                await get_connection(request).wait_for_slice()
+                async with asyncio.timeout(WRITE_TIMEOUT_S):
+                    await response.write(chunk)
         return response
 
     async def upload_weights(self, request: web.Request) -> web.Response:
@@ -93,23 +111,24 @@ class VersionRoutes:
         await self._backend.store_weights(weights)
         return build_json_response({"weights_hash": weights_hash})
 
-    async def _create_archive(self, name: str, weights: Weights) -> IO[bytes]:
-        """Run one conversion at a time: each holds a float32 copy of the adapter in memory."""
-        model = self._backend.get_manifest().model
+    async def _create_archive(self, version: Version) -> Archive:
+        name, model = format_adapter_name(version.step), self._backend.get_manifest().model
+        weights = await self._reader.load_weights(version)
         try:
-            async with self._archive_lock:
-                return await asyncio.to_thread(write_archive, name, weights, model)
+            return Archive(
+                await self._throttle.run_job(partial(write_archive, name, weights, model))
+            )
         except OSError as error:
             raise StorageError(f"cannot write the temporary archive: {error.strerror}") from None
 
 
 def write_archive(name: str, weights: Weights, model: ModelSpec) -> IO[bytes]:
-    """Return an unlinked zip file that holds the directory `name`, positioned at its start."""
+    """Return an unlinked zip file that holds the directory `name`."""
     archive = tempfile.TemporaryFile()  # noqa: SIM115
     with tempfile.TemporaryDirectory() as staging, zipfile.ZipFile(archive, "w") as writer:
         directory = Path(staging, name)
         write_peft_adapter(directory, weights, model)
         for path in sorted(directory.iterdir()):
             writer.write(path, f"{name}/{path.name}")
-    archive.seek(0)
+    archive.flush()
     return archive

@@ -1,0 +1,168 @@
+"""Accepts and reads the API's connections within the time slices of a `Throttle`."""
+
+import asyncio
+import resource
+import socket
+import ssl
+from collections.abc import Callable, Hashable
+from contextlib import suppress
+from typing import Any, cast
+
+from aiohttp import web
+
+from parallax_walk.serving.throttle import Throttle
+
+LISTEN_BACKLOG = 1024
+MAX_CONNECTION_COUNT = 4096
+READ_SIZE = 16 * 1024
+# A handshake ends after the slice that accepted its connection, so its cost is an estimate.
+TLS_HANDSHAKE_CPU_S = 0.0005
+TLS_HANDSHAKE_TIMEOUT_S = 10.0
+ACCEPT_RETRY_INTERVAL_S = 0.5
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Passes one read per slice to aiohttp, to which it is the transport.
+
+    `client` is the peer's address until a request authenticates, and then that key's principal.
+    """
+
+    def __init__(self, handler: asyncio.Protocol, throttle: Throttle, client: Hashable) -> None:
+        self.client = client
+        self.is_authenticated = False
+        self.closed = asyncio.Event()
+        self._handler = handler
+        self._throttle = throttle
+        self._buffer = memoryview(bytearray(READ_SIZE))
+        self._unread = bytearray()
+        self._is_paused_by_handler = False
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.__dict__.get("_transport"), name)
+
+    async def wait_for_slice(self) -> None:
+        await self._throttle.wait_for_slice(self.client)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._handler.connection_made(cast(asyncio.Transport, self))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.closed.set()
+        self._handler.connection_lost(error)
+
+    def get_buffer(self, size_hint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, size: int) -> None:
+        if not self._unread:
+            self._throttle.request_slice(self.client).add_done_callback(self._deliver_data)
+        self._unread += self._buffer[:size]
+        self._transport.pause_reading()
+
+    def pause_writing(self) -> None:
+        self._handler.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._handler.resume_writing()
+
+    def pause_reading(self) -> None:
+        self._is_paused_by_handler = True
+        if not self._transport.is_closing():
+            self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._is_paused_by_handler = False
+        if not self._unread and not self._transport.is_closing():
+            self._transport.resume_reading()
+
+    def _deliver_data(self, _: object) -> None:
+        data, self._unread = bytes(self._unread), bytearray()
+        if not self.closed.is_set():
+            self._handler.data_received(data)
+            if not self._is_paused_by_handler:
+                self.resume_reading()
+
+
+def get_connection(request: web.Request) -> Connection:
+    if request.transport is None:
+        raise ConnectionResetError
+    return cast(Connection, request.transport)
+
+
+class ConnectionAcceptor:
+    """Leaves half of the process's file descriptors to the links and the disk."""
+
+    def __init__(
+        self,
+        create_handler: Callable[[], asyncio.Protocol],
+        throttle: Throttle,
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        self._create_handler = create_handler
+        self._throttle = throttle
+        self._tls_context = tls_context
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_count = min(MAX_CONNECTION_COUNT, descriptor_limit // 2)
+        self._connections: dict[asyncio.Task[None], Connection] = {}
+        self._accept_tasks: list[asyncio.Task[None]] = []
+
+    async def listen(self, host: str, port: int) -> int:
+        """Listen on every address of `host`, and return the bound port."""
+        loop = asyncio.get_running_loop()
+        # A server would accept at any rate, so it only binds the sockets.
+        async with await loop.create_server(
+            asyncio.Protocol, host, port, start_serving=False
+        ) as server:
+            listeners = [item.dup() for item in server.sockets]
+        for listener in listeners:
+            listener.setblocking(False)
+            listener.listen(LISTEN_BACKLOG)
+            self._accept_tasks.append(asyncio.create_task(self._accept_connections(listener)))
+        return listeners[0].getsockname()[1]
+
+    async def stop_listening(self) -> None:
+        for task in self._accept_tasks:
+            task.cancel()
+        await asyncio.gather(*self._accept_tasks, return_exceptions=True)
+
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        with listener:
+            while True:
+                await self._throttle.wait_for_slice(listener)
+                try:
+                    accepted, address = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError:
+                    await asyncio.sleep(ACCEPT_RETRY_INTERVAL_S)
+                    continue
+                if len(self._connections) >= self._max_count and not self._evict_connection():
+                    accepted.close()
+                    continue
+                connection = Connection(self._create_handler(), self._throttle, address[0])
+                task = asyncio.create_task(self._serve_connection(accepted, connection))
+                self._connections[task] = connection
+                task.add_done_callback(lambda task: self._connections.pop(task, None))
+
+    def _evict_connection(self) -> bool:
+        """Close the oldest connection that has not authenticated, if there is one."""
+        for task, connection in self._connections.items():
+            if not connection.is_authenticated:
+                del self._connections[task]
+                return task.cancel()
+        return False
+
+    async def _serve_connection(self, accepted: socket.socket, connection: Connection) -> None:
+        if self._tls_context is not None:
+            self._throttle.charge_time(TLS_HANDSHAKE_CPU_S)
+        with suppress(OSError):
+            transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: connection,
+                accepted,
+                ssl=self._tls_context,
+                ssl_handshake_timeout=TLS_HANDSHAKE_TIMEOUT_S if self._tls_context else None,
+            )
+            try:
+                await connection.closed.wait()
+            except asyncio.CancelledError:
+                transport.abort()
+                raise
