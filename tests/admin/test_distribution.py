@@ -8,9 +8,9 @@ from parallax_walk.admin import changes
 from parallax_walk.admin.distribution import check_push_safety
 from parallax_walk.admin.doctor import describe_clock_skew
 from parallax_walk.admin.recovery import RecoveryRequest, sign_request
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind
+from parallax_walk.status import RecoveryPlan
 from tests.admin.consortia import create_consortium
 
 RUNNING = SimpleNamespace(pause_reason=None, acceptors=[f"s{index}" for index in range(7)])

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from parallax_walk.engine import messages
 from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
-from parallax_walk.engine.status import PauseCause
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule

@@ -16,7 +16,6 @@ from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
-from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.model.spec import create_tiny_model_spec
@@ -24,6 +23,7 @@ from parallax_walk.protocol.records import Kind, Visit, Voter, create_genesis_re
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.serving.wire import hash_api_key
+from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 
 MODEL = create_tiny_model_spec(0.05)
 API_KEYS = (

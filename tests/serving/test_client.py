@@ -15,11 +15,11 @@ from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
 from parallax_walk.config.api_config import ApiKey
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.protocol.records import Entry
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
+from parallax_walk.status import RecoveryPlan
 from tests.serving.fakes import FakeBackend, create_weights
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from parallax_walk.engine.status import PauseCause
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.excuses import Excuse
 from parallax_walk.testbed.simulator.links import MessageFaults
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation

@@ -5,10 +5,10 @@ import msgspec
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
-from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import get_quorum_size
 from parallax_walk.serving.client import Client
+from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.waiting import poll_condition
 
 POLL_INTERVAL_S = 0.25

@@ -17,10 +17,10 @@ from parallax_walk.admin.distribution import (
     wait_for_coverage,
 )
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.records import Kind
 from parallax_walk.serving.client import Client
+from parallax_walk.status import RecoveryPlan
 from parallax_walk.waiting import poll_condition
 
 

@@ -1,7 +1,7 @@
 """`parallax status`: the walk as one node sees it."""
 
 from parallax_walk.cli import api_options as options
-from parallax_walk.engine.status import NodeStatus
+from parallax_walk.status import NodeStatus
 
 MAX_LISTED_SITE_COUNT = 12
 ISOLATION_HINT = (

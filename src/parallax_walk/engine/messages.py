@@ -3,7 +3,6 @@
 import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
-from parallax_walk.engine.status import PauseCause
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.acceptor import AcceptorState
@@ -12,6 +11,7 @@ from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import Ballot, Committee, LedgerRow, Position
 from parallax_walk.protocol.resumption import SiteReport
 from parallax_walk.protocol.versions import EvaluationReport, Version
+from parallax_walk.status import PauseCause
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):

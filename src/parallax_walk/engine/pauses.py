@@ -7,10 +7,10 @@ from typing import NamedTuple
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.site import SiteEngine
-from parallax_walk.engine.status import PauseCause
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.verdict import is_damage_lasting
 from parallax_walk.protocol.records import Kind, get_quorum_size
+from parallax_walk.status import PauseCause
 
 MIN_REPORTED_SKIP_COUNT = 4
 

@@ -3,9 +3,9 @@
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.site import SiteEngine
-from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.engine.versions.status import describe_held_versions, describe_versions
 from parallax_walk.engine.versions.verdict import is_verdict_pending
+from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.walk.state import decode_walk_state
 
 

@@ -10,15 +10,14 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import reporting
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.engine.site import SiteEngine
-from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.certificate_monitor import CertificateMonitor
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.versions import Version
+from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 T = TypeVar("T")
 

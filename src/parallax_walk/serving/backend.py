@@ -4,10 +4,9 @@ from typing import Protocol
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
-from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import Version
+from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 
 class NodeBackend(Protocol):

@@ -16,8 +16,6 @@ from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
 
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
-from parallax_walk.engine.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Record
 from parallax_walk.serving.step_store import StepStore, get_default_state_directory
@@ -34,6 +32,7 @@ from parallax_walk.serving.wire import (
     format_adapter_name,
     format_model_name,
 )
+from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 Result = TypeVar("Result")
 

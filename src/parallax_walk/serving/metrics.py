@@ -13,8 +13,8 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from parallax_walk.engine.status import NodeStatus, VersionStatus
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.status import NodeStatus, VersionStatus
 
 
 def list_learning_gauges(

@@ -6,7 +6,7 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PauseNotice
-from parallax_walk.engine.status import PauseCause
+from parallax_walk.status import PauseCause
 
 
 class Notices:

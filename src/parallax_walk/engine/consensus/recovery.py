@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import msgspec
-
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.elected_records import create_committee
 from parallax_walk.engine.consensus.replica import Replica
@@ -13,18 +11,12 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Entry, Kind
+from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.recovery import explain_loss, list_candidates
 from parallax_walk.protocol.resumption import SiteReport, list_obtainable_proposals
 from parallax_walk.protocol.versions import Version
+from parallax_walk.status import RecoveryPlan
 from parallax_walk.walk.placement import choose_initial_acceptors
-
-
-class RecoveryPlan(msgspec.Struct, frozen=True):
-    entry: Entry
-    may_have_lost_saved_updates: bool
-    explanation: str
-
 
 PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
 

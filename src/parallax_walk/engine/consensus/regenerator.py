@@ -17,7 +17,6 @@ from parallax_walk.engine.messages import (
     PromiseRequest,
     Reject,
 )
-from parallax_walk.engine.status import PauseCause
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
@@ -26,6 +25,7 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId, get_term_id
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record, Voter
 from parallax_walk.protocol.resumption import Mandate, select_resumed_chain
+from parallax_walk.status import PauseCause
 
 MAX_BACKOFF_EXPONENT = 4
 

@@ -5,9 +5,9 @@ from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.status import PauseCause
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.resumption import Mandate, create_mandate, judge_reports
+from parallax_walk.status import PauseCause
 
 
 class Resumer:

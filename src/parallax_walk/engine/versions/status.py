@@ -1,10 +1,10 @@
 """What a site reports about versions."""
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.status import HeldVersionStatus, VersionStatus
 from parallax_walk.engine.versions.explanations import explain_hold
 from parallax_walk.engine.versions.verdict import get_loss_source
 from parallax_walk.protocol.versions import Review, Version
+from parallax_walk.status import HeldVersionStatus, VersionStatus
 
 
 def describe_versions(

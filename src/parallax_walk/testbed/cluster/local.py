@@ -29,7 +29,7 @@ from parallax_walk.config.loading import write_node_config
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
-from parallax_walk.engine.status import NodeStatus
+from parallax_walk.status import NodeStatus
 from parallax_walk.testbed.cluster.consortium import (
     create_notes_config,
     create_walk_settings,

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from parallax_walk.admin import changes
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.status import RecoveryPlan
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.simulation import Simulation

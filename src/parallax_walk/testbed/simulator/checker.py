@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from parallax_walk.engine.consensus.recovery import RecoveryPlan
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
 from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow, Record, Voter
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.versions import Version
+from parallax_walk.status import RecoveryPlan
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError

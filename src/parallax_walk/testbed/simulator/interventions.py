@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from parallax_walk.engine.status import PauseCause
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector

@@ -4,7 +4,7 @@ from functools import partial
 
 from parallax_walk.admin.audit import audit_rows
 from parallax_walk.engine.pauses import Pause, get_pause
-from parallax_walk.engine.status import PauseCause
+from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.simulation import Simulation

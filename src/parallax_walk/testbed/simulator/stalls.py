@@ -1,7 +1,7 @@
 """Checks the pause that each site reports against the true state of the simulation."""
 
 from parallax_walk.engine.pauses import Pause, get_pause
-from parallax_walk.engine.status import PauseCause
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.history import get_required_vote_count

@@ -1,10 +1,11 @@
-"""What a site reports about itself and the walk."""
+"""What a site reports about itself and the walk. The analyst's client imports it."""
 
 from datetime import datetime
 from enum import StrEnum
 
 import msgspec
 
+from parallax_walk.protocol.records import Entry
 from parallax_walk.training.contribution import Contribution
 
 
@@ -24,6 +25,12 @@ class PauseCause(StrEnum):
     NO_TRAINER = "no_trainer"
     SKIPPED_VISITS = "skipped_visits"
     UNKNOWN = "unknown"
+
+
+class RecoveryPlan(msgspec.Struct, frozen=True):
+    entry: Entry
+    may_have_lost_saved_updates: bool
+    explanation: str
 
 
 class SiteStatus(msgspec.Struct, frozen=True):

@@ -1,0 +1,46 @@
+"""The analyst's commands with only the dependencies of client/pyproject.toml."""
+
+import json
+import subprocess
+import sys
+import tomllib
+from importlib import metadata
+from pathlib import Path
+
+from packaging.requirements import Requirement
+
+ROOT = Path(__file__).parents[2]
+
+
+def link_distribution(requirement, directory):
+    distribution = metadata.distribution(requirement.name)
+    for name in {file.parts[0] for file in distribution.files} - {"..", "__pycache__"}:
+        if not (directory / name).exists():
+            (directory / name).symlink_to(distribution.locate_file(name))
+    for dependency in map(Requirement, distribution.requires or ()):
+        if dependency.marker is None or dependency.marker.evaluate({"extra": ""}):
+            link_distribution(dependency, directory)
+
+
+def test_analyst_commands_work_and_others_name_the_distribution(start_server, tmp_path):
+    project = tomllib.loads((ROOT / "client" / "pyproject.toml").read_text())["project"]
+    library_directory = tmp_path / "lib"
+    library_directory.mkdir()
+    (library_directory / "parallax_walk").symlink_to(ROOT / "src" / "parallax_walk")
+    for requirement in project["dependencies"]:
+        link_distribution(Requirement(requirement), library_directory)
+    module, function = project["scripts"]["parallax"].split(":")
+    code = f"import sys; sys.path.append('lib'); import {module}; {module}.{function}()"
+    url = start_server().url
+
+    def run_command(*arguments):
+        command = [sys.executable, "-I", "-S", "-c", code, *arguments, "--json", "--url", url]
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+        assert result.stderr == ""
+        return json.loads(result.stdout)
+
+    assert run_command("query", "text")["text"] == "10:text"
+    assert run_command("status")["site_id"] == "s000"
+    assert [version["step"] for version in run_command("versions")] == [10]
+    assert (tmp_path / run_command("export")["directory"] / "adapter_model.safetensors").is_file()
+    assert "need parallax-walk: run `pip install .`" in run_command("node")["error"]
