@@ -67,7 +67,7 @@ def test_required_sites_restore_the_majority_and_the_paths_to_the_acceptors(link
 
 
 def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver():
-    simulation = ScriptedSimulation(20)
+    simulation = ScriptedSimulation(28)
     backups = [machine.disk.create_backup() for machine in simulation.machines]
     chosen = simulation.checker.chosen
     slot = chosen[-1].slot
@@ -79,7 +79,13 @@ def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver(
     while not is_new_update_chosen():
         simulation.loop.run_for(0.0005)
     record = chosen[-1]
-    restored = {record.next_holder.site, *dict(record.acceptors)}
+    # Only the author is left of the sites that got the weights.
+    followers = [
+        s
+        for s in simulation.sites
+        if simulation.hosts[s].engine.replica.latest.chain.tail == record
+    ]
+    restored = {*followers, *dict(record.acceptors)} - {record.author}
     simulation.stop_sites(restored)
     simulation.loop.run_for(20)
     assert simulation.hosts[record.author].engine.replica.anchor.slot < record.slot
