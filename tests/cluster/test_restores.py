@@ -16,6 +16,10 @@ async def wait_for_saves(cluster, count):
     await cluster.wait_until(lambda: len(list_saved_steps(cluster)) >= expected_count, "saves")
 
 
+def is_waiting_for(status, site_id):
+    return "lost state" in (status.pause_reason or "") and status.required_sites == [site_id]
+
+
 async def run_blackout(cluster, site_ids):
     await asyncio.gather(*map(cluster.kill_node, site_ids))
     for site_id in site_ids:
@@ -40,15 +44,15 @@ def test_three_restored_sites_beside_a_stale_one_wait_for_the_fifth(tmp_path):
             for site_id in restored:
                 cluster.restore_state(site_id, tmp_path / site_id)
             await asyncio.gather(*map(cluster.start_node, [stale, *restored]))
+            saved_steps = list_saved_steps(cluster)
             await cluster.wait_for_event("restore_detected")
             await cluster.wait_for_event(
                 "caught_up", lambda event: event["site"] == stale, start_index=event_count
             )
-            saved_steps = list_saved_steps(cluster)
+            # A restored site that is still starting is rightly required too.
             async with asyncio.timeout(60):
-                while "lost state" not in ((await cluster.get_status(stale)).pause_reason or ""):
+                while not is_waiting_for(await cluster.get_status(stale), witness):
                     await asyncio.sleep(0.2)
-            assert (await cluster.get_status(stale)).required_sites == [witness]
             assert list_saved_steps(cluster) == saved_steps
 
             await cluster.start_node(witness)
