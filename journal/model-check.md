@@ -66,7 +66,8 @@ The model found three forks in the rules as they were first written, each with d
 - An acceptor that could not write was left out of a resumption if it had rebooted. It could still vote
   in an earlier resumption that had named it. Now every acceptor must take part.
 - The `witnesses` rule allowed spare participants, so a restored one could replace a witness in the
-  certificate. It now names exactly a quorum.
+  certificate. It now names exactly a quorum. That trace needed a recovery whose fence arrives late,
+  which the final model leaves out, so this rule has no mutant.
 - The `first_start` rule counted acceptors that could not write.
 
 The first invariant was too strong. It required that all voters of one record had forgotten their votes,
