@@ -112,7 +112,9 @@ class Checker:
                 f"P1: site {host.site} voted in slot {record.slot}, which does not name its store"
             )
         voters = self._voters.setdefault((record_hash, ballot), set())
-        is_open = record.slot >= len(self.history.lineages[record.generation].records)
+        # A vote that waited for its write may be for a record that has been decided meanwhile.
+        newest = self.history.lineages[record.generation].records[-1]
+        is_open = record.slot > newest.slot and self.history.is_ancestor(newest, record)
         if host.site not in voters and is_open:
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)

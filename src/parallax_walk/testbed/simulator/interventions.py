@@ -58,6 +58,7 @@ def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
     members = [site for site, item in enumerate(simulation.manifest.sites) if not item.removed]
 
     def have_all_stopped() -> bool:
+        simulation.install_newest_manifest()
         return all(simulation.hosts[site].engine.replica.state.fork for site in members)
 
     if (
