@@ -1,5 +1,6 @@
 """`parallax recover` finds weights to resume from, and says truly what can be lost."""
 
+from parallax_walk.storage.layout import ACCEPTOR_KEY
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -37,3 +38,23 @@ def test_plan_falls_back_to_an_older_version():
     reads = []
     simulation.send_read(0, None, lambda: reads.append(0))
     assert simulation.loop.run_until(lambda: reads, 10)
+
+
+def test_no_recovery_is_needed_while_any_site_has_the_weights():
+    simulation = ScriptedSimulation(16)
+    simulation.stop_sites(simulation.sites)
+    records = list(simulation.checker.proposed.values())[-3:]
+    recent = [site for record in records for site in (record.author, record.next_holder.site)]
+    keeper = simulation.list_others([*simulation.list_acceptors(), *recent])[0]
+    blobs = {}
+    for machine in simulation.machines:
+        blobs, machine.disk.blobs = blobs | machine.disk.blobs, {}
+    simulation.machines[keeper].disk.blobs = blobs
+    # The files are pinned only by a certificate that names them.
+    disk, newest = (
+        simulation.machines[keeper].disk,
+        simulation.machines[simulation.list_acceptors()[0]].disk,
+    )
+    disk.values = disk.values | {ACCEPTOR_KEY: newest.values[ACCEPTOR_KEY]}
+    simulation.start_sites(simulation.sites)
+    simulation.wait_for_saves(3)

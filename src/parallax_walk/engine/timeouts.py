@@ -37,8 +37,8 @@ IDLE_ELECTION_DELAY_S = 10.0
 
 # Surveys
 SURVEY_RESEND_INTERVAL_S = 0.5
-REPORT_LIFETIME_S = 5.0
-RECOVERY_SURVEY_TIMEOUT_S = 5.0
+MIN_REPORT_LIFETIME_S, MAX_REPORT_LIFETIME_S = 5.0, 60.0
+SURVEY_TIMEOUT_S = 5.0
 
 # Quorum reads. Those that arrive within the round interval share one round trip.
 MIN_READ_ROUND_INTERVAL_S = 0.01

@@ -68,7 +68,4 @@ def get_continuity(
         return Continuity.RESTORED
     if voter.voter_id == identity.voter_id:
         return Continuity.CONTINUOUS
-    # Voter id 0 stands for a site that had never been heard, and so has had no ordinary vote.
-    is_unnamed = voter.voter_id == 0 and not identity.has_lost_state
-    is_rebooted = is_unnamed or voter.voter_id in identity.former_ids
-    return Continuity.REBOOTED if is_rebooted else Continuity.RESTORED
+    return Continuity.REBOOTED if voter.voter_id in identity.former_ids else Continuity.RESTORED

@@ -34,10 +34,14 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
 
 
 def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
-    """A site that has not been heard keeps its id, or its return would look like a restore."""
+    """A site that has not been heard keeps its id, or is left out if it has none.
+
+    Under any other id, its return would look like a restore.
+    """
     topology = context.topology
     unheard = {v.site: v for v in parent.child_acceptors if v.site not in topology.advertisements}
-    return tuple(unheard.get(site) or topology.get_voter(site) for site in sites)
+    voters = (unheard.get(site) or topology.get_voter(site) for site in sites)
+    return tuple(voter for voter in voters if voter.voter_id)
 
 
 def extend_chain(

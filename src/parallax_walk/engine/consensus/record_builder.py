@@ -4,6 +4,7 @@ import math
 from typing import Any
 
 from parallax_walk.config.manifest import Rollback
+from parallax_walk.engine.consensus.elected_records import create_committee
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
 from parallax_walk.engine.weights.cache import CachedWeights
@@ -109,7 +110,7 @@ class RecordBuilder:
         )
         if sites is None:
             return None
-        successors = tuple(usable.get(site) or topology.get_voter(site) for site in sites)
+        successors = create_committee(context, sites, parent)
         return None if set(successors) == set(committee) else successors
 
 

@@ -37,7 +37,7 @@ class RecoveryPlanner:
     def plan_recovery(self, callback: PlanCallback) -> None:
         survey = self._surveys.open_survey(self._context.manifest.generation)
         self._requests.append(
-            (survey, self._context.get_time() + timeouts.RECOVERY_SURVEY_TIMEOUT_S, callback)
+            (survey, self._context.get_time() + timeouts.SURVEY_TIMEOUT_S, callback)
         )
 
     def poll(self) -> None:

@@ -9,6 +9,7 @@ from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.watchdog import Watchdog
+from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import (
     PreVoteGrant,
@@ -25,7 +26,6 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId, get_term_id
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record, Voter
 from parallax_walk.protocol.resumption import Mandate, select_resumed_chain
-from parallax_walk.status import PauseCause
 
 MAX_BACKOFF_EXPONENT = 4
 
@@ -59,15 +59,14 @@ class Regenerator:
         self._watchdog = watchdog
         self._proposer = proposer
         self._resumer = resumer
-        self._notices = notices
+        self._search = WeightSearch(context, resumer.surveys, notices)
         self._attempt: Attempt | None = None
         self._rejecting_ballot = INITIAL_BALLOT
         self._suspicious_since: float | None = None
         self._retry_at = float("-inf")
         self._attempt_count = 0
-        # Records whose weights no site delivered, and one of them that no election can avoid.
+        # Records whose weights no site delivered.
         self._unobtainable_hashes: set[bytes] = set()
-        self._blocking_record: Record | None = None
         replica.commit_listeners.append(self._reset_backoff)
         context.network.subscribe(PreVoteGrant, self._receive_grant)
         context.network.subscribe(Promise, self._receive_promise)
@@ -81,17 +80,18 @@ class Regenerator:
             self._resumer.stop_survey()
         if not is_eligible or (attempt and attempt.term_id != get_term_id(replica.anchor)):
             self._attempt = self._suspicious_since = None
+            self._search.stop_search()
             return
         if attempt is not None and attempt.ballot is not None:
             self._continue_prepare(attempt, attempt.ballot)
         elif is_resumer:
             self._start_resumption()
         elif not self._is_regeneration_needed():
-            self._attempt = self._suspicious_since = self._blocking_record = None
+            self._attempt = self._suspicious_since = None
+            self._search.stop_search()
         elif attempt is not None or (attempt := self._start_attempt()) is not None:
             self._continue_pre_vote(attempt)
-        if self._blocking_record and not self._weights.has_file(self._blocking_record.weights_hash):
-            self._notices.announce(PauseCause.NO_WEIGHTS, (), ())
+        self._search.poll()
 
     def _is_regeneration_needed(self) -> bool:
         state = self._replica.state
@@ -181,7 +181,7 @@ class Regenerator:
             return
         if chain is not None:
             if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
-                self._blocking_record = chain.tail
+                self._search.start_search(chain.tail.weights_hash)
             self._unobtainable_hashes.add(chain.tail.hash)
         self._end_attempt()
 
@@ -209,6 +209,7 @@ class Regenerator:
             if attempt.mandate is not None:
                 reports = attempt.mandate.reports.items()
                 likely = [s for s, report in reports if weights_hash in report.weights_hashes]
+            likely += self._search.list_sources(weights_hash)
             return [likely, get_acceptor_sites(chain) + get_recent_holder_sites(chain)]
 
         purpose = "regeneration"
@@ -216,7 +217,7 @@ class Regenerator:
 
     def _propose_chain(self, chain: Chain, ballot: Ballot, mandate: Mandate | None) -> None:
         context, replica = self._context, self._replica
-        self._blocking_record = None
+        self._search.stop_search()
         stall_s = context.get_time() - replica.committed_at
         if extended := elected_records.extend_chain(context, chain, ballot, stall_s, mandate):
             chain, route = extended
@@ -242,7 +243,8 @@ class Regenerator:
         self._attempt = self._suspicious_since = None
 
     def _reset_backoff(self, records: list[Record]) -> None:
-        self._attempt_count, self._blocking_record = 0, None
+        self._attempt_count = 0
+        self._search.stop_search()
         self._unobtainable_hashes.clear()
         if records[-1].next_holder is None:
             self._retry_at = float("-inf")

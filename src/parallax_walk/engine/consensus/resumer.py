@@ -18,12 +18,12 @@ class Resumer:
     ) -> None:
         self._context = context
         self._replica = replica
-        self._surveys = surveys
+        self.surveys = surveys
         self._notices = notices
         self._survey: Survey | None = None
         # The sites that were reachable when the survey began.
         self._asked_sites: frozenset[int] = frozenset()
-        self._refreshed_at = float("-inf")
+        self._opened_at = self._refresh_at = 0.0
         self._judged_inputs: object = None
         self._pending_notice: tuple[PauseCause, frozenset[int], frozenset[int]] | None = None
 
@@ -39,20 +39,23 @@ class Resumer:
 
     def stop_survey(self) -> None:
         if self._survey is not None:
-            self._surveys.close_survey(self._survey)
+            self.surveys.close_survey(self._survey)
         self._survey = self._judged_inputs = self._pending_notice = None
 
     def request_mandate(self) -> Mandate | None:
         """Return the mandate once the reports allow it. Until then, announce what is missing."""
         view, anchor = self._context.topology.get_view(), self._replica.anchor
         if self._survey is None:
-            self._survey, self._asked_sites = self._surveys.open_survey(), view.reachable
+            self._survey, self._asked_sites = self.surveys.open_survey(), view.reachable
+            self._opened_at = self._context.get_time()
+            self._refresh_at = self._opened_at + timeouts.MIN_REPORT_LIFETIME_S
         survey, now = self._survey, self._context.get_time()
-        if self._pending_notice and now - self._refreshed_at >= timeouts.REPORT_LIFETIME_S:
-            # A vote after its acceptor's report would look like a forgotten one.
-            self._refreshed_at = now
-            for voter in anchor.child_acceptors:
-                survey.reports.pop(voter.site, None)
+        if self._pending_notice and now >= self._refresh_at:
+            # Reports go stale: a later vote, for one, would look like a forgotten vote.
+            lifetime_s = max(now - self._opened_at, timeouts.MIN_REPORT_LIFETIME_S)
+            self._refresh_at = now + min(lifetime_s, timeouts.MAX_REPORT_LIFETIME_S)
+            survey.reports.clear()
+            self._asked_sites = view.reachable
         inputs = (view, dict(survey.reports), set(survey.newer_sites), anchor)
         if inputs != self._judged_inputs:
             self._judged_inputs = inputs
