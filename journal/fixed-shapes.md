@@ -4,7 +4,8 @@
 
 The accountant's amplification by sampling needs a secret sample. Version 0.2.0 computed only the
 sampled notes, and wrote the time into the ledger. With one long note among 199 short ones, a member
-could tell which visits had sampled it. docs/private-step.md has the figures before and after.
+could tell which visits had sampled it: under 0.2.0, such a step was the slower in 99.4% of pairs
+(400 steps, medians of 0.66 s and 0.34 s). docs/private-step.md has the figures after the change.
 
 ## Options
 
