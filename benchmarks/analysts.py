@@ -3,9 +3,9 @@
 python benchmarks/analysts.py                      # every experiment, 40 sites
 python benchmarks/analysts.py one-node crashes --sites 12 --duration-s 15
 
-Links take their rates and round trips from scenarios/consortium.json. Half of the analysts send
-`min_step`, and the others behave like stock clients. The exit status is 1 if any analyst saw an
-older version than before.
+Links take their rates and round trips from scenarios/consortium.json. Each analyst has a key. Half
+of them send `min_step`, and the others behave like stock clients. The exit status is 1 if any
+analyst saw an older version than before.
 """
 
 import argparse
@@ -25,6 +25,8 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
+from parallax_walk.config.api_config import ApiKey
+from parallax_walk.serving.wire import hash_api_key
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario, load_scenario
 
@@ -32,6 +34,7 @@ REFERENCE_SCENARIO = Path(__file__).parent.parent / "scenarios" / "consortium.js
 PROMPTS = ["Assessment and plan:", "Chief complaint:", "The patient was discharged home with"]
 REGION_COUNT = 4
 WARM_UP_S = 3.0
+KEYS = tuple(ApiKey(f"key-{index}", hash_api_key(f"key-{index}")) for index in range(500))
 
 
 @dataclass
@@ -93,7 +96,7 @@ async def run_analysts(cluster, site_ids, analyst_count, think_time_s):
             body["min_step"] = seen_step if has_min_step else None
             start_time = time.monotonic()
             url = cluster.get_api_url(site_id)
-            step, token_count, error = await post_completion(session, url, body)
+            step, token_count, error = await post_completion(session, url, body, KEYS[index].name)
             duration_s = time.monotonic() - start_time
             # A killed node is not a live site.
             if step is not None or cluster.is_node_running(site_id):
@@ -118,9 +121,10 @@ async def run_analysts(cluster, site_ids, analyst_count, think_time_s):
         is_stopping.set()
 
 
-async def post_completion(session, url, body):
+async def post_completion(session, url, body, key):
+    headers = {"Authorization": f"Bearer {key}"}
     try:
-        async with session.post(f"{url}/v1/completions", json=body) as response:
+        async with session.post(f"{url}/v1/completions", json=body, headers=headers) as response:
             answer = await response.json()
     except (aiohttp.ClientError, TimeoutError) as error:
         return None, 0, type(error).__name__
@@ -182,6 +186,11 @@ async def measure_cluster(cluster, duration_s):
     return await measure_load(cluster, cluster.site_ids, 500, 5, duration_s)
 
 
+async def measure_occasional_reads(cluster, duration_s):
+    """250 analysts at all sites, each with a mean think time of 20 s."""
+    return await measure_load(cluster, cluster.site_ids, 250, 20, duration_s)
+
+
 async def measure_crashes(cluster, duration_s):
     """Kill the holder every 5 s, and restart it 2 s later."""
     crash_count = round(duration_s / 5)
@@ -220,6 +229,7 @@ async def measure_partition(cluster, duration_s):
 EXPERIMENTS = {
     "one-node": measure_one_node,
     "cluster": measure_cluster,
+    "occasional": measure_occasional_reads,
     "crashes": measure_crashes,
     "partition": measure_partition,
 }
@@ -227,7 +237,10 @@ EXPERIMENTS = {
 
 async def run_experiments(arguments):
     regression_count = 0
-    options = ClusterOptions(proxy_all_links=True)
+    options = ClusterOptions(
+        proxy_all_links=True,
+        edit_config=lambda config: replace(config, api=replace(config.api, keys=KEYS)),
+    )
     with tempfile.TemporaryDirectory() as directory:
         async with LocalCluster(create_shaped_scenario(arguments), directory, options) as cluster:
             await asyncio.sleep(2 * arguments.publish_interval_s)

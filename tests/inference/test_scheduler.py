@@ -1,5 +1,7 @@
 """The scheduler's order of steps, with a step's duration proportional to its rows."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from parallax_walk.inference import scheduler as scheduler_module
@@ -66,3 +68,19 @@ def test_cancelled_completions_are_dropped(scheduler):
     scheduler.cancel_completion(1)
     assert scheduler.select_batch() is None
     assert not scheduler.has_completions
+
+
+def test_staggered_queries_share_batches_on_an_overloaded_worker(scheduler, monkeypatch):
+    step_s, now, batch_counts, queries = 0.05, 0.0, [], []
+    monkeypatch.setattr(scheduler_module, "time", SimpleNamespace(monotonic=lambda: now))
+    for step in range(200):
+        now = step * step_s
+        if step % 5 == 0:
+            queries += add_completions(scheduler, step, 1, 8, 16)
+            queries[-1].arrival_time = now
+        batch = scheduler.select_batch()
+        batch.decode_step()
+        scheduler.charge_step(batch, step_s)
+        batch_counts.append(len(scheduler._batches))
+    assert max(batch_counts) <= 5
+    assert all(query.is_finished for query in queries[:20])

@@ -23,6 +23,9 @@ class GenerationBatch:
         self._prompt_width = self._sequences.width
         # The tokens that each row's cache can reach.
         self.max_width = self._prompt_width + max(item.max_tokens for item in completions)
+        # Set by the scheduler: whether short queries formed the batch, and its last step's time.
+        self.is_light = False
+        self.step_duration_s = 0.0
 
     @property
     def is_finished(self) -> bool:

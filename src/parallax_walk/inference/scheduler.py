@@ -17,6 +17,9 @@ from parallax_walk.model.adapter_model import AdapterModel
 _IDLE_CREDIT_S = 0.5
 # While batches are filling, a request waits this long for others to join it.
 _MAX_BATCHING_DELAY_S = 0.2
+# Beside several batches that it could have joined, it waits for up to this many steps of each.
+# Otherwise an overloaded worker runs every request in a batch of its own.
+_MAX_BATCHING_DELAY_STEPS = 8
 _MAX_BATCHES_PER_CLIENT = 4
 # Clients that each wait for at most this many completions, with short prompts, share a batch.
 _MAX_SHARED_ROWS_PER_CLIENT = 4
@@ -80,11 +83,16 @@ class Scheduler:
         return None
 
     def charge_step(self, batch: GenerationBatch, duration_s: float) -> None:
+        batch.step_duration_s = duration_s
         client_ids = _list_clients(batch)
+        # With an even split, a client that once ran alone waits for very many shared steps.
+        # With no split, it takes as much time as all clients of a shared batch together.
+        charge_s = duration_s / math.sqrt(len(client_ids))
+        if min(map(self._virtual_times.__getitem__, client_ids)) < self._current_virtual_time:
+            # Otherwise new clients that each finish within their idle credit starve older ones.
+            self._current_virtual_time += charge_s / len(self._batches)
         for client_id in client_ids:
-            # With an even split, a client that once ran alone waits for very many shared steps.
-            # With no split, it takes as much time as all clients of a shared batch together.
-            self._virtual_times[client_id] += duration_s / math.sqrt(len(client_ids))
+            self._virtual_times[client_id] += charge_s
 
     def _start_batch(
         self, client_id: int, own_batches: list[GenerationBatch], client_ids: list[int]
@@ -93,7 +101,7 @@ class Scheduler:
         if not candidates or len(own_batches) >= _MAX_BATCHES_PER_CLIENT:
             return None
         waited_s = time.monotonic() - candidates[0].arrival_time
-        if waited_s < _MAX_BATCHING_DELAY_S and (own_batches or self._expects_shared_batch()):
+        if waited_s < self._get_batching_delay_s(client_id, own_batches):
             return None
         free_tokens = MAX_CACHE_TOKENS - sum(map(_count_cache_tokens, self._batches))
         # A client never holds more than remains free, which leaves room for a new client.
@@ -101,7 +109,7 @@ class Scheduler:
         first_length = len(candidates[0].prompt_tokens) + candidates[0].max_tokens
         if min(first_length, _MAX_ROW_TOKENS) > (token_limit if own_batches else free_tokens):
             return None
-        if self._is_light_client(client_id):
+        if is_light := self._is_light_client(client_id):
             others = [other for other in client_ids if other != client_id]
             candidates = candidates + [
                 item
@@ -110,7 +118,18 @@ class Scheduler:
             ]
         selected = self._select_completions(candidates, token_limit)
         self._remove_waiting(set(selected))
-        return GenerationBatch(self._model, selected)
+        batch = GenerationBatch(self._model, selected)
+        batch.is_light = is_light
+        return batch
+
+    def _get_batching_delay_s(self, client_id: int, own_batches: list[GenerationBatch]) -> float:
+        peers = own_batches
+        if self._is_light_client(client_id):
+            peers = [batch for batch in self._batches if batch.is_light or batch in own_batches]
+        step_count = min(_MAX_BATCHING_DELAY_STEPS, self._waiting[client_id][0].max_tokens / 2)
+        round_s = sum(batch.step_duration_s for batch in peers) if len(peers) > 1 else 0.0
+        is_filling = bool(own_batches) or self._expects_shared_batch()
+        return max(step_count * round_s, _MAX_BATCHING_DELAY_S if is_filling else 0.0)
 
     def _expects_shared_batch(self) -> bool:
         """Return whether batches are running while several clients send short queries."""
