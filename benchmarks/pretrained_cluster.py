@@ -29,29 +29,33 @@ from parallax_walk.testbed.scenario import create_scenario
 TIMEOUT_S = 3600
 
 
-async def run_cluster(directory, model, arguments):
-    scenario = create_scenario(arguments.sites)
+def create_cluster(directory, site_count, model, settings, worker, **walk_settings):
+    scenario = create_scenario(site_count)
     indexes = {site.id: index for index, site in enumerate(scenario.sites)}
-    settings = TrainingSettings(
-        steps_per_visit=arguments.steps,
-        batch_size=arguments.rows,
-        sequence_length=arguments.tokens,
-        privacy=PrivacySettings(enabled=False),
-    )
     create_local_consortium(
         directory,
         [Site(site.id, site.region, (), "127.0.0.1:1") for site in scenario.sites],
         [Link(indexes[link.a], indexes[link.b], rtt_ms=0.1) for link in scenario.links],
         model,
         settings,
-        WalkSettings(start_site_count=arguments.sites),
+        WalkSettings(start_site_count=site_count, **walk_settings),
     )
-    worker = WorkerConfig(device=arguments.device, thread_count=arguments.threads)
     options = ClusterOptions(
         is_enrolled=True, edit_config=lambda node: replace(node, worker=worker)
     )
+    return LocalCluster(scenario, directory, options)
+
+
+async def run_cluster(directory, model, arguments):
+    settings = TrainingSettings(
+        steps_per_visit=arguments.steps,
+        batch_size=arguments.rows,
+        sequence_length=arguments.tokens,
+        privacy=PrivacySettings(enabled=False),
+    )
+    worker = WorkerConfig(device=arguments.device, thread_count=arguments.threads)
     last_step = arguments.rounds * arguments.sites
-    async with LocalCluster(scenario, directory, options) as cluster:
+    async with create_cluster(directory, arguments.sites, model, settings, worker) as cluster:
         await cluster.wait_for_event("saved", lambda event: event["step"] >= last_step, TIMEOUT_S)
     ledger = merge_ledgers(map(cluster.get_state_directory, cluster.site_ids))
     return [row.record for row in ledger.rows if row.record.visit], cluster.events

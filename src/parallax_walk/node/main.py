@@ -68,7 +68,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent)
         site.start()
-        for service in (host.trainer, host.links, api):
+        for service in (host.trainer, host.links, api.inference, api):
             stack.push_async_callback(service.close)
             await service.start()
         release = asyncio.create_task(

@@ -125,7 +125,7 @@ class _Session:
 
 
 class InferenceClient:
-    """Starts a worker at the first request, and again after a failure or release."""
+    """Starts a worker with the node or at the first request, and after a failure or release."""
 
     def __init__(self, config: NodeConfig, model: ModelSpec) -> None:
         self._config = config
@@ -134,6 +134,13 @@ class InferenceClient:
         self._request_ids = itertools.count(1)
         self._release_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
+
+    async def start(self) -> None:
+        """Start loading the model, unless a fork server holds it already."""
+        if self._config.worker.fork_server_socket is None:
+            # The first request starts the worker again, and reports the error.
+            with contextlib.suppress(WorkerError):
+                self._session = _Session(self._config, self._model)
 
     async def generate(
         self, weights: Weights, request: GenerationRequest
