@@ -1,6 +1,6 @@
 """Measures the walk's rate while one node's API is under each kind of load.
 
-python benchmarks/api_load.py [LOAD...] [--connections 32] [--duration-s 4]
+python benchmarks/api_load.py [LOAD...] [--connections 128] [--duration-s 4]
 
 The cluster is on loopback with short visits, where a busy node costs the walk the most. Each load
 runs in a process of its own, and alternates three times with an idle period. A second key polls
@@ -110,7 +110,10 @@ async def measure_load(cluster, executor, name, arguments):
 
 async def run_benchmark(arguments):
     scenario = create_scenario(
-        arguments.sites, adapter_mb=arguments.adapter_mb, publish_interval_s=30
+        arguments.sites,
+        adapter_mb=arguments.adapter_mb,
+        train_ms=arguments.visit_ms,
+        publish_interval_s=30,
     )
     options = ClusterOptions(
         edit_config=lambda config: replace(config, api=replace(config.api, keys=KEYS))
@@ -132,7 +135,8 @@ if __name__ == "__main__":
     parser.add_argument("loads", nargs="*", help=", ".join(LOADS))
     parser.add_argument("--sites", type=int, default=8)
     parser.add_argument("--adapter-mb", type=float, default=0.5)
-    parser.add_argument("--connections", type=int, default=32)
+    parser.add_argument("--visit-ms", type=float, default=10)
+    parser.add_argument("--connections", type=int, default=128)
     parser.add_argument("--duration-s", type=float, default=4)
     parsed_arguments = parser.parse_args()
     if unknown_names := set(parsed_arguments.loads) - LOADS.keys():

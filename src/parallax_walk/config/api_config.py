@@ -29,6 +29,6 @@ class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_requests_per_s: PositiveFloat = 2000.0
     max_concurrent_completions: PositiveInt = 256
     # The share of one core that requests may take from the node's event loop, over all keys.
-    max_cpu_share: Annotated[float, msgspec.Meta(ge=0.01, le=1)] = 0.1
+    max_cpu_share: Annotated[float, msgspec.Meta(ge=0.01, le=1)] = 0.25
     # Longest wait for the next token. It includes loading the base model.
     inference_timeout_s: PositiveFloat = 600.0
