@@ -112,3 +112,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     voter_id: int = 0
     pause_cause: PauseCause | None = None
     required_site_count: int = 0
+    # The walk's own clock at the newest record.
+    walk_time_ms: int = 0

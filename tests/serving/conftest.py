@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 from tests.serving.fakes import FakeBackend, FakeInference, ServerThread
@@ -8,6 +10,14 @@ def isolate_client_state(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "client-state"))
     for name in ("PARALLAX_URL", "PARALLAX_API_KEY", "PARALLAX_CA_FILE"):
         monkeypatch.delenv(name, raising=False)
+
+
+@pytest.fixture
+def chromium_path():
+    path = shutil.which("chromium") or shutil.which("chromium-browser")
+    if path is None:
+        pytest.skip("the dashboard tests need chromium on PATH")
+    return path
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ import math
 import random
 import threading
 import time
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -19,7 +20,7 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, WorkerError
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.model.spec import create_tiny_model_spec
-from parallax_walk.protocol.records import Kind, Visit, Voter, create_genesis_record
+from parallax_walk.protocol.records import Holder, Kind, Visit, Voter, create_genesis_record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.serving.wire import hash_api_key
@@ -64,6 +65,7 @@ class FakeBackend:
         self.quorum_replied.set()
         self.min_steps = []
         self.oldest_slot, self.newest_slot = 1, newest_slot
+        self.missing_slots = range(0)
         self.read_record_count = 0
         self.status_changes = {}
         self.unreachable = set()
@@ -102,6 +104,7 @@ class FakeBackend:
             live_neighbors=site_ids[1:3],
             down_neighbors=[],
             counters={"saved": 3},
+            walk_time_ms=record.walk_time_ms,
         )
         return msgspec.structs.replace(status, **self.status_changes)
 
@@ -142,12 +145,14 @@ class FakeBackend:
             epoch=slot // REGENERATION_INTERVAL,
             step=slot - slot // REGENERATION_INTERVAL,
             author=slot % len(self.manifest.sites),
+            next_holder=Holder((slot + 8) % len(self.manifest.sites), 0),
             walk_time_ms=slot * 500,
             visit=Visit(0, 4, 4, 0.5, loss - 0.1, loss) if is_update else None,
         )
 
     async def read_ledger(self, first_slot, limit):
-        slots = range(max(first_slot, self.oldest_slot), self.newest_slot + 1)[:limit]
+        slots = range(max(first_slot, self.oldest_slot), self.newest_slot + 1)
+        slots = list(islice((slot for slot in slots if slot not in self.missing_slots), limit))
         self.read_record_count += len(slots)
         return [self.create_record(slot) for slot in slots]
 

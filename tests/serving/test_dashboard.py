@@ -1,7 +1,7 @@
 """The ledger summary, and the dashboard in Chromium."""
 
 import asyncio
-import shutil
+import re
 
 import msgspec
 import pytest
@@ -10,19 +10,17 @@ from playwright.sync_api import expect, sync_playwright
 from parallax_walk.serving import ledger_summary
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.throttle import Throttle
-from tests.serving.fakes import API_KEYS, FakeBackend
+from parallax_walk.status import HeldVersionStatus
+from tests.serving.fakes import API_KEYS, FakeBackend, wait_until
 
 MARKUP = '<img src="x" id="injected">'
 
 
 @pytest.fixture
-def page():
-    executable = shutil.which("chromium") or shutil.which("chromium-browser")
-    if executable is None:
-        pytest.skip("the dashboard tests need chromium on PATH")
+def page(chromium_path):
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable).new_page()
+        page = playwright.chromium.launch(executable_path=chromium_path).new_page()
         errors = []
         page.on("pageerror", lambda error: errors.append(error))
         yield page
@@ -37,7 +35,7 @@ class TestSummary:
         monkeypatch.setattr(ledger_summary, "REFRESH_INTERVAL_S", 0)
         backend = FakeBackend(site_count=600, newest_slot=newest_slot)
         backend.oldest_slot = oldest_slot
-        summarizer = LedgerSummarizer(backend, Throttle(1))
+        summarizer = LedgerSummarizer(backend, Throttle(1), 500_000)
         summary = asyncio.run(summarizer.get_summary())
         assert backend.read_record_count < 11_000
         assert 64 <= len(summary.curve) <= 128
@@ -50,9 +48,30 @@ class TestSummary:
         record = backend.create_record(backend.newest_slot)
         assert summary.last_visits[record.author].held_out_loss == record.visit.held_out_loss
 
+    @pytest.mark.parametrize(
+        "missing_slots", [range(1, 1600), range(1402, 1900), range(1, 2000, 2)]
+    )
+    def test_rows_that_arrive_late_are_included(self, monkeypatch, missing_slots):
+        monkeypatch.setattr(ledger_summary, "REFRESH_INTERVAL_S", 0)
+        backend = FakeBackend(site_count=600, newest_slot=2100)
+        expected = asyncio.run(LedgerSummarizer(backend, Throttle(1), 500_000).get_summary())
+        backend.missing_slots = missing_slots
+        summarizer = LedgerSummarizer(backend, Throttle(1), 500_000)
+        partial = asyncio.run(summarizer.get_summary())
+        assert partial.newest_missing_slot == missing_slots[-1]
+        assert partial.missing_slot_count == sum(slot > 300 for slot in missing_slots)
+        backend.missing_slots = range(0)
+        assert asyncio.run(summarizer.get_summary()) == expected
+
+    def test_expired_and_very_recent_slots_are_not_reported_as_missing(self):
+        backend = FakeBackend(newest_slot=2100)
+        backend.oldest_slot, backend.missing_slots = 2001, range(2095, 2100)
+        summary = asyncio.run(LedgerSummarizer(backend, Throttle(1), 100).get_summary())
+        assert summary.missing_slot_count == 0
+
     def test_empty_ledger(self):
         summary = asyncio.run(
-            LedgerSummarizer(FakeBackend(newest_slot=0), Throttle(1)).get_summary()
+            LedgerSummarizer(FakeBackend(newest_slot=0), Throttle(1), 500_000).get_summary()
         )
         assert (summary.curve, summary.last_visits) == ([], {})
 
@@ -71,7 +90,7 @@ class TestPage:
         expect(page.locator("#map .unreachable")).to_have_count(2)
         expect(page.locator("#map .acceptor")).to_have_count(7)
         expect(page.locator("#curve .epoch")).to_have_count(4)
-        expect(page.locator("#events tr").first).to_contain_text("regenerate")
+        expect(page.locator("#events tr").first).to_contain_text("token lost at s207")
         expect(page.locator("#walk-state")).to_have_text("Running")
         page.fill("#site-filter", "s290")
         expect(page.locator("#sites td")).to_have_text(["s290", "ready", "5.3 s ago"])
@@ -79,10 +98,18 @@ class TestPage:
         old_style = page.locator("#map .token").get_attribute("style")
         backend.newest_slot += 1
         expect(page.locator("#map .token")).not_to_have_attribute("style", old_style)
-        backend.status_changes = {"pause_reason": "no quorum", "required_sites": ["s100", "s101"]}
-        expect(page.locator("#alerts p")).to_contain_text(["no quorum", "s100, s101"])
+        backend.status_changes = {
+            "pause_reason": "no quorum",
+            "required_sites": ["s100", "s101"],
+            "required_site_count": 1,
+        }
+        expect(page.locator("#alerts p")).to_contain_text(
+            ["no quorum", "any 1 of these 2: s100, s101"]
+        )
+        expect(page.locator("#figures")).to_contain_text("≥ 0.3 s ago")
         server.close()
         expect(page.locator("#walk-state")).to_have_text("No connection")
+        expect(page.locator("#alerts")).to_contain_text(re.compile(r"last updated [0-9.]+ s ago"))
         assert all(url.startswith(f"{server.url}/") for url in urls)
 
     def test_labels_the_sites_of_a_small_network(self, start_server, page):
@@ -115,5 +142,53 @@ class TestPage:
         expect(page.locator("#injected")).to_have_count(0)
         page.fill("#prompt", "crash")
         page.click("#complete")
-        expect(page.locator("#answer.error")).to_contain_text("worker exited")
-        expect(page.locator("#answer-version")).to_be_empty()
+        expect(page.locator("#answer-error")).to_contain_text("worker exited")
+        expect(page.locator("#answer")).to_have_text("10:")
+
+    def test_cancels_a_prompt_and_keeps_a_partial_answer(self, start_server, page):
+        server = start_server()
+        page.goto(server.url)
+        page.fill("#prompt", "hang")
+        for interrupt, message in (
+            (lambda: page.click("#cancel"), "Cancelled."),
+            (server.close, "The answer is incomplete: the connection to the node failed."),
+        ):
+            page.click("#complete")
+            expect(page.locator("#answer")).to_have_text("10:")
+            interrupt()
+            expect(page.locator("#answer-error")).to_have_text(message)
+            expect(page.locator("#answer")).to_have_text("10:")
+            wait_until(lambda: server.inference.running_count == 0)
+
+    def test_names_a_rate_limit(self, start_server, page):
+        page.goto(start_server(max_requests_per_s=0.0001).url)
+        expect(page.locator("#walk-state")).to_have_text("Rate limited")
+
+    def test_follows_a_ledger_copy_a_failure_and_alarms_on_a_phone(self, start_server, page):
+        backend = FakeBackend(steps=(10, 20), newest_slot=600)
+        backend.missing_slots = range(400, 598)
+        page.set_viewport_size({"width": 360, "height": 740})
+        page.goto(start_server(backend).url)
+        expect(page.locator("#history-state")).to_contain_text("slots missing: 198")
+        page.fill("#site-filter", "s003")
+        expect(page.locator("#sites td")).to_have_text(["s003", "ready", "unknown"])
+        page.locator("#map .site").nth(3).hover()
+        backend.missing_slots, backend.unreachable = range(0), {"s003"}
+        expect(page.locator("#selection")).to_have_text(re.compile("s003.*unreachable.*2.8 s ago"))
+        expect(page.locator("#history-state")).to_be_empty()
+        expect(page.locator("#events")).to_contain_text("token lost at s003")
+        expect(page.locator("#curve text.best")).to_have_text("best 1.500")
+        page.locator("#curve circle.best").hover(force=True)
+        expect(page.locator("#curve-value")).to_have_text("step 10: version's loss 1.500")
+        assert all(text.bounding_box()["height"] >= 11 for text in page.locator("#map text").all())
+        backend.status_changes = {
+            "held_versions": [HeldVersionStatus(30, "repetition", "it repeats one string")],
+            "consecutive_held_count": 1,
+            "has_fork": True,
+            "pause_reason": "two histories",
+            "certificate_error": "the certificate expired",
+        }
+        expect(page.locator("#held td")).to_have_text(["30", "it repeats one string"])
+        expect(page.locator("#walk-state")).to_have_text("Fork")
+        expect(page.locator("#alerts p")).to_contain_text(["histories", "repeats", "expired"])
+        assert page.evaluate("document.documentElement.scrollWidth") == 360

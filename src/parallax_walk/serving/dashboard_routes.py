@@ -9,7 +9,6 @@ from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.responses import ApiError, build_json_response
-from parallax_walk.serving.throttle import Throttle
 
 STATIC_DIRECTORY = files(__package__) / "static"
 CONTENT_TYPES = {"css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
@@ -17,11 +16,11 @@ CONTENT_TYPES = {"css": "text/css", "js": "text/javascript", "svg": "image/svg+x
 
 class DashboardRoutes:
     def __init__(
-        self, backend: NodeBackend, authenticator: Authenticator, throttle: Throttle
+        self, backend: NodeBackend, authenticator: Authenticator, summarizer: LedgerSummarizer
     ) -> None:
         self._backend = backend
         self._authenticator = authenticator
-        self._summarizer = LedgerSummarizer(backend, throttle)
+        self._summarizer = summarizer
 
     async def get_page(self, request: web.Request) -> web.Response:
         """The page holds no data. It is also the body of the 401 response, and asks for a key."""
@@ -45,8 +44,10 @@ class DashboardRoutes:
 
     async def get_topology(self, request: web.Request) -> web.Response:
         manifest = self._backend.get_manifest()
+        privacy = manifest.training.privacy
         return build_json_response(
             {
+                "epsilon": privacy.epsilon if privacy.enabled else None,
                 "name": manifest.name,
                 "serial": manifest.serial,
                 "base_model": manifest.model.name,

@@ -1,24 +1,33 @@
-"""Summarizes the ledger for the dashboard, with work that does not grow with its length."""
+"""Summarizes the ledger for the dashboard, with work that does not grow with its length.
+
+Rows arrive in any order while a site copies the ledger, so missing slots are read again.
+"""
 
 import asyncio
 import time
-from collections import deque
+from itertools import pairwise
 from statistics import fmean
+from typing import NamedTuple
 
 import msgspec
 
+from parallax_walk.engine.versions.verdict import get_loss_source
 from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
+from parallax_walk.status import NodeStatus
 
 MAX_CURVE_POINT_COUNT = 128
-MAX_RECORDS_PER_POINT = 64
+MAX_RECORDS_PER_POINT = 32
 MAX_EVENT_COUNT = 20
 # A site's visits are at most two rounds apart; the third round leaves room for skips.
 RECENT_SLOTS_PER_SITE = 3
 MIN_RECENT_SLOT_COUNT = 1000
 REFRESH_INTERVAL_S = 1.0
+# A site far from the token normally lacks the rows of the last few seconds.
+MAX_COPY_DELAY_MS = 15_000
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
@@ -31,121 +40,175 @@ class CurvePoint(msgspec.Struct, frozen=True):
 
 
 class LastVisit(msgspec.Struct, frozen=True):
-    step: int
+    slot: int
     walk_time_ms: int
     held_out_loss: float | None
 
 
 class LedgerEvent(msgspec.Struct, frozen=True):
+    """The `site` of a regeneration is the holder that it replaced, or None while unknown."""
+
     kind: Kind
     step: int
-    epoch: int
-    author: int
+    site: int | None
     walk_time_ms: int
 
 
 class Summary(msgspec.Struct, frozen=True):
-    """`last_visits`, by site index, and `events` cover the recent slots only."""
+    """`last_visits`, by site index, `events` and the missing slots cover the recent slots only."""
 
-    walk_time_ms: int
     curve: list[CurvePoint]
+    # By step.
+    version_losses: dict[int, float | None]
     last_visits: dict[int, LastVisit]
     events: list[LedgerEvent]
+    missing_slot_count: int
+    # 0 if no slot is missing.
+    newest_missing_slot: int
+
+
+class _Row(NamedTuple):
+    kind: Kind
+    step: int
+    author: int
+    next_site: int | None
+    walk_time_ms: int
+    held_out_loss: float | None
+
+
+class _Sample(NamedTuple):
+    point: CurvePoint
+    versions: set[Version]
+    is_complete: bool
 
 
 class LedgerSummarizer:
     """Reads only when asked, and then only the records that it has not summarized yet."""
 
-    def __init__(self, backend: NodeBackend, throttle: Throttle) -> None:
+    def __init__(self, backend: NodeBackend, throttle: Throttle, retention_slots: int) -> None:
         self._backend = backend
         self._throttle = throttle
+        self._retention_slots = retention_slots
         self._lock = asyncio.Lock()
-        self._summary = Summary(0, [], {}, [])
+        self._summary = Summary([], {}, {}, [], 0, 0)
         self._expiry_time = 0.0
         self._generation = 0
-        self._points: dict[range, CurvePoint] = {}
-        self._next_slot = 0
-        self._walk_time_ms = 0
-        self._last_visits: dict[int, LastVisit] = {}
-        self._events: deque[LedgerEvent] = deque(maxlen=MAX_EVENT_COUNT)
+        self._samples: dict[range, _Sample] = {}
+        self._rows: dict[int, _Row] = {}
 
     async def get_summary(self) -> Summary:
         async with self._lock:
             if time.monotonic() >= self._expiry_time:
-                status = self._backend.get_status()
-                if status.generation != self._generation:
-                    # A recovery can replace slots that were already summarized.
-                    self._generation = status.generation
-                    self._points.clear()
-                    self._restart_recent_slots(0)
-                await self._read_recent_slots(status.slot, status.member_count)
-                curve = await self._sample_curve(status.slot)
-                self._summary = Summary(
-                    self._walk_time_ms, curve, dict(self._last_visits), list(self._events)
-                )
+                self._summary = await self._create_summary(self._backend.get_status())
                 self._expiry_time = time.monotonic() + REFRESH_INTERVAL_S
             return self._summary
 
-    def _restart_recent_slots(self, first_slot: int) -> None:
-        self._next_slot = first_slot
-        self._last_visits.clear()
-        self._events.clear()
+    async def _create_summary(self, status: NodeStatus) -> Summary:
+        if status.generation != self._generation:
+            # A recovery can replace slots that were already summarized.
+            self._generation, self._samples, self._rows = status.generation, {}, {}
+        count = max(MIN_RECENT_SLOT_COUNT, RECENT_SLOTS_PER_SITE * status.member_count)
+        slots = range(max(1, status.slot + 1 - min(count, self._retention_slots)), status.slot + 1)
+        await self._read_recent_rows(slots)
+        await self._sample_curve(status.slot)
+        source = get_loss_source(self._backend.get_manifest())
+        gaps = self._find_lasting_gaps(slots, status.walk_time_ms)
+        return Summary(
+            curve=[sample.point for sample in self._samples.values()],
+            version_losses={
+                version.step: version.held_out_loss
+                for sample in self._samples.values()
+                for version in sample.versions
+                if version.loss_source == source
+            },
+            last_visits=self._find_last_visits(),
+            events=self._list_events(),
+            missing_slot_count=sum(map(len, gaps)),
+            newest_missing_slot=gaps[-1][-1] if gaps else 0,
+        )
 
     async def _read_records(self, first_slot: int, limit: int) -> list[Record]:
         records = await self._backend.read_ledger(first_slot, limit)
         await self._throttle.request_slice(self)
         return records
 
-    async def _read_recent_slots(self, newest_slot: int, site_count: int) -> None:
-        first_slot = newest_slot - max(MIN_RECENT_SLOT_COUNT, RECENT_SLOTS_PER_SITE * site_count)
-        if first_slot > self._next_slot:
-            self._restart_recent_slots(first_slot)
-        while self._next_slot <= newest_slot:
-            records = await self._read_records(self._next_slot, MAX_LEDGER_PAGE_SIZE)
-            if not records:
-                return
-            for record in records:
-                self._add_record(record)
+    def _find_gaps(self, slots: range) -> list[range]:
+        bounds = pairwise([slots.start - 1, *self._rows, slots.stop])
+        return [range(before + 1, after) for before, after in bounds if after > before + 1]
 
-    def _add_record(self, record: Record) -> None:
-        self._next_slot = record.slot + 1
-        self._walk_time_ms = time_ms = record.walk_time_ms
-        if record.kind == Kind.UPDATE and record.visit:
-            loss = record.visit.held_out_loss
-            # With differential privacy, most visits report no loss.
-            if loss is None and record.author in self._last_visits:
-                loss = self._last_visits[record.author].held_out_loss
-            self._last_visits[record.author] = LastVisit(record.step, time_ms, loss)
-        elif record.kind != Kind.SKIP:
-            event = LedgerEvent(record.kind, record.step, record.epoch, record.author, time_ms)
-            self._events.appendleft(event)
+    def _find_lasting_gaps(self, slots: range, walk_time_ms: int) -> list[range]:
+        return [
+            gap
+            for gap in self._find_gaps(slots)
+            if (previous := self._rows.get(gap.start - 1)) is None
+            or walk_time_ms - previous.walk_time_ms > MAX_COPY_DELAY_MS
+        ]
 
-    async def _sample_curve(self, newest_slot: int) -> list[CurvePoint]:
+    def _retain_rows(self, slots: range) -> None:
+        self._rows = {slot: self._rows[slot] for slot in slots if slot in self._rows}
+
+    async def _read_recent_rows(self, slots: range) -> None:
+        self._retain_rows(slots)
+        slot = slots.start
+        for gap in self._find_gaps(slots):
+            while (slot := max(slot, gap.start)) < gap.stop:
+                records = await self._read_records(slot, min(gap.stop - slot, MAX_LEDGER_PAGE_SIZE))
+                self._rows |= {record.slot: create_row(record) for record in records}
+                slot = records[-1].slot + 1 if records else slots.stop
+        self._retain_rows(slots)
+
+    def _find_last_visits(self) -> dict[int, LastVisit]:
+        visits: dict[int, LastVisit] = {}
+        for slot, row in self._rows.items():
+            if row.kind is Kind.UPDATE:
+                loss = row.held_out_loss
+                if loss is None and row.author in visits:
+                    loss = visits[row.author].held_out_loss
+                visits[row.author] = LastVisit(slot, row.walk_time_ms, loss)
+        return visits
+
+    def _list_events(self) -> list[LedgerEvent]:
+        events = []
+        for slot, row in reversed(self._rows.items()):
+            if row.kind not in (Kind.UPDATE, Kind.SKIP):
+                site: int | None = row.author
+                if row.kind is Kind.REGENERATE:
+                    site = self._rows[slot - 1].next_site if slot - 1 in self._rows else None
+                events.append(LedgerEvent(row.kind, row.step, site, row.walk_time_ms))
+        return events[:MAX_EVENT_COUNT]
+
+    async def _sample_curve(self, newest_slot: int) -> None:
         """Sample at a stride that is a power of two, so that points stay valid as it doubles."""
         oldest_records = await self._read_records(0, 1)
         oldest_slot = oldest_records[0].slot if oldest_records else newest_slot + 1
         stride = 1 << ((newest_slot - oldest_slot) // MAX_CURVE_POINT_COUNT).bit_length()
         width = min(stride, MAX_RECORDS_PER_POINT)
         first_start = oldest_slot + (1 - oldest_slot) % stride
-        points = {}
-        for start in range(first_start, newest_slot - width + 2, stride):
-            slots = range(start, start + width)
-            if point := self._points.get(slots) or await self._compute_point(slots):
-                points[slots] = point
-        self._points = points
-        return list(points.values())
+        starts = range(first_start, newest_slot - width + 2, stride)
+        windows = [range(start, start + width) for start in starts]
+        for slots in windows:
+            if slots not in self._samples or not self._samples[slots].is_complete:
+                records = await self._read_records(slots.start, len(slots))
+                if records := [record for record in records if record.slot in slots]:
+                    self._samples[slots] = create_sample(records, len(records) == len(slots))
+        self._samples = {slots: self._samples[slots] for slots in windows if slots in self._samples}
 
-    async def _compute_point(self, slots: range) -> CurvePoint | None:
-        records = [r for r in await self._read_records(slots.start, len(slots)) if r.slot in slots]
-        visits = [record.visit for record in records if record.visit]
-        if not visits:
-            return None
-        return CurvePoint(
-            records[-1].step,
-            records[-1].epoch,
-            compute_mean([visit.loss for visit in visits]),
-            compute_mean([visit.held_out_loss for visit in visits]),
-        )
+
+def create_row(record: Record) -> _Row:
+    next_site = record.next_holder.site if record.next_holder else None
+    loss = record.visit.held_out_loss if record.visit else None
+    return _Row(record.kind, record.step, record.author, next_site, record.walk_time_ms, loss)
+
+
+def create_sample(records: list[Record], is_complete: bool) -> _Sample:
+    visits, last = [record.visit for record in records if record.visit], records[-1]
+    point = CurvePoint(
+        last.step,
+        last.epoch,
+        compute_mean([visit.loss for visit in visits]),
+        compute_mean([visit.held_out_loss for visit in visits]),
+    )
+    return _Sample(point, {last.published, last.review.initial or last.published}, is_complete)
 
 
 def compute_mean(values: list[float | None]) -> float | None:

@@ -15,6 +15,7 @@ from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import CompletionRoutes
 from parallax_walk.serving.connections import ConnectionAcceptor, get_connection
 from parallax_walk.serving.dashboard_routes import DashboardRoutes
+from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.serving.metrics import Metrics
 from parallax_walk.serving.readiness import ProbeRoutes
@@ -53,6 +54,7 @@ class ApiServer:
         self.inference = InferenceClient(config, backend.get_manifest().model)
         self._metrics = Metrics(backend)
         self._throttle = Throttle(config.api.max_cpu_share)
+        self._summarizer = LedgerSummarizer(backend, self._throttle, config.ledger_retention_slots)
         self._acceptor: ConnectionAcceptor | None = None
         self._access_by_handler: dict[Handler, Access] = {}
         # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
@@ -94,7 +96,7 @@ class ApiServer:
         versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend)
         probes = ProbeRoutes(self._backend)
-        dashboard = DashboardRoutes(self._backend, self._authenticator, self._throttle)
+        dashboard = DashboardRoutes(self._backend, self._authenticator, self._summarizer)
         routes: list[tuple[str, str, Access, Handler]] = [
             ("GET", "/healthz", "public", probes.check_health),
             ("GET", "/readyz", "public", probes.check_readiness),

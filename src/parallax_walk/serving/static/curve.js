@@ -1,57 +1,108 @@
-// The learning curve.
+// The learning curve. Its coordinates are CSS pixels, so text has one size at every width.
 
-import { appendShape, formatCount, getElement } from "./dom.js";
+import { appendShape, formatCount, formatLoss, getElement, setText } from "./dom.js";
 
-const PLOT = { left: 42, right: 535, top: 8, bottom: 288 };
-const PRIVACY_HINT = "With differential privacy, sites with fewer than about 130 held-out notes report none";
+const MIN_TICK_SPACING = 80;
 
-// Returns the smallest of 1, 2 and 5 times a power of ten that splits `span` into at most 6 parts.
-function computeTickInterval(span) {
-  const magnitude = 10 ** Math.floor(Math.log10(span / 6));
-  return [1, 2, 5, 10].map((factor) => factor * magnitude).find((interval) => span / interval <= 6);
+let labeledPoints = [];
+let selectedPoint = null;
+
+// Returns the smallest of 1, 2 and 5 times a power of ten that splits `span` into at most `count` parts.
+function computeTickInterval(span, count) {
+  const magnitude = 10 ** Math.floor(Math.log10(span / count));
+  return [1, 2, 5, 10].map((factor) => factor * magnitude).find((interval) => span / interval <= count);
 }
 
-export function drawCurve(points) {
-  const svg = getElement("curve");
-  svg.replaceChildren();
-  const losses = points.flatMap((point) => [point.loss, point.held_out_loss]).filter((loss) => loss !== null);
-  if (points.length < 2 || losses.length === 0) {
-    appendShape(svg, "text", { x: 280, y: 150, "text-anchor": "middle" }, "No losses reported yet");
-    if (points.length >= 2) appendShape(svg, "text", { x: 280, y: 168, "text-anchor": "middle" }, PRIVACY_HINT);
-    return;
-  }
-  const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)));
-  const lowTick = Math.floor(Math.min(...losses) / lossInterval);
+// Draws the axes, and returns the functions that map a step and a loss to coordinates.
+function drawAxes(svg, plot, points) {
+  const [losses, steps] = [points.map((point) => point.loss), points.map((point) => point.step)];
+  const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)), 6);
+  const lowTick = Math.floor(Math.min(...losses) / lossInterval - 0.3);
   const highTick = Math.floor(Math.max(...losses) / lossInterval) + 1;
-  const firstStep = points[0].step;
-  const stepSpan = Math.max(1, points.at(-1).step - firstStep);
-  const scaleX = (step) => PLOT.left + ((step - firstStep) / stepSpan) * (PLOT.right - PLOT.left);
+  const firstStep = Math.min(...steps);
+  const stepSpan = Math.max(1, Math.max(...steps) - firstStep);
+  const scaleX = (step) => plot.left + ((step - firstStep) / stepSpan) * (plot.right - plot.left);
   const scaleY = (loss) =>
-    PLOT.bottom - ((loss / lossInterval - lowTick) / (highTick - lowTick)) * (PLOT.bottom - PLOT.top);
-
+    plot.bottom - ((loss / lossInterval - lowTick) / (highTick - lowTick)) * (plot.bottom - plot.top);
   const digitCount = Math.max(0, -Math.floor(Math.log10(lossInterval)));
   for (let tick = lowTick; tick <= highTick; tick++) {
     const y = scaleY(tick * lossInterval);
     const label = (tick * lossInterval).toFixed(digitCount);
-    appendShape(svg, "line", { class: "grid", x1: PLOT.left, x2: PLOT.right, y1: y, y2: y });
-    appendShape(svg, "text", { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" }, label);
+    appendShape(svg, "line", { class: "grid", x1: plot.left, x2: plot.right, y1: y, y2: y });
+    appendShape(svg, "text", { x: plot.left - 8, y: y + 4, "text-anchor": "end" }, label);
   }
-  const stepInterval = Math.max(1, computeTickInterval(stepSpan));
-  const firstTick = Math.ceil(firstStep / stepInterval) * stepInterval;
-  for (let step = firstTick; step <= firstStep + stepSpan; step += stepInterval) {
-    appendShape(svg, "text", { x: scaleX(step), y: PLOT.bottom + 16, "text-anchor": "middle" }, formatCount(step));
+  const stepInterval = Math.max(1, computeTickInterval(stepSpan, (plot.right - plot.left) / MIN_TICK_SPACING));
+  for (let step = Math.ceil(firstStep / stepInterval) * stepInterval; step <= firstStep + stepSpan; step += stepInterval) {
+    appendShape(svg, "text", { x: scaleX(step), y: plot.bottom + 16, "text-anchor": "middle" }, formatCount(step));
   }
-  points.forEach((point, index) => {
-    if (index === 0 || point.epoch === points[index - 1].epoch) return;
+  return [scaleX, scaleY];
+}
+
+// Returns each line's class, name and points.
+function listSeries({ ledger, versions }) {
+  const versionLosses = { ...ledger.version_losses };
+  for (const version of versions) versionLosses[version.step] = version.held_out_loss;
+  return [
+    ["training", "training loss", ledger.curve.map((point) => [point.step, point.loss])],
+    ["held-out", "held-out loss", ledger.curve.map((point) => [point.step, point.held_out_loss])],
+    ["version", "version's loss", Object.entries(versionLosses)],
+  ].map(([className, name, pairs]) => ({
+    className,
+    points: pairs.filter(([, loss]) => loss !== null).map(([step, loss]) => ({ step: Number(step), loss, name })),
+  }));
+}
+
+function findNearestPoint(computeDistance) {
+  return labeledPoints.reduce((a, b) => (computeDistance(a) < computeDistance(b) ? a : b));
+}
+
+function showValue(point) {
+  setText(getElement("curve-value"), `step ${formatCount(point.step)}: ${point.name} ${formatLoss(point.loss)}`);
+  document.querySelector("#curve .cursor")?.remove();
+  appendShape(getElement("curve"), "circle", { class: "cursor", cx: point.x, cy: point.y, r: 3.5 });
+}
+
+export function drawCurve(history) {
+  const svg = getElement("curve");
+  const plot = { left: 44, right: svg.clientWidth - 26, top: 8, bottom: svg.clientHeight - 22 };
+  const series = listSeries(history);
+  svg.replaceChildren();
+  labeledPoints = series.flatMap(({ points }) => points);
+  for (const { className, points } of series) document.querySelector(`.legend .${className}`).hidden = points.length === 0;
+  if (labeledPoints.length === 0) {
+    setText(getElement("curve-value"), "");
+    appendShape(svg, "text", { x: "50%", y: "50%", "text-anchor": "middle" }, "No loss has been measured yet");
+    return;
+  }
+  const [scaleX, scaleY] = drawAxes(svg, plot, labeledPoints);
+  for (const point of labeledPoints) Object.assign(point, { x: scaleX(point.step), y: scaleY(point.loss) });
+  history.ledger.curve.forEach((point, index, points) => {
     const x = scaleX(point.step);
-    appendShape(svg, "line", { class: "epoch", x1: x, x2: x, y1: PLOT.top, y2: PLOT.bottom });
+    if (index === 0 || point.epoch === points[index - 1].epoch || x < plot.left || x > plot.right) return;
+    appendShape(svg, "line", { class: "epoch", x1: x, x2: x, y1: plot.top, y2: plot.bottom });
   });
-  for (const [field, className] of [["loss", "training"], ["held_out_loss", "held-out"]]) {
-    const coordinates = points
-      .filter((point) => point[field] !== null)
-      .map((point) => `${scaleX(point.step)},${scaleY(point[field])}`);
+  for (const { className, points } of series) {
     // A polyline with one point is not drawn; one with zero length is a dot.
-    if (coordinates.length === 1) coordinates.push(coordinates[0]);
+    const coordinates = [...points, ...points.slice(-1)].map(({ x, y }) => `${x},${y}`);
     appendShape(svg, "polyline", { class: className, points: coordinates.join(" ") });
   }
+  const best = history.versions.find((version) => version.is_best);
+  if (best?.held_out_loss != null) {
+    const [x, y] = [scaleX(best.step), scaleY(best.held_out_loss)];
+    const anchor = x > (plot.left + plot.right) / 2 ? "end" : "start";
+    appendShape(svg, "circle", { class: "best", cx: x, cy: y, r: 6 });
+    appendShape(svg, "text", { class: "best", x, y: y - 12, "text-anchor": anchor }, `best ${formatLoss(best.held_out_loss)}`);
+  }
+  const { name, step } = selectedPoint ?? labeledPoints.at(-1);
+  showValue(findNearestPoint((point) => (point.name === name ? Math.abs(point.step - step) : Infinity)));
 }
+
+function selectPoint({ clientX, clientY }) {
+  if (labeledPoints.length === 0) return;
+  const { left, top } = getElement("curve").getBoundingClientRect();
+  selectedPoint = findNearestPoint(({ x, y }) => Math.hypot(left + x - clientX, top + y - clientY));
+  showValue(selectedPoint);
+}
+
+for (const type of ["pointermove", "pointerdown"]) getElement("curve").addEventListener(type, selectPoint);
+getElement("curve").addEventListener("mouseleave", () => (selectedPoint = null));

@@ -1,164 +1,99 @@
 // Polls the node and fills the page.
 
-import { fetchJson, hasApiKey, setApiKey, streamCompletion } from "./api.js";
+import { describeError, fetchJson, hasApiKey, setApiKey } from "./api.js";
 import { drawCurve } from "./curve.js";
-import {
-  createElement, fillTable, formatCount, formatDuration, formatLoss, getElement, setText, syncChildren,
-} from "./dom.js";
+import { formatCount, formatDuration, getElement, setText } from "./dom.js";
 import { NetworkMap } from "./map.js";
+import "./prompt.js";
+import { showStatus, showWalkState } from "./status.js";
+import { showSites, showTables, updateSites } from "./tables.js";
 
-const STATUS_INTERVAL_MS = 500;
-const HISTORY_INTERVAL_MS = 2500;
-const WORST_SITE_COUNT = 50;
+// Data that is this much older than its polling interval is marked as out of date.
+const MAX_DELAY_MS = 5000;
 
 const main = document.querySelector("main");
+const statusPoll = { intervalMs: 1000, fetchValue: fetchStatus };
+const historyPoll = { intervalMs: 2500, fetchValue: () => fetchJson("dashboard/history") };
 let network = null;
-let historyDueTime = 0;
 
-async function loadNetwork() {
-  const topology = await fetchJson("dashboard/topology");
-  const sitesByIndex = topology.sites.map(([id, region, removed], index) => ({ id, region, removed, index }));
-  const sites = sitesByIndex.filter((site) => !site.removed);
-  const links = topology.links
-    .map((link) => link.map((index) => sitesByIndex[index]))
-    .filter(([a, b]) => !a.removed && !b.removed);
-  return { ...topology, sitesByIndex, sites, map: new NetworkMap(sites, links) };
-}
-
-function showWalkState(label, alerts) {
-  setText(getElement("walk-state"), label);
-  getElement("walk-state").classList.toggle("running", label === "Running");
-  syncChildren(getElement("alerts"), "p", alerts.filter(Boolean));
-}
-
-function showStatus(status) {
-  setText(getElement("subtitle"), `${network.name} · ${network.base_model} · seen from ${status.site_id}`);
-  const isPaused = status.pause_reason !== null;
-  showWalkState(isPaused ? "Paused" : status.is_caught_up ? "Running" : "Catching up", [
-    isPaused && `The walk is paused: ${status.pause_reason}`,
-    status.required_sites.length && `Required sites: ${status.required_sites.join(", ")}`,
-    status.trainer_error && `Trainer of this site: ${status.trainer_error}`,
-    status.storage_error && `Storage of this site: ${status.storage_error}`,
-  ]);
-  const figures = {
-    "Step": formatCount(status.step),
-    "Published step": formatCount(status.published_step),
-    "Holder": status.holder ?? "none",
-    "Last commit": `${formatDuration(status.commit_age_s)} ago`,
-    "Epoch": formatCount(status.epoch),
-    "Reachable sites": `${status.reachable_count} / ${status.member_count}`,
-  };
-  syncChildren(getElement("figures"), "div", Object.entries(figures), (figure, [label, value]) => {
-    if (!figure.firstChild) figure.append(createElement("dt", label), createElement("dd"));
-    setText(figure.lastChild, value);
-  });
-  network.map.drawToken(status);
-}
-
-function showSites() {
-  const filter = getElement("site-filter").value.trim().toLowerCase();
-  const rows = network.sites
-    .filter((site) => `${site.id} ${site.region}`.toLowerCase().includes(filter))
-    .sort((a, b) => b.waitS - a.waitS || 0)
-    .map((site) => [site.id, site.state, site.visit ? `${formatDuration(site.waitS)} ago` : "none recent"]);
-  fillTable("sites", rows);
-}
-
-function showHistory({ ledger, versions, unreachable, untrainable }, status) {
-  const computeAgeS = (item) => (ledger.walk_time_ms - item.walk_time_ms) / 1000 + status.commit_age_s;
-  const states = new Map([
-    ...untrainable.map((id) => [id, "not ready"]),
-    ...unreachable.map((id) => [id, "unreachable"]),
-  ]);
-  for (const site of network.sites) {
-    site.visit = ledger.last_visits[site.index];
-    site.waitS = site.visit ? computeAgeS(site.visit) : Infinity;
-    site.state = states.get(site.id) ?? "ready";
-  }
-  network.map.drawVisits();
-  drawCurve(ledger.curve);
-  showSites();
-  fillTable("worst-sites", network.sites
-    .filter((site) => site.visit?.held_out_loss != null)
-    .sort((a, b) => b.visit.held_out_loss - a.visit.held_out_loss)
-    .slice(0, WORST_SITE_COUNT)
-    .map((site) => [site.id, site.region, formatLoss(site.visit.held_out_loss)]));
-  fillTable("versions", versions.reverse().map((version) => [
-    formatCount(version.step) + (version.is_best ? " (best)" : ""),
-    version.weights_hash.slice(0, 12),
-    formatLoss(version.held_out_loss),
-  ]));
-  fillTable("events", ledger.events.map((event) => [
-    event.kind, event.epoch, network.sitesByIndex[event.author]?.id ?? "", formatDuration(computeAgeS(event)),
-  ]));
-}
-
-async function refreshPage() {
+async function fetchStatus() {
   const status = await fetchJson("admin/status");
   if (network?.serial !== status.manifest_serial) {
-    network = await loadNetwork();
-    historyDueTime = 0;
+    const topology = await fetchJson("dashboard/topology");
+    const sitesByIndex = topology.sites.map(([id, region, removed], index) => ({ id, region, removed, index }));
+    const sites = sitesByIndex.filter((site) => !site.removed);
+    const links = topology.links
+      .map((link) => link.map((index) => sitesByIndex[index]))
+      .filter(([a, b]) => !a.removed && !b.removed);
+    network = { ...topology, sitesByIndex, sites, map: new NetworkMap(sites, links) };
   }
-  showStatus(status);
-  main.hidden = false;
-  main.classList.remove("stale");
-  if (performance.now() >= historyDueTime) {
-    showHistory(await fetchJson("dashboard/history"), status);
-    historyDueTime = performance.now() + HISTORY_INTERVAL_MS;
+  return status;
+}
+
+// Returns null while `poll` is current, and else a label and an explanation.
+function describeStaleness(poll, subject) {
+  const ageMs = Date.now() - poll.receivedTime;
+  if (!poll.error && !(ageMs > poll.intervalMs + MAX_DELAY_MS)) return null;
+  const label = poll.error?.status === 429 ? "Rate limited" : poll.error?.code ? "Refused" : poll.error ? "No connection" : "Waiting";
+  const cause = poll.error ? describeError(poll.error) : "the node has not answered yet";
+  if (!poll.value) return [label, `${subject} could not be loaded: ${cause}.`];
+  const time = new Date(poll.receivedTime).toLocaleTimeString();
+  return [label, `${subject} was last updated ${formatDuration(ageMs / 1000)} ago, at ${time}: ${cause}.`];
+}
+
+function describeHistory() {
+  const missingCount = historyPoll.value?.ledger.missing_slot_count;
+  if (!historyPoll.value && !historyPoll.error) return "Reading the ledger…";
+  return describeStaleness(historyPoll, "The history")?.[1] ?? (missingCount
+    ? `This site is still copying the ledger. Recent slots missing: ${formatCount(missingCount)}. Visits and events in them are not shown yet.`
+    : "");
+}
+
+function showPage(hasNewHistory) {
+  const [status, history] = [statusPoll.value, historyPoll.value];
+  const failure = describeStaleness(statusPoll, "This page");
+  const needsKey = !getElement("login").hidden;
+  main.hidden = needsKey || !status;
+  if (main.hidden) return showWalkState(needsKey ? "" : failure?.[0] ?? "", needsKey ? [] : [failure?.[1]]);
+  main.classList.toggle("stale", failure !== null);
+  showStatus(status, network, history?.versions ?? [], failure);
+  setText(getElement("history-state"), failure ? "" : describeHistory());
+  const hasNewLayout = network.map.fitToWidth();
+  network.map.drawToken(status);
+  if (history && (hasNewHistory || hasNewLayout)) {
+    updateSites(network.sites, history, status);
+    network.map.drawVisits();
+    drawCurve(history);
+    showTables(network, history, status);
   }
 }
 
-async function pollNode() {
-  try {
-    if (!document.hidden) await refreshPage();
-  } catch (error) {
-    if (error.status === 401) {
-      main.hidden = true;
-      getElement("login").hidden = false;
-      showWalkState("", []);
-      setText(getElement("login-error"), hasApiKey() ? "The key is unknown." : "");
-      return;
+async function runPoll(poll) {
+  if (!document.hidden && getElement("login").hidden && !poll.isRunning) {
+    poll.isRunning = true;
+    try {
+      Object.assign(poll, { value: await poll.fetchValue(), receivedTime: Date.now(), error: null });
+    } catch (error) {
+      poll.error = error.status === 401 ? null : error;
+      if (error.status === 401) {
+        getElement("login").hidden = false;
+        setText(getElement("login-error"), hasApiKey() ? "The key is unknown." : "");
+      }
     }
-    main.classList.add("stale");
-    showWalkState("No connection", [`The node does not answer, so this page is out of date: ${error.message}`]);
+    poll.isRunning = false;
   }
-  setTimeout(pollNode, STATUS_INTERVAL_MS);
+  if (!document.hidden) showPage(poll === historyPoll);
 }
 
-async function completePrompt() {
-  const answer = getElement("answer");
-  answer.replaceChildren();
-  answer.className = "";
-  getElement("complete").disabled = true;
-  setText(getElement("answer-version"), "waiting; the first prompt loads the model");
-  try {
-    const chunks = streamCompletion({
-      prompt: getElement("prompt").value,
-      max_tokens: getElement("max-tokens").valueAsNumber,
-      temperature: getElement("temperature").valueAsNumber,
-    });
-    for await (const chunk of chunks) {
-      answer.append(chunk.choices[0].text);
-      setText(getElement("answer-version"), `answered by step ${formatCount(chunk.step)}`);
-    }
-  } catch (error) {
-    setText(getElement("answer-version"), "");
-    answer.className = "error";
-    answer.textContent = error.message;
-  }
-  getElement("complete").disabled = false;
-}
-
-getElement("site-filter").addEventListener("input", showSites);
-getElement("prompt-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  completePrompt();
-});
+getElement("site-filter").addEventListener("input", () => historyPoll.value && showSites(network.sites));
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   setApiKey(getElement("api-key").value.trim());
   event.target.reset();
   event.target.hidden = true;
-  pollNode();
+  [statusPoll, historyPoll].forEach(runPoll);
 });
-pollNode();
+for (const poll of [statusPoll, historyPoll]) {
+  runPoll(poll);
+  setInterval(runPoll, poll.intervalMs, poll);
+}
