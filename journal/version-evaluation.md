@@ -52,7 +52,9 @@ Root mean square error of the change from the base, against the mean of the heal
 Sites are skewed: the one that trained last gains much, and the others lose a little. The median
 sees only the losers. So the verdict winsorizes, and the reported loss drops an outlier. On a real
 cluster the second rule first failed: clipping pulled the bad site within five deviations, and a
-version of loss 4.25 was reported as 3.91. A distance of 0.7 clipping radii now also counts.
+version of loss 4.25 was reported as 3.91. A distance of 0.7 clipping radii now also counts, and the
+same case then reported within 0.05. The outlier rule also failed for the base's own loss under
+privacy, where noise hid the bad site and every loss read 0.58 too high. Winsorized, it read 0.18.
 
 ## Privacy
 
