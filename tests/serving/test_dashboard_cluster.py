@@ -8,6 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
+from parallax_walk.testbed.checks.ledger import merge_ledgers
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import create_scenario
 from tests.serving.fakes import API_KEYS
@@ -40,15 +41,17 @@ async def check_restart(cluster, page):
     await wait_for_round(cluster)
     start_index = len(cluster.events)
     # The token can leave a holder just before it is killed.
-    while not (
-        regenerations := [e for e in cluster.events[start_index:] if e["event"] == "regenerated"]
-    ):
+    while not any(event["event"] == "regenerated" for event in cluster.events[start_index:]):
         (holder,) = cluster.resolve_targets(["@holder"])
         await cluster.kill_node(holder)
         await wait_for_round(cluster)
         await cluster.start_node(holder)
     await cluster.start_node(SITE_ID)
-    expected_row = re.compile(rf"^{regenerations[0]['step']:,}token lost at s00[1-7]")
+    regenerated = await cluster.wait_for_event("regenerated", start_index=start_index)
+    rows = merge_ledgers(map(cluster.get_state_directory, cluster.site_ids[1:])).rows
+    records = {row.record.slot: row.record for row in rows}
+    parent, record = records[regenerated["slot"] - 1], records[regenerated["slot"]]
+    expected_row = f"{record.step:,}token lost at {cluster.site_ids[parent.next_holder.site]}"
     await expect(page.locator("#events tr").filter(has_text=expected_row).first).to_be_attached()
     await expect(page.locator("#history-state")).to_be_empty()
     await expect(page.locator("#sites td:last-child")).to_have_text([re.compile("s ago$")] * 8)
