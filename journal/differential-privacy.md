@@ -181,3 +181,5 @@ alone did not reproduce it: distilgpt2 rose from 0.9 GB to a plateau of 1.2 GB w
 part is oneDNN's cache of kernels by shape. With `ONEDNN_PRIMITIVE_CACHE_CAPACITY` and
 `LRU_CACHE_CAPACITY` at 64 it stayed at 0.9 GB, and a step took 9.5 s instead of 8.6 s (one run each),
 so the caches keep their defaults.
+
+The cause was found later, and the step was rebuilt: see private-step-speed.md and fixed-shapes.md.
