@@ -133,7 +133,7 @@ class Checks:
         """P2: training each committed visit once gives the ledger's weights and the exports."""
         import torch
 
-        from parallax_walk.training.replay import replay_visit
+        from parallax_walk.training.replay import replay_record
 
         torch.set_num_threads(1)
         model, training = self.manifest.model, self.manifest.training
@@ -142,8 +142,8 @@ class Checks:
         by_hash, by_step = {weights.weights_hash: weights}, {0: weights}
         for record in self.records[1:]:
             if record.kind == "update":
-                inputs = (record.step - 1, record.visit.data_position, record.visit.step_count)
-                weights = replay_visit(weights, model, training, notes[record.author], *inputs)
+                inputs = (model, training, notes[record.author])
+                weights = replay_record(record, weights, by_hash, *inputs)
             elif record.kind == "rollback":
                 weights = by_hash[record.weights_hash]
             if weights.weights_hash != record.weights_hash:

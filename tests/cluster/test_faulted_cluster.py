@@ -4,6 +4,8 @@ import asyncio
 import json
 import time
 
+import pytest
+
 from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.protocol.records import Kind
@@ -14,7 +16,7 @@ from parallax_walk.testbed.checks.ledger import merge_ledgers
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.faults.snapshots import create_snapshot
 from parallax_walk.testbed.scenario import Fault, Readers, create_scenario
-from parallax_walk.training.replay import replay_visit
+from parallax_walk.training.replay import replay_record
 
 
 async def wait_for_updates(cluster, update_count):
@@ -68,9 +70,11 @@ async def inject_each_fault(cluster):
     await restart_nodes(cluster, cluster.site_ids)
 
 
-def test_ledger_of_a_faulted_cluster_replays_bit_for_bit(tmp_path):
+@pytest.mark.parametrize("lookahead_depth", [0, 3])
+def test_ledger_of_a_faulted_cluster_replays_bit_for_bit(tmp_path, lookahead_depth):
     scenario = create_scenario(site_count=10, train_ms=100.0)
-    cluster = LocalCluster(scenario, tmp_path, ClusterOptions(proxy_all_links=True))
+    options = ClusterOptions(proxy_all_links=True, lookahead_depth=lookahead_depth)
+    cluster = LocalCluster(scenario, tmp_path, options)
 
     async def run_cluster():
         async with cluster:
@@ -84,20 +88,17 @@ def test_ledger_of_a_faulted_cluster_replays_bit_for_bit(tmp_path):
     history = create_history(cluster.events, start_time, [], faults)
     assert find_violations(scenario, manifest, history, ledger) == []
     assert ledger.rows[-1].record.epoch >= 1
+    visits = [row.record.visit for row in ledger.rows if row.record.visit]
+    assert any(visit.ancestor for visit in visits) == (lookahead_depth > 0)
 
     weights = create_initial_weights(manifest.model, manifest.training)
+    earlier_weights = {}
     for record in (row.record for row in ledger.rows):
         if record.kind == Kind.UPDATE:
             config = load_node_config(cluster.get_config_path(cluster.site_ids[record.author]))
-            weights = replay_visit(
-                weights,
-                manifest.model,
-                manifest.training,
-                config.notes,
-                record.step - 1,
-                record.visit.data_position,
-                record.visit.step_count,
-            )
+            earlier_weights[weights.weights_hash] = weights
+            inputs = (manifest.model, manifest.training, config.notes)
+            weights = replay_record(record, weights, earlier_weights, *inputs)
         assert weights.weights_hash == record.weights_hash, f"slot {record.slot}"
     assert weights.weights_hash != manifest.genesis.weights_hash
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.engine import pauses
-from parallax_walk.engine.consensus import recovery, replica, resumer, turn
+from parallax_walk.engine.consensus import lookahead, recovery, replica, resumer, turn
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
@@ -210,6 +210,14 @@ def keep_abandoned_rows(monkeypatch):
     monkeypatch.setattr(
         LedgerScanner, "find_gaps", lambda scanner, slot, _: find_gaps(scanner, slot, None)
     )
+
+
+def keep_work_on_discarded_ancestor(monkeypatch):
+    monkeypatch.setattr(lookahead, "is_discarded", lambda visit, tail: False)
+
+
+def keep_old_early_visit(monkeypatch):
+    monkeypatch.setattr(lookahead, "is_too_old", lambda visit, tail: False)
 
 
 PLANTED_BUGS = [

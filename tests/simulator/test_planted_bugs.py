@@ -8,6 +8,7 @@ from parallax_walk.testbed.simulator.runner import run_schedule
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from tests.simulator import planted_bugs as bugs
 from tests.simulator import test_ledger_sync as ledger_cases
+from tests.simulator import test_lookahead as lookahead_cases
 from tests.simulator import test_restores as cases
 
 MAX_SCHEDULE_COUNT = 150
@@ -44,6 +45,16 @@ DIRECTED_BUGS = {
         cases.test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss,
         ViolationError,
         "recover reported no loss",
+    ),
+    bugs.keep_work_on_discarded_ancestor: (
+        lookahead_cases.test_work_on_a_discarded_ancestor_is_dropped,
+        ViolationError,
+        "discarded weights",
+    ),
+    bugs.keep_old_early_visit: (
+        lookahead_cases.test_site_that_missed_its_turn_drops_its_work,
+        ViolationError,
+        "ancestor of age",
     ),
     bugs.keep_abandoned_rows: (
         ledger_cases.test_abandoned_rows_are_removed_after_a_failed_write,

@@ -21,6 +21,7 @@ def test_island_neither_commits_nor_confirms_reads(seed, restore_count):
             scenario=replace(schedule.scenario, train_ms=500, links=links),
             walk=replace(schedule.walk, policy="sweep", placement="spread"),
             faults=(),
+            lookahead_depth=0,
             parameter_count=16,
         )
     )

@@ -20,6 +20,7 @@ WalkOption = Annotated[
     list[str] | None,
     typer.Option("--walk", metavar="KEY=VALUE", help="Overrides a walk setting. Repeatable."),
 ]
+LookaheadOption = Annotated[int, typer.Option(help="Sets training.lookahead_depth.")]
 
 
 def parse_overrides(assignments: list[str] | None) -> dict[str, str]:
@@ -59,6 +60,7 @@ def run_bench_command(
         bool, typer.Option("--keep-state", help="Keep the sites' directories in the output.")
     ] = False,
     walk: WalkOption = None,
+    lookahead_depth: LookaheadOption = 0,
     as_json: JsonOption = False,
 ) -> None:
     """Run a scenario on one process per site. Exit 0 only if every promise held."""
@@ -69,6 +71,6 @@ def run_bench_command(
     from parallax_walk.testbed.scenario import load_scenario
 
     scenario = load_scenario(scenario_path, duration_s)
-    options = ClusterOptions(walk_overrides=parse_overrides(walk))
+    options = ClusterOptions(walk_overrides=parse_overrides(walk), lookahead_depth=lookahead_depth)
     report = uvloop.run(run_bench(scenario, output_directory, options, keep_state, print_progress))
     print_report_and_exit(report, as_json)

@@ -7,6 +7,7 @@ import typer
 
 from parallax_walk.cli.api_options import JsonOption
 from parallax_walk.cli.bench import (
+    LookaheadOption,
     OutputOption,
     ScenarioArgument,
     WalkOption,
@@ -22,7 +23,10 @@ DirectoryArgument = Annotated[Path, typer.Argument(help="The prepared directory.
 
 @multihost_app.command("prepare")
 def prepare_directory(
-    scenario_path: ScenarioArgument, directory: DirectoryArgument, walk: WalkOption = None
+    scenario_path: ScenarioArgument,
+    directory: DirectoryArgument,
+    walk: WalkOption = None,
+    lookahead_depth: LookaheadOption = 0,
 ) -> None:
     """Enrol the scenario's sites in a directory, to be copied to every machine."""
     from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
@@ -34,7 +38,9 @@ def prepare_directory(
             f"{scenario_path} lists faults; on several machines, inject them from outside and "
             "pass them to `parallax multihost merge --faults`"
         )
-    enrol_sites(scenario, directory, create_walk_settings(scenario, parse_overrides(walk)))
+    enrol_sites(
+        scenario, directory, create_walk_settings(scenario, parse_overrides(walk)), lookahead_depth
+    )
 
 
 @multihost_app.command("run")

@@ -11,6 +11,11 @@ from parallax_walk.errors import ConfigurationError
 # The schedule is a staircase with this many levels per factor of two, because every change of
 # the learning rate moves the weights to another grid.
 _SCHEDULE_LEVELS_PER_OCTAVE = 4
+MAX_LOOKAHEAD_DEPTH = 16
+# A slow site may train on an ancestor this many times older than `lookahead_depth`.
+_MAX_AGE_RATIO = 4
+# The rate of a gradient of age a is at most 1 / sqrt(1 + a * this) of the learning rate.
+_AGE_PENALTY = 1.0
 
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
 BaseDtype = Literal["float32", "bfloat16", "nf4"]
@@ -93,6 +98,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reference_note_count: int | None = None
     max_site_weight: float = 4.0
     privacy: PrivacySettings = PrivacySettings()
+    # The upcoming sites that train on an ancestor of the token while they wait. It multiplies the
+    # updates per hour, and is off because each update then learns less, and the walk spends budget
+    # and bandwidth faster. Set it when time matters most: see journal/lookahead.md.
+    lookahead_depth: int = 0
 
     def __post_init__(self) -> None:
         minimums = {
@@ -115,6 +124,16 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 raise ConfigurationError(
                     f"training.{name} must be finite and at least {minimum}, got {value}"
                 )
+        if not 0 <= self.lookahead_depth <= MAX_LOOKAHEAD_DEPTH:
+            raise ConfigurationError(
+                f"training.lookahead_depth must be from 0 to {MAX_LOOKAHEAD_DEPTH}, "
+                f"got {self.lookahead_depth}"
+            )
+
+    @property
+    def max_gradient_age(self) -> int:
+        """The most updates between the weights that a visit trains on and those that it changes."""
+        return _MAX_AGE_RATIO * self.lookahead_depth
 
     @property
     def peak_grid_step(self) -> float:
@@ -132,6 +151,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             return 1.0
         level = round(math.log2(factor) * _SCHEDULE_LEVELS_PER_OCTAVE)
         return 2.0 ** (level / _SCHEDULE_LEVELS_PER_OCTAVE)
+
+    def get_age_factor(self, age: int) -> float:
+        """Return the largest factor on the learning rate for a gradient `age` updates old."""
+        return 1 / math.sqrt(1 + _AGE_PENALTY * age)
 
     def get_planned_step_count(self, note_count: int) -> int:
         if self.reference_note_count is None:

@@ -33,6 +33,8 @@ class Context:
         self.event_counts: Counter[str] = Counter()
         # Set when the process is about to stop and must hand on its duties.
         self.is_draining = False
+        # Set while the trainer works on this site's next visit, or has finished it.
+        self.has_early_visit = False
         # Set while this site holds manifests of two histories. It then neither votes nor serves.
         self.manifest_conflict: str | None = None
         self._last_id = host.boot_id

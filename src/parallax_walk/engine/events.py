@@ -85,6 +85,16 @@ class VisitStarted(Event, frozen=True):
     wait_s: float
 
 
+class EarlyVisitStarted(Event, frozen=True):
+    step: int
+    max_age: int
+
+
+class EarlyVisitDropped(Event, frozen=True):
+    step: int
+    cause: str
+
+
 class VisitFailed(WarningEvent, frozen=True):
     slot: int
     cause: str

@@ -69,8 +69,12 @@ class Trainer(Protocol):
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
         report_deltas: DeltasCallback | None = None,
+        age: int = 0,
     ) -> None:
-        """Train one visit from `weights`, cancelling any visit that is still running."""
+        """Train one visit from `weights`, cancelling any visit that is still running.
+
+        The update will be added to weights that are up to `age` updates newer.
+        """
 
 
 class Evaluator(Protocol):

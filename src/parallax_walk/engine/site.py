@@ -9,6 +9,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
 from parallax_walk.engine.consensus.fork_alarm import ForkAlarm
 from parallax_walk.engine.consensus.holder_role import HolderRole
+from parallax_walk.engine.consensus.lookahead import Lookahead
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.quorum_reads import QuorumReads
@@ -72,7 +73,10 @@ class SiteEngine:
             context, replica, weights, watchdog, proposer, resumer, notices
         )
         self._receiver = receiver = ReceiverRole(context, replica, weights)
-        self._holder = HolderRole(context, replica, weights, proposer, receiver, self.publisher)
+        self._lookahead = Lookahead(context, replica, weights, self.publisher)
+        self._holder = HolderRole(
+            context, replica, weights, proposer, receiver, self.publisher, self._lookahead
+        )
         context.network.subscribe(Propose, self._receive_proposal)
 
     @property
@@ -136,6 +140,7 @@ class SiteEngine:
         # The order puts the handoff's critical path first.
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
+        self._lookahead.poll()
         self._receiver.poll()
         self._acceptor.poll()
         self._regenerator.poll()

@@ -63,6 +63,7 @@ class WorkerTrainer:
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
         report_deltas: DeltasCallback | None = None,
+        age: int = 0,
     ) -> None:
         finish_visit = partial(self._scheduler.invoke_callback, callback)
         if objection := self.consent.get_privacy_objection(manifest):
@@ -73,5 +74,5 @@ class WorkerTrainer:
             report_deltas = partial(self._scheduler.invoke_callback, report_deltas)
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
         self._client.start_visit(
-            weights, settings, step, data_position, deadline_s, finish_visit, report_deltas
+            weights, settings, step, data_position, deadline_s, finish_visit, report_deltas, age
         )

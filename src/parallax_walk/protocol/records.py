@@ -60,6 +60,15 @@ Committee = tuple[Voter, ...]
 Position = tuple[int, int]
 
 
+class Ancestor(NamedTuple):
+    """The weights on which a visit trained while its site waited for the token."""
+
+    step: int
+    weights_hash: bytes
+    # The age for which the rate was chosen. The parent's step is at most `step` plus this.
+    max_age: int
+
+
 class Visit(msgspec.Struct, frozen=True, array_like=True):
     """The inputs needed to replay one update, and the measurements of its author."""
 
@@ -69,6 +78,8 @@ class Visit(msgspec.Struct, frozen=True, array_like=True):
     train_s: float
     loss: float | None
     held_out_loss: float | None
+    # None if the visit trained on the parent's weights.
+    ancestor: Ancestor | None = None
 
 
 class Header(msgspec.Struct, frozen=True, array_like=True):

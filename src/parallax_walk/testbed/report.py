@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.testbed.checks.history import History, Read, Saved
@@ -38,9 +39,12 @@ def summarize_walk(
 
     last_round = max((save.round for save in saves), default=0)
     complete = [save for save in saves if save.round < last_round]
+    # A visit that trained on an ancestor ran before the previous save, so all its time is overhead.
+    early_steps = {record.step for record in records if record.visit and record.visit.ancestor}
+    waits = [replace(save, train_s=0.0) if save.step in early_steps else save for save in saves]
     overheads_ms = [
         (save.t - parent.t - save.train_s) * 1000
-        for parent, save in itertools.pairwise(sorted(saves, key=lambda save: save.step))
+        for parent, save in itertools.pairwise(sorted(waits, key=lambda save: save.step))
         if save.step == parent.step + 1
     ]
     diff_sizes = [record.diff_size for record in records if record.kind is Kind.UPDATE]
@@ -64,7 +68,7 @@ def summarize_walk(
         "hops_per_update": compute_ratio(sum(save.hops for save in saves), len(saves)),
         "max_visit_gap_hops": max(gap.hops for gap in gaps),
         "max_visit_gap_updates": max(gap.updates for gap in gaps),
-        "stalls_s": measure_stalls(history, saves, duration_s),
+        "stalls_s": measure_stalls(history, waits, duration_s),
         "epochs": len({record.epoch for record in records}),
         "regeneration_attempts": sum(
             event["t"] > 0 for event in history.select_events("regeneration_started")

@@ -55,6 +55,7 @@ class PlainTrainer:
             request.step,
             scale,
             request.is_loaded,
+            request.age,
         )
         planned_count = settings.get_planned_step_count(note_count)
         for index in range(planned_count):

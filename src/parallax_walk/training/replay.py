@@ -1,6 +1,8 @@
 """Runs visits and evaluation in the calling process, on the CPU. This module imports torch."""
 
-from parallax_walk.adapter.update import apply_update
+from collections.abc import Mapping
+
+from parallax_walk.adapter.update import Update, apply_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
@@ -8,6 +10,7 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.protocol.records import Record
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
 from parallax_walk.training.contribution import describe_plain_visit
 from parallax_walk.training.visit import VisitState, compute_mean_loss
@@ -37,14 +40,45 @@ def replay_visit(
     The result equals the author's bit for bit, given the same notes, CPU type, thread count and
     library versions.
     """
+    inputs = (step, data_position, step_count)
+    return apply_update(weights, _replay_update(weights, model, settings, notes_config, *inputs))
+
+
+def replay_record(
+    record: Record,
+    parent: Weights,
+    earlier_weights: Mapping[bytes, Weights],
+    model: ModelSpec,
+    settings: TrainingSettings,
+    notes_config: NotesConfig,
+) -> Weights:
+    """Return the weights of an update record. `earlier_weights` has its ancestor's, by hash."""
+    visit = record.visit
+    assert visit is not None
+    step, weights_hash, age = visit.ancestor or (record.step - 1, parent.weights_hash, 0)
+    inputs = (step + age, visit.data_position, visit.step_count)
+    base = earlier_weights[weights_hash]
+    return apply_update(parent, _replay_update(base, model, settings, notes_config, *inputs, age))
+
+
+def _replay_update(
+    weights: Weights,
+    model: ModelSpec,
+    settings: TrainingSettings,
+    notes_config: NotesConfig,
+    step: int,
+    data_position: int,
+    step_count: int,
+    age: int = 0,
+) -> Update:
     if settings.privacy.enabled:
         raise WorkerError("a visit with training.privacy.enabled has secret noise and no replay")
     loaded, notes = load_model(model), open_notes(notes_config)
     scale = describe_plain_visit(settings, notes.training_note_count).step_scale
-    state = VisitState(loaded, weights.values, weights.grid_step, settings, step, scale)
+    state = VisitState(loaded, weights.values, weights.grid_step, settings, step, scale, age=age)
     for position in range(data_position, data_position + step_count):
         state.run_step(create_step_batches(loaded, notes, settings, position))
-    return apply_update(weights, state.create_update())
+    return state.create_update()
 
 
 def evaluate_loss(

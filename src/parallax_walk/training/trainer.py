@@ -25,6 +25,8 @@ class VisitRequest(NamedTuple):
     # Whether the model's adapter already equals the parent's weights.
     is_loaded: bool = False
     report_deltas: DeltasCallback | None = None
+    # With lookahead, `values` are an ancestor's, and up to this many updates precede this one.
+    age: int = 0
 
     def has_time_for_step(self, previous_start: float) -> bool:
         """Return whether a step as long as the one that began at `previous_start` would fit."""

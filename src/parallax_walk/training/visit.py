@@ -80,12 +80,15 @@ class VisitState:
         step: int,
         step_scale: float = 1.0,
         is_loaded: bool = False,
+        age: int = 0,
     ) -> None:
         factor = settings.get_schedule_factor(step)
         self.grid_step = settings.peak_grid_step * factor
+        self.grid_step *= settings.get_age_factor(settings.lookahead_depth)
         self.step_count = 0
         self._model = model
         self._learning_rate = settings.learning_rate * factor * step_scale
+        self._learning_rate *= settings.get_age_factor(age)
         self._optimizer = GramOptimizer(model, self._learning_rate)
         self._losses: list[float] = []
         self._parent = change_grid(values, grid_step, self.grid_step)

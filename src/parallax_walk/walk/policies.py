@@ -5,19 +5,27 @@ from dataclasses import replace
 from random import Random
 
 from parallax_walk.config.manifest import Policy
-from parallax_walk.walk.state import ROUTE_LENGTH, WalkState
+from parallax_walk.walk.state import MAX_ROUTE_LENGTH, ROUTE_LENGTH, WalkState
 from parallax_walk.walk.sweep import choose_sweep_site, create_site_mask
 from parallax_walk.walk.view import NetworkView
 
 
 def advance_walk(
-    state: WalkState, view: NetworkView, origin: int, policy: Policy, diff_bytes: int, seed: bytes
+    state: WalkState,
+    view: NetworkView,
+    origin: int,
+    policy: Policy,
+    diff_bytes: int,
+    seed: bytes,
+    lookahead_depth: int = 0,
 ) -> WalkState | None:
     """Return the state after the visit of `origin`, which is `state.route[0]`.
 
     None means that the walk must pause. It resumes with `repair_walk(..., drop_head=True)`.
     """
-    return repair_walk(state, view, origin, policy, diff_bytes, seed, drop_head=True)
+    # A route shorter than the member count leaves the bound of P5 as it is.
+    length = min(ROUTE_LENGTH + 2 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
+    return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length)
 
 
 def repair_walk(
@@ -28,6 +36,7 @@ def repair_walk(
     diff_bytes: int,
     seed: bytes,
     drop_head: bool,
+    min_length: int = 0,
 ) -> WalkState | None:
     """Return `state` with a full route of trainable sites, as seen from any site `origin`.
 
@@ -62,7 +71,7 @@ def repair_walk(
     random = Random(b"%b %d %d %d" % (seed, state.round, origin, len(route)))
     run_length = state.region_run_length
     trainable_mask = create_site_mask(view.trainable)
-    while len(route) < ROUTE_LENGTH:
+    while len(route) < max(ROUTE_LENGTH, min_length):
         source = route[-1] if route else origin
         # The baseline policies have no pending set: each of their visits is a round.
         if policy != "sweep" or last_round == 0 or not trainable_mask & ~planned:

@@ -11,6 +11,8 @@ import zstandard
 from parallax_walk.errors import CorruptDataError
 
 ROUTE_LENGTH = 16
+# Lookahead lengthens the route up to this.
+MAX_ROUTE_LENGTH = 48
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
 
@@ -43,7 +45,7 @@ _SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_SITE_COUNT)]
 
 class _EncodedState(msgspec.Struct, array_like=True):
     round: _Count
-    route: Annotated[tuple[_SiteIndex, ...], msgspec.Meta(max_length=ROUTE_LENGTH)]
+    route: Annotated[tuple[_SiteIndex, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)]
     round_offsets: tuple[_Count, ...]
     planned: Annotated[bytes, msgspec.Meta(max_length=MAX_SITE_COUNT // 8)]
     region_run_length: _Count

@@ -65,6 +65,7 @@ class Train(Message, frozen=True):
     step: int
     data_position: int
     deadline: float
+    age: int = 0
 
 
 class Rounded(Message, frozen=True):

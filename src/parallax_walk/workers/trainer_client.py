@@ -109,6 +109,7 @@ class TrainerClient:
         deadline_s: float,
         callback: VisitCallback,
         report_deltas: DeltasCallback | None = None,
+        age: int = 0,
     ) -> None:
         """Run the visit that follows `step`, for at most `deadline_s`, in place of any other."""
         self.cancel_visit()
@@ -121,7 +122,7 @@ class TrainerClient:
         else:
             deadline = time.monotonic() + deadline_s
             runner.start_visit(
-                PendingVisit(weights, settings, step, data_position, deadline, report_deltas)
+                PendingVisit(weights, settings, step, data_position, deadline, report_deltas, age)
             )
             self._callback, self._visit_privacy, self._prepared = callback, settings.privacy, None
             self._watchdog = loop.call_later(

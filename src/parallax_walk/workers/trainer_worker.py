@@ -106,6 +106,7 @@ class TrainerWorker:
             message.deadline,
             is_loaded=True,
             report_deltas=self._report_deltas,
+            age=message.age,
         )
         try:
             reply = self._run_visit(request)

@@ -23,6 +23,7 @@ class PendingVisit:
     data_position: int
     deadline: float
     report_deltas: DeltasCallback | None
+    age: int
     is_sent: bool = False
 
 
@@ -86,5 +87,7 @@ class VisitRunner:
             return
         visit.is_sent = True
         self.connection.send(
-            Train(shared, visit.settings, visit.step, visit.data_position, visit.deadline)
+            Train(
+                shared, visit.settings, visit.step, visit.data_position, visit.deadline, visit.age
+            )
         )

@@ -1,6 +1,7 @@
 """Taking the token, keeping it alive during a `Turn`, and then proposing its child or resigning."""
 
 from parallax_walk.engine import events, timeouts
+from parallax_walk.engine.consensus.lookahead import Lookahead
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.replica import Replica
@@ -23,6 +24,7 @@ class HolderRole:
         proposer: Proposer,
         receiver: ReceiverRole,
         publisher: Publisher,
+        lookahead: Lookahead,
     ) -> None:
         self._context = context
         self._replica = replica
@@ -30,6 +32,7 @@ class HolderRole:
         self._proposer = proposer
         self._receiver = receiver
         self._publisher = publisher
+        self._lookahead = lookahead
         self._turn: Turn | None = None
         self._heartbeat_at = 0.0
         context.network.subscribe(Reject, self._receive_rejection)
@@ -70,7 +73,13 @@ class HolderRole:
     def _start_turn(self) -> None:
         entry = self._replica.latest.chain.entries[-1]
         self._turn = turn = Turn(
-            self._context, self._weights, self._proposer, self._publisher, entry, self.poll
+            self._context,
+            self._weights,
+            self._proposer,
+            self._publisher,
+            self._lookahead,
+            entry,
+            self.poll,
         )
         self._heartbeat_at = turn.received_at
         self._receiver.expect_save(turn.parent, turn.walk.round)

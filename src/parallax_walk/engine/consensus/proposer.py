@@ -120,5 +120,7 @@ class Proposer:
         view = self._context.topology.static_view
         rate = max((edge.bytes_per_s for edge in view.edges[site]), default=math.inf)
         lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * self._context.snapshot_size / rate
-        period_s = max(record.typical_visit_ms / 1000, record.diff_size / rate, 0.001)
-        return min(math.ceil(lead_s / period_s), self._context.manifest.walk.max_prefetch_depth)
+        manifest = self._context.manifest
+        depth = manifest.training.lookahead_depth
+        period_s = max(record.typical_visit_ms / 1000 / (depth + 1), record.diff_size / rate, 0.001)
+        return depth + min(math.ceil(lead_s / period_s), manifest.walk.max_prefetch_depth)

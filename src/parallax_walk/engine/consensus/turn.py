@@ -8,6 +8,7 @@ from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.update import Update, prepare_result
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
+from parallax_walk.engine.consensus.lookahead import Lookahead
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.record_builder import RecordBuilder
 from parallax_walk.engine.context import Context
@@ -56,6 +57,7 @@ class Turn:
         weights: WeightStore,
         proposer: Proposer,
         publisher: Publisher,
+        lookahead: Lookahead,
         entry: Entry,
         on_outcome: Callable[[], None],
     ) -> None:
@@ -63,6 +65,7 @@ class Turn:
         self._weights = weights
         self._proposer = proposer
         self._publisher = publisher
+        self._lookahead = lookahead
         self._builder = RecordBuilder(context, publisher)
         self._on_outcome = on_outcome
         self.parent = entry.record
@@ -183,10 +186,11 @@ class Turn:
                 context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
 
         self._is_working, self._push = True, None
-        position = get_data_position(self.walk, context.site)
-        context.host.trainer.start_visit(
-            context.manifest, base.weights, parent.step, position, finish_visit, send_deltas
-        )
+        if not self._lookahead.take_visit(parent, self.walk, finish_visit):
+            position = get_data_position(self.walk, context.site)
+            context.host.trainer.start_visit(
+                context.manifest, base.weights, parent.step, position, finish_visit, send_deltas
+            )
         context.host.clock.call_later(PLANNING_DELAY_S, plan_handoff)
         trainable = context.topology.get_view().trainable
         receiver = next((site for site in self.walk.route[1:] if site in trainable), context.site)
@@ -222,8 +226,8 @@ class Turn:
         view = context.topology.get_view()
         if self._planned_view is not view:
             self._planned_view = view
-            policy = context.manifest.walk.policy
+            policy, depth = context.manifest.walk.policy, context.manifest.training.lookahead_depth
             self._planned_walk = advance_walk(
-                self.walk, view, context.site, policy, parent.diff_size, parent.hash
+                self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth
             )
         return self._planned_walk

@@ -78,6 +78,7 @@ class Follower:
             return
         entry = self._require_tail("token", chain, min(priorities))
         is_next = tail.hash == self._upcoming_hash and self._distance == 1
+        is_next = is_next and not self._context.has_early_visit
         if is_next and entry is not None and tail.hash != self._preloaded_hash:
             self._preloaded_hash = tail.hash
             self._context.host.trainer.preload_weights(entry.weights)
@@ -86,13 +87,16 @@ class Follower:
         """Commits reach the whole route, so a site hears of its visit before it needs weights."""
         state = decode_walk_state(chain.entries[-1].walk_state)
         max_distance = math.ceil(PREPARATION_LEAD_MS / max(1, chain.tail.typical_visit_ms))
+        max_distance *= self._context.manifest.training.lookahead_depth + 1
         site = self._context.site
         if site in state.route[: max_distance + 1] and site != state.route[0]:
             self._prepare_visit(state)
 
     def _prepare_visit(self, state: WalkState) -> None:
         context = self._context
-        context.host.trainer.prepare_visit(context.manifest, get_data_position(state, context.site))
+        if not context.has_early_visit:
+            position = get_data_position(state, context.site)
+            context.host.trainer.prepare_visit(context.manifest, position)
 
     def _require_tail(self, purpose: str, chain: Chain, priority: int) -> CachedWeights | None:
         def find_sources() -> list[list[int]]:

@@ -3,7 +3,7 @@
 import bisect
 import itertools
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Kind, Record
@@ -20,6 +20,9 @@ def find_violations(
     records = [row.record for row in ledger.rows]
     violations = [f"P4: two disks hold different records in slot {slot}" for slot in ledger.forks]
     violations += check_chain(manifest.genesis, records)
+    for index, record in enumerate(records):
+        earlier = map(records.__getitem__, range(index - 1, -1, -1))
+        violations += check_ancestor(record, itertools.chain(earlier, [manifest.genesis]))
     violations += check_saves(manifest, history, records)
     violations += check_reads(history.reads, [manifest.genesis, *records])
     if manifest.walk.policy == "sweep":
@@ -63,6 +66,21 @@ def check_chain(genesis: Record, records: Sequence[Record]) -> Iterator[str]:
     for (author, position), count in visits.items():
         if count > 1:
             yield f"P2: data position {position} of site index {author} is applied {count} times"
+
+
+def check_ancestor(record: Record, earlier_records: Iterable[Record]) -> Iterator[str]:
+    """Check the weights that `record` was trained on. `earlier_records` starts at its parent."""
+    if record.visit is None or (ancestor := record.visit.ancestor) is None:
+        return
+    age = record.step - 1 - ancestor.step
+    if age > ancestor.max_age:
+        yield f"P2: slot {record.slot} has an ancestor of age {age}, above {ancestor.max_age}"
+    for earlier in earlier_records:
+        if (earlier.step, earlier.weights_hash) == (ancestor.step, ancestor.weights_hash):
+            return
+        if earlier.step < ancestor.step or earlier.kind in (Kind.ROLLBACK, Kind.RECOVER):
+            break
+    yield f"P2: slot {record.slot} was trained on the discarded weights of step {ancestor.step}"
 
 
 def check_saves(manifest: Manifest, history: History, records: Sequence[Record]) -> Iterator[str]:

@@ -54,12 +54,14 @@ def create_training_settings(scenario: Scenario) -> TrainingSettings:
     )
 
 
-def enrol_sites(scenario: Scenario, directory: Path, walk: WalkSettings) -> Manifest:
+def enrol_sites(
+    scenario: Scenario, directory: Path, walk: WalkSettings, lookahead_depth: int = 0
+) -> Manifest:
     indexes = {site.id: index for index, site in enumerate(scenario.sites)}
     sites = [Site(s.id, s.region, (), ADVERTISED_ADDRESS, s.uplink_mbit_s) for s in scenario.sites]
     links = [Link(indexes[x.a], indexes[x.b], x.mbit_s, x.rtt_ms) for x in scenario.links]
     model = create_tiny_model_spec(scenario.adapter_mb)
-    training = create_training_settings(scenario)
+    training = replace(create_training_settings(scenario), lookahead_depth=lookahead_depth)
     manifest = create_local_consortium(directory, sites, links, model, training, walk)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.encode(scenario))
     return manifest

@@ -56,6 +56,7 @@ REPORTED_EVENT_COUNT = 20
 @dataclass(frozen=True)
 class ClusterOptions:
     walk_overrides: Mapping[str, Any] = field(default_factory=dict)
+    lookahead_depth: int = 0
     # Text to plant in every note.
     marker: str | None = None
     # Proxies unshaped links too, so that `cut_links` works without a fault in the scenario.
@@ -119,7 +120,11 @@ class LocalCluster:
             self.manifest = Authority(self.directory / "authority").load_manifest()
         else:
             self.manifest = await asyncio.to_thread(
-                enrol_sites, self.scenario, self.directory, self._walk_settings
+                enrol_sites,
+                self.scenario,
+                self.directory,
+                self._walk_settings,
+                self.options.lookahead_depth,
             )
         sockets = self._start_fork_servers()
         await self.network.start_proxies(

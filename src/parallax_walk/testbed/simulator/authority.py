@@ -34,6 +34,11 @@ class SimulatedAuthority:
         self._set_paused(True)
         return partial(self._set_paused, False)
 
+    def set_lookahead_depth(self, depth: int) -> None:
+        manifest = self._simulation.manifest
+        training = replace(manifest.training, lookahead_depth=depth)
+        self._push_manifest(replace(manifest, training=training))
+
     def remove_site(self, site: int) -> bool:
         """Remove `site`, unless half would be gone or the others would not stay connected."""
         simulation = self._simulation

@@ -45,6 +45,8 @@ class FaultInjector:
         for fault in faults:
             callback = self._armed.append if fault.trigger else self.fire_fault
             self._loop.call_later(fault.at_s, None, callback, fault)
+        for at_s, depth in self._simulation.schedule.lookahead_changes:
+            self._loop.call_later(at_s, None, self.authority.set_lookahead_depth, depth)
         if any(fault.kind in ("restore", "outage") for fault in faults):
             self._loop.run_script(self._restorer.create_backups())
 

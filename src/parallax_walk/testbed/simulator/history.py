@@ -4,11 +4,12 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
+from parallax_walk.adapter.update import apply_update
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Kind, Record, Version, Voter
-from parallax_walk.testbed.checks.checker import check_chain
+from parallax_walk.testbed.checks.checker import check_ancestor, check_chain
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.trainer import train_weights
+from parallax_walk.testbed.simulator.trainer import create_update
 
 if TYPE_CHECKING:
     from parallax_walk.adapter.weights import Weights
@@ -46,7 +47,12 @@ class Lineage:
         weights_hash = parent.weights_hash
         if record.kind is Kind.UPDATE and record.visit is not None:
             position = self._data_positions[record.author]
-            weights = train_weights(self._weights[weights_hash], record.author, position)
+            ancestor = record.visit.ancestor
+            for violation in check_ancestor(record, reversed(self.records)):
+                raise ViolationError(violation)
+            base = self._weights[ancestor.weights_hash if ancestor else weights_hash]
+            update = create_update(base, record.author, position)
+            weights = apply_update(self._weights[weights_hash], update)
             weights_hash = weights.weights_hash
             self._weights[weights_hash] = weights
             self._data_positions[record.author] += record.visit.step_count

@@ -11,6 +11,7 @@ from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, Scen
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
 SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 46, (13, 20): 16, (21, 40): 6}
 LARGE_SITE_COUNT = 100
+LOOKAHEAD_DEPTHS = (0, 1, 2, 4, 8, 16)
 
 FaultKind = Literal[
     "kill",
@@ -111,6 +112,9 @@ class Schedule(msgspec.Struct, frozen=True):
     max_clock_drift: float = 0.0
     ledger_retention_slots: int | None = None
     retained_version_count: int = 4
+    lookahead_depth: int = 0
+    # The times at which the authority sets another depth, and those depths.
+    lookahead_changes: tuple[tuple[float, int], ...] = ()
 
     @property
     def spare_site_count(self) -> int:
@@ -156,6 +160,8 @@ def draw_schedule(
     is_large = site_count < LARGE_SITE_COUNT and random.random() < 0.04
     drift = random.choice([0.0, 0.0, 0.01, 0.3])
     has_short_retention = Random(f"retention {seed}").random() < 0.3
+    lookahead = Random(f"lookahead {seed}")
+    has_lookahead = lookahead.random() < 0.25
     return Schedule(
         seed,
         scenario,
@@ -166,6 +172,11 @@ def draw_schedule(
         max_clock_drift=drift,
         ledger_retention_slots=random.choice([8, 40]) if has_short_retention else None,
         retained_version_count=1 if has_short_retention else 4,
+        lookahead_depth=lookahead.choice(LOOKAHEAD_DEPTHS) if has_lookahead else 0,
+        lookahead_changes=tuple(
+            (lookahead.uniform(0, duration_s), lookahead.choice(LOOKAHEAD_DEPTHS))
+            for _ in range(lookahead.randrange(3) if has_lookahead else 0)
+        ),
     )
 
 

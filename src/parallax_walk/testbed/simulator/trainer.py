@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from blake3 import blake3
 
-from parallax_walk.adapter.update import Update, apply_update
+from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError, WorkerError
@@ -28,10 +28,6 @@ def create_update(weights: Weights, site: int, data_position: int) -> Update:
     key = b"%b %d %d" % (weights.weights_hash, site, data_position)
     stream = np.frombuffer(blake3(key).digest(length=weights.values.size), np.uint8)
     return Update(_CHANGE_BY_BYTE.take(stream), weights.grid_step)
-
-
-def train_weights(weights: Weights, site: int, data_position: int) -> Weights:
-    return apply_update(weights, create_update(weights, site, data_position))
 
 
 class SimulatedTrainer:
@@ -70,6 +66,7 @@ class SimulatedTrainer:
         data_position: int,
         callback: Callable[[TrainedUpdate | ParallaxError], None],
         report_deltas: DeltasCallback | None = None,
+        age: int = 0,
     ) -> None:
         if self._machine.crashes_on_token:
             self._host.crash(self._random.uniform(0.1, 1.5))

@@ -70,16 +70,24 @@ def get_schedule_factor(settings: TrainingSettings, parameter_count: int, step: 
 
 
 def get_rate_factor(
-    settings: TrainingSettings, parameter_count: int, step: int, signal: float
+    settings: TrainingSettings, parameter_count: int, step: int, signal: float, age: int = 0
 ) -> float:
     """Return a site's factor on the rate. A strong signal lowers it while the rate is high."""
     factor = get_schedule_factor(settings, parameter_count, step)
-    return max(factor / 2, min(factor, _STRONG_SIGNAL / signal))
+    factor = max(factor / 2, min(factor, _STRONG_SIGNAL / signal))
+    # A smaller step would be lost in rounding.
+    min_factor = _get_grid_level(settings, parameter_count, step) / 2
+    return min(factor, max(settings.get_age_factor(age), min_factor))
+
+
+def _get_grid_level(settings: TrainingSettings, parameter_count: int, step: int) -> float:
+    factor = get_schedule_factor(settings, parameter_count, step)
+    return 2.0 ** round(math.log2(min(factor, settings.get_age_factor(settings.lookahead_depth))))
 
 
 def get_grid_step(settings: TrainingSettings, parameter_count: int, step: int) -> float:
     """Return the grid of all sites. The schedule only ever halves it, which loses nothing."""
-    level = 2.0 ** round(math.log2(get_schedule_factor(settings, parameter_count, step)))
+    level = _get_grid_level(settings, parameter_count, step)
     max_scale = get_step_scale(settings, math.inf)
     sparsity = get_sparsity(settings, parameter_count)
     return settings.peak_grid_step * max_scale * sparsity**0.5 * level

@@ -113,7 +113,7 @@ class PrivateTrainer:
         if not request.is_loaded:
             self._model.load_values(request.values, request.grid_step)
         rate = plan.size.rate * step_size.get_rate_factor(
-            settings, self._count_parameters(), request.step, plan.site.signal
+            settings, self._count_parameters(), request.step, plan.site.signal, request.age
         )
         planned_count = settings.get_planned_step_count(self._notes.training_note_count)
         changes: list[torch.Tensor] = []

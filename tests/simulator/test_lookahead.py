@@ -1,0 +1,114 @@
+"""Lookahead on the real engine, with simulated trainers and links."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from parallax_walk.engine.consensus.lookahead import LIFETIME_DEADLINE_COUNT
+from parallax_walk.walk.state import decode_walk_state
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def measure_update_rate(simulation, duration_s=8):
+    start_step = simulation.checker.chosen[-1].step
+    simulation.loop.run_for(duration_s)
+    return (simulation.checker.chosen[-1].step - start_step) / duration_s
+
+
+def list_ancestors(simulation, count):
+    return [record.visit.ancestor for record in simulation.checker.chosen if record.visit][-count:]
+
+
+def count_events(simulation):
+    counts = Counter()
+    simulation.listeners.append(lambda now, site, event, fields: counts.update([event]))
+    return counts
+
+
+def test_depth_changes_while_the_walk_runs():
+    simulation = ScriptedSimulation(10)
+    sequential_rate = measure_update_rate(simulation)
+    assert not any(list_ancestors(simulation, 10))
+    simulation.authority.set_lookahead_depth(4)
+    assert measure_update_rate(simulation) > 3.5 * sequential_rate
+    assert all(0 < ancestor.max_age <= 16 for ancestor in list_ancestors(simulation, 20))
+    simulation.authority.set_lookahead_depth(0)
+    assert measure_update_rate(simulation) < 1.2 * sequential_rate
+    assert not any(list_ancestors(simulation, 10))
+
+
+def test_slow_site_starts_earlier():
+    simulation = ScriptedSimulation(16, lookahead_depth=2)
+    scenario = simulation.schedule.scenario
+    sites = (replace(scenario.sites[0], slowdown=3.0), *scenario.sites[1:])
+    simulation.schedule = replace(simulation.schedule, scenario=replace(scenario, sites=sites))
+    simulation.wait_for_saves(100)
+    records = [record for record in simulation.checker.chosen if record.visit][-48:]
+    ages = {record.author: record.visit.ancestor.max_age for record in records}
+    assert ages.pop(0) > max(ages.values())
+
+
+def get_newest_route(simulation):
+    chains = [host.engine.replica.latest.chain for host in simulation.hosts.values()]
+    chain = max(chains, key=lambda chain: chain.tail.slot)
+    return decode_walk_state(chain.entries[-1].walk_state).route
+
+
+def test_work_on_a_discarded_ancestor_is_dropped():
+    simulation = ScriptedSimulation(16, lookahead_depth=2)
+    counts = count_events(simulation)
+
+    def is_next_start_outside_acceptors():
+        route = get_newest_route(simulation)
+        return not {route[0], route[3]} & set(simulation.list_acceptors())
+
+    assert simulation.loop.run_until(is_next_start_outside_acceptors, 30)
+    # The holder's update reaches only the site that starts to train on it.
+    holder, _, _, upcoming = get_newest_route(simulation)[:4]
+    links = simulation.links
+    outbound = set(links.list_crossing([holder]))
+    links.set_cut(outbound & set(links.list_crossing([holder, upcoming])), True)
+    assert simulation.loop.run_until(lambda: get_newest_route(simulation)[0] != holder, 5)
+    simulation.loop.run_for(0.05)
+    simulation.stop_sites([holder])
+    simulation.wait_for_saves(10)
+    assert counts["early_visit_dropped"] > 0
+
+
+def test_work_on_a_committed_ancestor_survives_a_regeneration():
+    simulation = ScriptedSimulation(12, lookahead_depth=4)
+    simulation.wait_for_saves(10)
+    simulation.stop_sites(get_newest_route(simulation)[:2])
+    simulation.wait_for_saves(10)
+    epochs = {record.step: record.epoch for record in reversed(simulation.checker.chosen)}
+    assert any(
+        epochs[record.visit.ancestor.step] < record.epoch
+        for record in simulation.checker.chosen
+        if record.visit and record.visit.ancestor
+    )
+
+
+def test_site_that_missed_its_turn_drops_its_work():
+    simulation = ScriptedSimulation(8, lookahead_depth=4)
+    simulation.wait_for_saves(10)
+    site, counts = get_newest_route(simulation)[2], count_events(simulation)
+    simulation.set_isolated([site], True)
+    simulation.wait_for_saves(20)
+    simulation.set_isolated([site], False)
+    position = simulation.checker.chosen[-1].position
+    assert simulation.loop.run_until(
+        lambda: simulation.checker.last_update_positions[site] > position, 30
+    )
+    assert counts["early_visit_dropped"] > 0
+
+
+def test_stalled_walk_drops_its_results_and_trains_no_more():
+    simulation = ScriptedSimulation(7, lookahead_depth=4)
+    simulation.wait_for_saves(10)
+    simulation.stop_sites([0, 1, 2, 3])
+    simulation.loop.run_for(5)
+    assert any(simulation.hosts[site].engine.context.has_early_visit for site in (4, 5, 6))
+    counts = count_events(simulation)
+    simulation.loop.run_for(LIFETIME_DEADLINE_COUNT * simulation.manifest.walk.visit_deadline_s + 5)
+    assert not any(simulation.hosts[site].engine.context.has_early_visit for site in (4, 5, 6))
+    assert counts["early_visit_started"] == 0
