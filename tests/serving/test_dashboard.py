@@ -8,6 +8,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from parallax_walk.serving import ledger_summary
+from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.throttle import Throttle
 from parallax_walk.status import HeldVersionStatus
@@ -27,6 +28,10 @@ def page(chromium_path):
     assert errors == []
 
 
+def create_summarizer(backend, retention_slots=500_000):
+    return LedgerSummarizer(backend, LedgerReader(backend, Throttle(1)), retention_slots)
+
+
 class TestSummary:
     @pytest.mark.parametrize(
         ("oldest_slot", "newest_slot"), [(1, 100), (1, 5000), (1, 10**9), (499_999, 10**6)]
@@ -35,7 +40,7 @@ class TestSummary:
         monkeypatch.setattr(ledger_summary, "REFRESH_INTERVAL_S", 0)
         backend = FakeBackend(site_count=600, newest_slot=newest_slot)
         backend.oldest_slot = oldest_slot
-        summarizer = LedgerSummarizer(backend, Throttle(1), 500_000)
+        summarizer = create_summarizer(backend)
         summary = asyncio.run(summarizer.get_summary())
         assert backend.read_record_count < 11_000
         assert 64 <= len(summary.curve) <= 128
@@ -54,9 +59,9 @@ class TestSummary:
     def test_rows_that_arrive_late_are_included(self, monkeypatch, missing_slots):
         monkeypatch.setattr(ledger_summary, "REFRESH_INTERVAL_S", 0)
         backend = FakeBackend(site_count=600, newest_slot=2100)
-        expected = asyncio.run(LedgerSummarizer(backend, Throttle(1), 500_000).get_summary())
+        expected = asyncio.run(create_summarizer(backend).get_summary())
         backend.missing_slots = missing_slots
-        summarizer = LedgerSummarizer(backend, Throttle(1), 500_000)
+        summarizer = create_summarizer(backend)
         partial = asyncio.run(summarizer.get_summary())
         assert partial.newest_missing_slot == missing_slots[-1]
         assert partial.missing_slot_count == sum(slot > 300 for slot in missing_slots)
@@ -66,13 +71,11 @@ class TestSummary:
     def test_expired_and_very_recent_slots_are_not_reported_as_missing(self):
         backend = FakeBackend(newest_slot=2100)
         backend.oldest_slot, backend.missing_slots = 2001, range(2095, 2100)
-        summary = asyncio.run(LedgerSummarizer(backend, Throttle(1), 100).get_summary())
+        summary = asyncio.run(create_summarizer(backend, retention_slots=100).get_summary())
         assert summary.missing_slot_count == 0
 
     def test_empty_ledger(self):
-        summary = asyncio.run(
-            LedgerSummarizer(FakeBackend(newest_slot=0), Throttle(1), 500_000).get_summary()
-        )
+        summary = asyncio.run(create_summarizer(FakeBackend(newest_slot=0)).get_summary())
         assert (summary.curve, summary.last_visits) == ([], {})
 
 

@@ -7,7 +7,7 @@ from aiohttp import web
 from parallax_walk.config.manifest import Site
 from parallax_walk.config.signed_manifest import MAX_SIGNED_MANIFEST_BYTES
 from parallax_walk.serving.backend import NodeBackend
-from parallax_walk.serving.connections import get_connection
+from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.responses import (
     ApiError,
     build_json_response,
@@ -18,9 +18,9 @@ from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE, LedgerItem
 
 
 class AdminRoutes:
-    def __init__(self, backend: NodeBackend) -> None:
+    def __init__(self, backend: NodeBackend, ledger: LedgerReader) -> None:
         self._backend = backend
-        self._ledger_lock = asyncio.Lock()
+        self._ledger = ledger
 
     async def get_status(self, request: web.Request) -> web.Response:
         return build_json_response(self._backend.get_status())
@@ -34,11 +34,7 @@ class AdminRoutes:
         if limit > MAX_LEDGER_PAGE_SIZE:
             message = f"limit is {limit}, above the maximum of {MAX_LEDGER_PAGE_SIZE}"
             raise ApiError(400, "invalid_request", message, "limit")
-        # Votes are written by the thread that reads the ledger, so only one read may be queued.
-        async with self._ledger_lock:
-            await get_connection(request).wait_for_slice()
-            records = await self._backend.read_ledger(first_slot, limit)
-        await get_connection(request).wait_for_slice()
+        records = await self._ledger.read_records(first_slot, limit)
         sites = self._backend.get_manifest().sites
         items = [
             LedgerItem(

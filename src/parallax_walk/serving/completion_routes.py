@@ -164,9 +164,12 @@ async def stream_answer(
         headers={"Content-Type": "text/event-stream", STEP_HEADER: str(answer.version.step)}
     )
 
-    async def send_event(body: JsonObject) -> None:
+    events: list[bytes] = []
+
+    async def send_events() -> None:
         await response.prepare(request)
-        await response.write(b"data: " + msgspec.json.encode(body) + b"\n\n")
+        await response.write(b"".join(b"data: %b\n\n" % event for event in events))
+        events.clear()
 
     try:
         async for index, chunk in answer.iterate_chunks():
@@ -175,12 +178,16 @@ async def stream_answer(
                 choice = await asyncio.to_thread(formatter.format_choice, index, [chunk])
             else:
                 choice = formatter.format_choice(index, [chunk])
-            await send_event(formatter.format_body([choice], includes_usage=False))
+            events.append(msgspec.json.encode(formatter.format_body([choice], False)))
+            # The chunks that arrived during the wait for a slice share one write.
+            if not answer.has_queued_chunks:
+                await send_events()
         if includes_usage:
-            await send_event(formatter.format_body([], includes_usage=True))
-        await response.write(b"data: [DONE]\n\n")
+            events.append(msgspec.json.encode(formatter.format_body([], includes_usage=True)))
+        events.append(b"[DONE]")
     except Exception as error:
-        if not response.prepared or isinstance(error, ConnectionError):
+        if not (response.prepared or events) or isinstance(error, ConnectionError):
             raise
-        await send_event(convert_exception(error).build_body())
+        events.append(msgspec.json.encode(convert_exception(error).build_body()))
+    await send_events()
     return response

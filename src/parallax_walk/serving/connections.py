@@ -90,6 +90,13 @@ def get_connection(request: web.Request) -> Connection:
     return cast(Connection, request.transport)
 
 
+async def accept_connection(listener: socket.socket) -> tuple[socket.socket, Any]:
+    """uvloop's `sock_accept` always suspends, which would limit a slice to one connection."""
+    with suppress(BlockingIOError):
+        return listener.accept()
+    return await asyncio.get_running_loop().sock_accept(listener)
+
+
 class ConnectionAcceptor:
     """Leaves half of the process's file descriptors to the links and the disk."""
 
@@ -131,7 +138,7 @@ class ConnectionAcceptor:
             while True:
                 await self._throttle.wait_for_slice(listener)
                 try:
-                    accepted, address = await asyncio.get_running_loop().sock_accept(listener)
+                    accepted, address = await accept_connection(listener)
                 except OSError:
                     await asyncio.sleep(ACCEPT_RETRY_INTERVAL_S)
                     continue

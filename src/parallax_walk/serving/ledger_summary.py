@@ -15,7 +15,7 @@ from parallax_walk.engine.versions.verdict import get_loss_source
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
-from parallax_walk.serving.throttle import Throttle
+from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
 from parallax_walk.status import NodeStatus
 
@@ -85,9 +85,9 @@ class _Sample(NamedTuple):
 class LedgerSummarizer:
     """Reads only when asked, and then only the records that it has not summarized yet."""
 
-    def __init__(self, backend: NodeBackend, throttle: Throttle, retention_slots: int) -> None:
+    def __init__(self, backend: NodeBackend, reader: LedgerReader, retention_slots: int) -> None:
         self._backend = backend
-        self._throttle = throttle
+        self._reader = reader
         self._retention_slots = retention_slots
         self._lock = asyncio.Lock()
         self._summary = Summary([], {}, {}, [], 0, 0)
@@ -127,11 +127,6 @@ class LedgerSummarizer:
             newest_missing_slot=gaps[-1][-1] if gaps else 0,
         )
 
-    async def _read_records(self, first_slot: int, limit: int) -> list[Record]:
-        records = await self._backend.read_ledger(first_slot, limit)
-        await self._throttle.request_slice(self)
-        return records
-
     def _find_gaps(self, slots: range) -> list[range]:
         bounds = pairwise([slots.start - 1, *self._rows, slots.stop])
         return [range(before + 1, after) for before, after in bounds if after > before + 1]
@@ -152,7 +147,9 @@ class LedgerSummarizer:
         slot = slots.start
         for gap in self._find_gaps(slots):
             while (slot := max(slot, gap.start)) < gap.stop:
-                records = await self._read_records(slot, min(gap.stop - slot, MAX_LEDGER_PAGE_SIZE))
+                records = await self._reader.read_records(
+                    slot, min(gap.stop - slot, MAX_LEDGER_PAGE_SIZE)
+                )
                 self._rows |= {record.slot: create_row(record) for record in records}
                 slot = records[-1].slot + 1 if records else slots.stop
         self._retain_rows(slots)
@@ -179,7 +176,7 @@ class LedgerSummarizer:
 
     async def _sample_curve(self, newest_slot: int) -> None:
         """Sample at a stride that is a power of two, so that points stay valid as it doubles."""
-        oldest_records = await self._read_records(0, 1)
+        oldest_records = await self._reader.read_records(0, 1)
         oldest_slot = oldest_records[0].slot if oldest_records else newest_slot + 1
         stride = 1 << ((newest_slot - oldest_slot) // MAX_CURVE_POINT_COUNT).bit_length()
         width = min(stride, MAX_RECORDS_PER_POINT)
@@ -188,7 +185,7 @@ class LedgerSummarizer:
         windows = [range(start, start + width) for start in starts]
         for slots in windows:
             if slots not in self._samples or not self._samples[slots].is_complete:
-                records = await self._read_records(slots.start, len(slots))
+                records = await self._reader.read_records(slots.start, len(slots))
                 if records := [record for record in records if record.slot in slots]:
                     self._samples[slots] = create_sample(records, len(records) == len(slots))
         self._samples = {slots: self._samples[slots] for slots in windows if slots in self._samples}

@@ -31,6 +31,10 @@ class RunningAnswer:
             for index, generation in enumerate(generations)
         ]
 
+    @property
+    def has_queued_chunks(self) -> bool:
+        return not self._queue.empty()
+
     async def iterate_chunks(self) -> AsyncIterator[tuple[int, GenerationChunk]]:
         """Yield each chunk with the index of its choice, until all choices have finished."""
         running_count = len(self._tasks)

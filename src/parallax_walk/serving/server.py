@@ -15,6 +15,7 @@ from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_routes import CompletionRoutes
 from parallax_walk.serving.connections import ConnectionAcceptor, get_connection
 from parallax_walk.serving.dashboard_routes import DashboardRoutes
+from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.serving.metrics import Metrics
@@ -54,7 +55,8 @@ class ApiServer:
         self.inference = InferenceClient(config, backend.get_manifest().model)
         self._metrics = Metrics(backend)
         self._throttle = Throttle(config.api.max_cpu_share)
-        self._summarizer = LedgerSummarizer(backend, self._throttle, config.ledger_retention_slots)
+        self._ledger = LedgerReader(backend, self._throttle)
+        self._summarizer = LedgerSummarizer(backend, self._ledger, config.ledger_retention_slots)
         self._acceptor: ConnectionAcceptor | None = None
         self._access_by_handler: dict[Handler, Access] = {}
         # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
@@ -94,7 +96,7 @@ class ApiServer:
         reader = Reader(self._backend, self.inference, self._config.inference_timeout_s)
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader, self._throttle)
-        admin = AdminRoutes(self._backend)
+        admin = AdminRoutes(self._backend, self._ledger)
         probes = ProbeRoutes(self._backend)
         dashboard = DashboardRoutes(self._backend, self._authenticator, self._summarizer)
         routes: list[tuple[str, str, Access, Handler]] = [
@@ -137,9 +139,11 @@ class ApiServer:
         start_time = time.monotonic()
         status = CLIENT_CLOSED_STATUS
         try:
-            # One read can hold many pipelined requests.
-            await get_connection(request).wait_for_slice()
-            self._authorize_request(request)
+            try:
+                self._authorize_request(request)
+            finally:
+                # Also for a refusal, because one read can hold many pipelined requests.
+                await get_connection(request).wait_for_slice()
             response = await handler(request)
             status = response.status
             return response
