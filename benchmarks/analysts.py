@@ -33,6 +33,7 @@ from parallax_walk.testbed.scenario import create_scenario, load_scenario
 REFERENCE_SCENARIO = Path(__file__).parent.parent / "scenarios" / "consortium.json"
 PROMPTS = ["Assessment and plan:", "Chief complaint:", "The patient was discharged home with"]
 REGION_COUNT = 4
+START_DELAY_S = 10.0
 WARM_UP_S = 3.0
 KEYS = tuple(ApiKey(f"key-{index}", hash_api_key(f"key-{index}")) for index in range(500))
 
@@ -243,7 +244,7 @@ async def run_experiments(arguments):
     )
     with tempfile.TemporaryDirectory() as directory:
         async with LocalCluster(create_shaped_scenario(arguments), directory, options) as cluster:
-            await asyncio.sleep(2 * arguments.publish_interval_s)
+            await asyncio.sleep(START_DELAY_S)
             for name in arguments.experiments or EXPERIMENTS:
                 psutil.cpu_percent()
                 result = await EXPERIMENTS[name](cluster, arguments.duration_s)
