@@ -5,6 +5,7 @@ import time
 
 import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
 
 from parallax_walk.adapter.update import apply_update, count_blocks, gather_blocks
@@ -21,7 +22,7 @@ from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.privacy.step import PrivateSteps
-from parallax_walk.training.privacy.visit import PrivateTrainer
+from parallax_walk.training.privacy.visit import PrivateTrainer, create_update
 from parallax_walk.training.replay import evaluate_loss, load_model
 from parallax_walk.training.trainer import VisitRequest
 from tests.workers.worker_setup import MODEL
@@ -121,6 +122,14 @@ def test_failed_charge_releases_no_update(trainer, tmp_path):
     (tmp_path / "budget").write_text("not a database")
     with pytest.raises(StorageError):
         run_visit(trainer)
+
+
+@pytest.mark.parametrize("grid_step", [0.5, 1.0, 5.0])
+def test_rounding_keeps_the_step_on_fine_and_coarse_grids(grid_step):
+    torch.manual_seed(0)
+    change = torch.randn(100_000).clamp_(-1.5, 1.5)
+    rounded = torch.from_numpy(create_update(change.clone(), grid_step, None).deltas) * grid_step
+    assert rounded.dot(change) / change.dot(change) == pytest.approx(1, abs=0.2)
 
 
 def test_grid_changes_rarely_and_only_by_halving():

@@ -8,6 +8,15 @@ from parallax_walk.config.privacy import PrivacySettings
 # The learning rate as a share of the model's noise tolerance, with and without privacy.
 _PRIVATE_RATE_SHARE = 1 / 10
 _PLAIN_RATE_SHARE = 1 / 40
+_TUNED_NAMES = (
+    "steps_per_visit",
+    "learning_rate",
+    "noise_tolerance",
+    "grid_ratio",
+    "warmup_steps",
+    "decay_steps",
+    "final_learning_rate_ratio",
+)
 
 
 def create_default_training(is_private: bool, noise_tolerance: float | None) -> TrainingSettings:
@@ -34,15 +43,12 @@ def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> Trainin
 
 
 def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> TrainingSettings:
-    """Return the defaults, with the guarantee, the horizon and the data's shape of `settings`."""
+    """Return `settings` with the default rate, schedule, steps, batch and noise."""
     privacy = settings.privacy
+    defaults = create_default_training(privacy.enabled, noise_tolerance)
     return replace(
-        create_default_training(privacy.enabled, noise_tolerance),
-        batch_size=settings.batch_size,
-        gradient_accumulation_steps=settings.gradient_accumulation_steps,
-        sequence_length=settings.sequence_length,
-        reference_note_count=settings.reference_note_count,
-        max_site_weight=settings.max_site_weight,
+        settings,
+        **{name: getattr(defaults, name) for name in _TUNED_NAMES},
         privacy=PrivacySettings(
             privacy.enabled, privacy.epsilon, privacy.delta, privacy.planned_visit_count
         ),

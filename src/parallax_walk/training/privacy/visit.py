@@ -33,6 +33,9 @@ _SURVEY_SUFFIX = ".lengths.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
 _MAX_ENTRY_DEVIATIONS = 1.5
+# On a grid so coarse that no weight changes by this many grid steps, the nearest points would
+# erase the step. It is then rounded at random, without bias.
+_MIN_ROUNDED_MAGNITUDE = 0.8
 # The charge waits this long, so that the passes are running when it takes the interpreter lock.
 _CHARGE_DELAY_S = 0.002
 
@@ -195,8 +198,10 @@ def create_update(
     change: torch.Tensor, grid_step: float, block_indices: IntegerArray | None
 ) -> Update:
     """Round `change` to the grid, and overwrite it."""
-    deltas = change.div_(grid_step).round_()
+    deltas = change.div_(grid_step)
     magnitude = max(bound.abs().item() for bound in deltas.aminmax())
     if not magnitude < 2**31:
         raise WorkerError(f"the update is refused: a weight changes by {magnitude} grid steps")
-    return Update(convert_to_integers(deltas, magnitude), grid_step, block_indices)
+    if magnitude < _MIN_ROUNDED_MAGNITUDE:
+        deltas.add_(torch.rand_like(deltas).sub_(0.5))
+    return Update(convert_to_integers(deltas.round_(), magnitude + 1), grid_step, block_indices)
