@@ -42,6 +42,7 @@ from parallax_walk.training.privacy.plan import plan_step
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.visit import _MAX_ENTRY_DEVIATIONS, create_update
 from parallax_walk.training.visit import compute_mean_loss
+from parallax_walk.walk import sweep
 
 MODELS = {"pythia": "EleutherAI/pythia-14m", "distilgpt2": "distilbert/distilgpt2"}
 SITE_COUNT, NOTE_COUNTS, SEQUENCE_LENGTH = 600, (20_000, 2_000_000), 48
@@ -64,6 +65,11 @@ class Run(NamedTuple):
     limit: float = 0.0
     # The share of the batch that is read on the token's own weights, as a second step.
     fresh: float = 0.0
+    # A change to a delayed step by what the weights have moved since, and its strength.
+    correction: str = "none"
+    strength: float = 1.0
+    # The most consecutive visits in one region.
+    region_run: int = sweep.MAX_REGION_RUN_LENGTH
     # Clients per round, and their local steps. 0 clients selects the walk.
     clients: int = 0
     steps: int = 1
@@ -85,6 +91,7 @@ class Consortium:
         topics = load_topics(corpus_directory)
         sizes = [len(range(index, SITE_COUNT, len(topics))) for index in range(len(topics))]
         view = generate_view(sizes, 0.3)
+        sweep.MAX_REGION_RUN_LENGTH = run.region_run
         self.route = generate_route(view, str(run.seed).encode())
         region_topics = dict(zip(dict.fromkeys(view.regions), topics, strict=True))
         self._counts = [round(draw_log_uniform(self.random, *NOTE_COUNTS)) for _ in view.regions]
@@ -122,6 +129,19 @@ class Consortium:
         return round(statistics.mean(loss or math.inf for loss in losses), 4)
 
 
+def correct_step(run, spec, change, moved):
+    """Return `change` less some of what the updates in `moved` have already done."""
+    if run.correction == "none" or not moved.any():
+        return change
+    if run.correction == "weight":
+        limit = run.strength * moved.square().mean().sqrt()
+        return change * ((moved.abs() < limit) | (moved * change < 0))
+    sizes = {"all": len(change), "tensor": [item.size for item in spec.tensors], "block": 256}
+    for part, other in zip(*(x.split(sizes[run.correction]) for x in (change, moved)), strict=True):
+        part -= run.strength * max(0, part @ other) / (other @ other + 1e-20) * other
+    return change
+
+
 def run_walk(consortium):
     """Yield after each update, with the newest weights in the model."""
     run, model, settings = consortium.run, consortium.model, consortium.settings
@@ -147,6 +167,10 @@ def run_walk(consortium):
             grid_step = settings.peak_grid_step * 2.0 ** round(math.log2(factor))
         rate = step_size.select_step_size(settings, count, signal).rate * factor
         change = total * (-rate / total.square().mean().sqrt())
+        moved = torch.from_numpy(
+            history[-1].values * history[-1].grid_step - history[0].values * history[0].grid_step
+        )
+        change = correct_step(run, model.spec, change, moved.float())
         history.append(apply_update(history[-1], create_update(change, grid_step, None)))
 
 

@@ -14,8 +14,6 @@ _SCHEDULE_LEVELS_PER_OCTAVE = 4
 MAX_LOOKAHEAD_DEPTH = 16
 # A slow site may train on an ancestor this many times older than `lookahead_depth`.
 _MAX_AGE_RATIO = 4
-# The rate of a gradient of age a is at most 1 / sqrt(1 + a * this) of the learning rate.
-_AGE_PENALTY = 1.0
 
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
 BaseDtype = Literal["float32", "bfloat16", "nf4"]
@@ -154,7 +152,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def get_age_factor(self, age: int) -> float:
         """Return the largest factor on the learning rate for a gradient `age` updates old."""
-        return 1 / math.sqrt(1 + _AGE_PENALTY * age)
+        return 1 / (1 + age)
 
     def get_planned_step_count(self, note_count: int) -> int:
         if self.reference_note_count is None:
