@@ -56,6 +56,42 @@ operator is safe, but then restoring the acceptors while all other sites run wou
 walk resumes if the intact majority was running throughout, or includes the last receivers. The
 remaining hole is in [protocol.md](../docs/protocol.md#what-cannot-be-recognized).
 
+## On separate machines
+
+`scenarios/separate-machines.json` at `774698a`: 24 sites on 24 virtual machines, with readers on
+another. Two consortia ran side by side, once each. One kept its state on a disk that drops unsynced
+writes, and was restored with `cp -a`. The other ran on an ext4 image, which was copied without a
+sync at each power loss and replaced by an older copy for a restore. A reboot was imitated by
+deleting the volatile counter.
+
+| Case | File copies | Disk images |
+|---|---|---|
+| Ten sites stop, the rest lose power, three are restored and start with the ten | Paused, named the other 11, resumed when they came | The same |
+| A blackout; the last receiver's region stays off; six or seven acceptors are restored | Paused, named the region's 4 sites, resumed when they came | Paused and named them; then needed `recover` |
+| A plain blackout | Resumed | Resumed |
+| Saved updates and violations up to here | 1,522 and 0 | 1,540 and 0 |
+| 21 sites are restored while three are off | Paused and named the three; then `recover`, which said that the newest weights were gone | Not run: this looks like a blackout |
+
+The recovery in the second case was needed. The last receiver had just sent the token to a restored
+acceptor, which could have saved it with votes that were all forgotten. It had not, so nothing was
+lost, but no disk could show that. With file copies, exactly the nine restored sites of the first
+two cases logged `restore_detected`, and no power loss was taken for a restore. With images,
+certificates exposed 7 of 10.
+
+## Cost and gain
+
+`loopback-1mb.json` on 8 cores, just before and after the change, alternately: a median handoff
+overhead of 12.6, 14.1 and 14.4 ms against 13.3, 14.8 and 13.9 ms, and 93.9 to 94.8% of the ceiling
+against 93.7 to 94.1%. The author's extra write is the likely cost; the difference is near the noise.
+
+`benchmarks/simulate_losses.py` at 600 sites, in simulated seconds until a stock read and a new save:
+
+| Loss | Runs | Read | Save |
+|---|---|---|---|
+| Each pair of regions, silently and for good | 15 | 0.1 | 0.5 to 4.5 |
+| Three acceptors, silently and for good | 6 | 0.1 to 0.6 | 0.5 to 3.2 |
+| A reboot of all sites | 3 | 1.2 to 1.8 | 2.0 to 2.8 |
+
 ## Mistakes
 
 - The first rules let a resumption go on without an acceptor that could not write. The model check
@@ -63,6 +99,10 @@ remaining hole is in [protocol.md](../docs/protocol.md#what-cannot-be-recognized
   spare participant under the witness rule. The first 200 simulator schedules had shown neither.
 - The first sketch let the closing record name a holder. Without a site that can train, as with
   spent budgets, reads would then never have resumed after a blackout.
+- An acceptor that had never been heard was named with voter id 0, and later counted as restored.
+- An author kept its update only in memory. If all its voters and its receiver came back restored
+  some seconds later, the resumption dropped a committed record. Sites now store uncommitted weights
+  while no quorum is present. The first test of this passed without the fix.
 - Moving a state directory away, running on an empty one and moving it back passed as continuous.
 - After a recovery from a fork, sites of the other history kept serving their own older versions.
   Dropping all versions everywhere would have fixed it and destroyed every checkpoint. Only sites
