@@ -65,6 +65,16 @@ def with_privacy(settings, **fields):
     return replace(settings, privacy=replace(settings.privacy, **fields))
 
 
+def test_step_shrinks_with_its_age_and_survives_rounding(trainer):
+    settings = replace(SETTINGS, lookahead_depth=3)
+    sizes = []
+    for age in (0, 3, settings.max_gradient_age):
+        request = VisitRequest(WEIGHTS.values, WEIGHTS.grid_step, settings, 0, 0, math.inf, age=age)
+        sizes.append(get_change_size(trainer.run_visit(request, PassTimer()).update))
+    assert sizes[1] == pytest.approx(sizes[0] / 4, rel=0.15)
+    assert 0.3 * sizes[1] < sizes[2] < 0.7 * sizes[1]
+
+
 @pytest.mark.parametrize("sparsity", [1, 4])
 def test_calibrated_defaults_lower_the_loss(trainer, sparsity):
     tolerance = measure_noise_tolerance(load_model(MODEL))
