@@ -113,6 +113,7 @@ def test_recovery_record_needs_its_manifest_or_a_signed_descendant(ledger):
     assert "signs this recovery" in audit_rows(ledger.rows, [ledger.manifest]).errors[0]
     second = ledger.append_recovery(2)
     assert audit_rows(ledger.rows, [ledger.manifest, second]).errors == []
+    assert audit_rows(ledger.rows[:11] + ledger.rows[12:], [ledger.manifest, second]).errors == []
     assert "slot 13" in audit_rows(ledger.rows, [first]).errors[0]
 
 

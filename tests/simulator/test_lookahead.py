@@ -105,10 +105,11 @@ def test_site_that_missed_its_turn_drops_its_work():
 def test_stalled_walk_drops_its_results_and_trains_no_more():
     simulation = ScriptedSimulation(7, lookahead_depth=4)
     simulation.wait_for_saves(10)
-    simulation.stop_sites([0, 1, 2, 3])
+    survivors = get_newest_route(simulation)[2:5]
+    simulation.stop_sites(simulation.list_others(survivors))
     simulation.loop.run_for(5)
-    assert any(simulation.hosts[site].engine.context.has_early_visit for site in (4, 5, 6))
+    assert any(simulation.hosts[site].engine.context.has_early_visit for site in survivors)
     counts = count_events(simulation)
     simulation.loop.run_for(LIFETIME_DEADLINE_COUNT * simulation.manifest.walk.visit_deadline_s + 5)
-    assert not any(simulation.hosts[site].engine.context.has_early_visit for site in (4, 5, 6))
+    assert not any(simulation.hosts[site].engine.context.has_early_visit for site in survivors)
     assert counts["early_visit_started"] == 0

@@ -72,11 +72,15 @@ def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
     simulation = ScriptedSimulation(16)
     backups, saved = simulation.create_backups(), simulation.checker.saved
     while True:
-        simulation.wait_for_saves(1)
+        # Short steps end before any other site can store the certificate.
+        saved_count = len(saved)
+        while len(saved) == saved_count:
+            simulation.loop.run_for(0.001)
         record = next(reversed(saved.values()))
         receiver, acceptors = record.next_holder.site, list(dict(record.acceptors))
         if not {receiver, record.author} & {*acceptors, *simulation.list_acceptors()}:
             break
+        simulation.loop.run_for(0.2)
         backups = simulation.create_backups()
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(acceptors, backups, "block_and_reboot")

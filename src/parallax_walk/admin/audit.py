@@ -123,6 +123,7 @@ class _Auditor:
                 report.gaps.append((self._parent.slot + 1, record.slot - 1))
             if is_conflict(self._parent, record):
                 self.report_fork(self._parent, record)
+            self._forget_covered_records(record)
             self.check_segment_end()
             report.unverified_tail_count = 0
         else:
@@ -150,6 +151,13 @@ class _Auditor:
         for record in self._unsigned_recoveries:
             self.add_error(f"slot {record.slot}: no stored manifest signs this recovery record")
         self._unsigned_recoveries.clear()
+
+    def _forget_covered_records(self, after_gap: Record) -> None:
+        """A later recovery can vouch for the records before a gap, which this site cannot show."""
+        if self._parent.generation < after_gap.generation:
+            self._uncertified_closing_slots.clear()
+        if self._parent.generation < max(self._recovery_hashes, default=0):
+            self._unsigned_recoveries.clear()
 
     def _check_parent(self, record: Record) -> None:
         try:

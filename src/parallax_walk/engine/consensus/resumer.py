@@ -21,8 +21,6 @@ class Resumer:
         self.surveys = surveys
         self._notices = notices
         self._survey: Survey | None = None
-        # The sites that were reachable when the survey began.
-        self._asked_sites: frozenset[int] = frozenset()
         self._opened_at = self._refresh_at = 0.0
         self._judged_inputs: object = None
         self._pending_notice: tuple[PauseCause, frozenset[int], frozenset[int]] | None = None
@@ -46,7 +44,7 @@ class Resumer:
         """Return the mandate once the reports allow it. Until then, announce what is missing."""
         view, anchor = self._context.topology.get_view(), self._replica.anchor
         if self._survey is None:
-            self._survey, self._asked_sites = self.surveys.open_survey(), view.reachable
+            self._survey = self.surveys.open_survey()
             self._opened_at = self._context.get_time()
             self._refresh_at = self._opened_at + timeouts.MIN_REPORT_LIFETIME_S
         survey, now = self._survey, self._context.get_time()
@@ -55,8 +53,7 @@ class Resumer:
             lifetime_s = max(now - self._opened_at, timeouts.MIN_REPORT_LIFETIME_S)
             self._refresh_at = now + min(lifetime_s, timeouts.MAX_REPORT_LIFETIME_S)
             survey.reports.clear()
-            self._asked_sites = view.reachable
-        inputs = (view, dict(survey.reports), set(survey.newer_sites), anchor)
+        inputs = (view, dict(survey.reports), anchor)
         if inputs != self._judged_inputs:
             self._judged_inputs = inputs
             if mandate := self._judge_survey(survey):
@@ -76,7 +73,7 @@ class Resumer:
             if site in view.reachable
             and topology.get_voter(site).voter_id == report.identity.voter_id
         }
-        if ((self._asked_sites | survey.newer_sites) & view.reachable) - reports.keys():
+        if view.reachable - reports.keys():
             return None
         verdict = judge_reports(committed, reports, view.members, view.durable)
         self._pending_notice = None

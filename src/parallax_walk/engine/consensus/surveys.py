@@ -18,8 +18,6 @@ class Survey:
     survey_id: int
     min_generation: int
     reports: dict[int, SiteReport] = field(default_factory=dict)
-    # Sites whose reply needs a manifest that has not arrived yet. They are asked again.
-    newer_sites: set[int] = field(default_factory=set)
     sent_at: float = float("-inf")
 
 
@@ -78,11 +76,9 @@ class Surveys:
         is_learned = replica.learn_chain(report.acceptor.chain) and replica.learn_chain(
             report.latest.chain
         )
-        if reply.manifest_serial > self._context.manifest.serial or not (
-            is_learned or (replica.state.fork and report.acceptor.chain.entries)
-        ):
-            survey.newer_sites.add(origin)
-        elif reply.manifest_generation >= survey.min_generation:
+        is_usable = is_learned or (replica.state.fork and report.acceptor.chain.entries)
+        # A site whose reply needs a manifest that has not arrived yet is asked again.
+        has_manifest = reply.manifest_serial <= self._context.manifest.serial
+        if is_usable and has_manifest and reply.manifest_generation >= survey.min_generation:
             survey.reports[origin] = report
-            survey.newer_sites.discard(origin)
             self._context.request_poll()

@@ -1,6 +1,7 @@
 """The ledger sync's work on the disk. Everything here runs inside an I/O function."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.storage.store import Store
@@ -76,18 +77,21 @@ def read_requested_rows(store: Store, gaps: Sequence[range]) -> list[LedgerRow]:
     return rows
 
 
-def find_unlinked_rows(
-    store: Store, run: Sequence[LedgerRow]
-) -> tuple[LedgerRow, LedgerRow] | None:
-    """Return a stored row next to `run`, and the row of `run` that it does not link to.
+class BrokenLink(NamedTuple):
+    """Adjacent rows that do not link. `is_confirmed` if a stored row descends from `received`."""
 
-    `run` has consecutive slots. A stored successor is reported before a stored predecessor.
-    """
+    stored: LedgerRow
+    received: LedgerRow
+    is_confirmed: bool
+
+
+def find_broken_link(store: Store, run: Sequence[LedgerRow]) -> BrokenLink | None:
+    """Compare `run`, which has consecutive slots, with the stored rows after and before it."""
     first, last = run[0].record, run[-1].record
-    for stored in read_slots(store, range(last.slot + 1, last.slot + 2)):
-        if stored.record.parent_hash != last.hash:
-            return stored, run[-1]
+    successors = read_slots(store, range(last.slot + 1, last.slot + 2))
+    if successors and successors[0].record.parent_hash != last.hash:
+        return BrokenLink(successors[0], run[-1], is_confirmed=False)
     for stored in read_slots(store, range(first.slot - 1, first.slot)):
         if stored.record.hash != first.parent_hash:
-            return stored, run[0]
+            return BrokenLink(stored, run[0], is_confirmed=bool(successors))
     return None

@@ -13,8 +13,9 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.ledger.stored_rows import (
     MAX_ROW_COUNT,
+    BrokenLink,
     LedgerScanner,
-    find_unlinked_rows,
+    find_broken_link,
     read_requested_rows,
 )
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
@@ -157,20 +158,21 @@ class LedgerSync:
         )
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
-        runs = _split_into_runs([row for row in message.rows if self._is_expected(row.record)])
+        expected_rows = [row for row in message.rows if self._is_expected(row.record)]
+        runs = _split_into_runs(expected_rows, self._replica.anchor.generation)
 
-        def store_runs(conflicts: list[tuple[LedgerRow, LedgerRow] | None]) -> None:
+        def store_runs(conflicts: list[BrokenLink | None]) -> None:
             rows = [
                 row
                 for run, conflict in zip(runs, conflicts, strict=True)
-                if conflict is None or self._resolve_conflict(run, *conflict)
+                if conflict is None or self._resolve_conflict(run, conflict)
                 for row in run
                 if self._is_expected(row.record)
             ]
             self._store_rows(origin, rows)
 
         if runs:
-            self._run_io(lambda: [find_unlinked_rows(self._store, run) for run in runs], store_runs)
+            self._run_io(lambda: [find_broken_link(self._store, run) for run in runs], store_runs)
         else:
             self._ask_next_source()
 
@@ -180,15 +182,14 @@ class LedgerSync:
             return False
         return 0 < record.slot <= anchor.slot and record.generation <= anchor.generation
 
-    def _resolve_conflict(
-        self, run: list[LedgerRow], stored: LedgerRow, received: LedgerRow
-    ) -> bool:
-        """Return whether to store `run`, whose row `received` does not link to `stored`.
+    def _resolve_conflict(self, run: list[LedgerRow], link: BrokenLink) -> bool:
+        """Return whether to store `run` despite `link`.
 
         Below a recovery record the later row is the one to believe, and the scanner removes the
         other. Within a generation the two rows belong to different histories.
         """
-        if any(self._is_certified(row) for row in run[run.index(received) :]):
+        stored, received = link.stored, link.received
+        if link.is_confirmed or any(map(self._is_certified, run[run.index(received) :])):
             self._replica.report_fork(stored, received)
         return stored.record.slot < received.record.slot and (
             stored.record.generation < self._replica.anchor.generation
@@ -216,14 +217,19 @@ class LedgerSync:
         self._ask_next_source()
 
 
-def _split_into_runs(rows: list[LedgerRow]) -> list[list[LedgerRow]]:
+def _split_into_runs(rows: list[LedgerRow], generation: int) -> list[list[LedgerRow]]:
     """Group `rows` by consecutive slots, or raise InvalidMessageError if a run is no chain."""
     if len(rows) > MAX_ROW_COUNT:
         raise InvalidMessageError(f"a reply has {len(rows)} rows; the limit is {MAX_ROW_COUNT}")
     runs: list[list[LedgerRow]] = []
     for row in rows:
         if runs and row.record.slot == runs[-1][-1].record.slot + 1:
-            check_child(runs[-1][-1].record, row.record)
+            parent = runs[-1][-1].record
+            if parent.generation < generation and parent.hash != row.record.parent_hash:
+                # The sender has not yet removed the branch that a recovery abandoned.
+                runs[-1].clear()
+            else:
+                check_child(parent, row.record)
             runs[-1].append(row)
         else:
             runs.append([row])

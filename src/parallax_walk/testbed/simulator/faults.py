@@ -37,6 +37,7 @@ class FaultInjector:
         self._repairs: list[tuple[set[int], Undo]] = []
         # Sites whose permanent fault keeps them from training.
         self.failed_sites: set[int] = set()
+        self._permanent_kinds: dict[int, str] = {}
         self.fired_counts: Counter[str] = Counter()
         simulation.listeners.append(self._fire_triggered_faults)
 
@@ -94,8 +95,9 @@ class FaultInjector:
                 undo = self._apply(kind, site)
                 if fault.duration_s is None:
                     self.failed_sites.add(site)
+                    self._permanent_kinds[site] = kind
                 else:
-                    undo = partial(self._undo_if_live, site, undo)
+                    undo = partial(self._undo_if_live, site, kind, undo)
                 self._schedule_end(fault, [site], undo)
 
     def _schedule_end(self, fault: SimulatedFault, sites: Iterable[int], undo: Undo) -> None:
@@ -106,9 +108,9 @@ class FaultInjector:
             self._undos.append(undo)
             self._loop.call_later(fault.duration_s * self._random.uniform(0.8, 1), None, undo)
 
-    def _undo_if_live(self, site: int, undo: Undo) -> None:
+    def _undo_if_live(self, site: int, kind: str, undo: Undo) -> None:
         """Leave `undo` to the repair if it could end a permanent fault of the same kind."""
-        if site in self.failed_sites:
+        if site in self.failed_sites and self._permanent_kinds[site] == kind:
             self._repairs.append(({site}, undo))
         else:
             undo()

@@ -53,7 +53,7 @@ def _has_published_weights(simulation: Simulation) -> bool:
 
 
 def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
-    """After an excused conflict, every member must stop if the disks still hold two histories."""
+    """After an excused conflict, every member that holds rows of another history must stop."""
     injector.repair_sites(range(len(simulation.machines)))
     members = [site for site, item in enumerate(simulation.manifest.sites) if not item.removed]
 
@@ -70,9 +70,10 @@ def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
     anchors = [simulation.hosts[site].engine.replica.anchor for site in members]
     newest = max(anchors, key=lambda record: record.slot)
     for site in members:
+        if simulation.hosts[site].engine.replica.state.fork:
+            continue
         for slot, row in simulation.machines[site].disk.rows.items():
             if not history.is_ancestor(row.record, newest):
                 raise ViolationError(
-                    f"P4: site {site} holds slot {slot} of another history, and not every site "
-                    "has raised the alarm"
+                    f"P4: site {site} holds slot {slot} of another history and raises no alarm"
                 )
