@@ -17,7 +17,7 @@ function computeTickInterval(span, count) {
 function drawAxes(svg, plot, points) {
   const [losses, steps] = [points.map((point) => point.loss), points.map((point) => point.step)];
   const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)), 6);
-  const lowTick = Math.floor(Math.min(...losses) / lossInterval - 0.3);
+  const lowTick = Math.floor(Math.min(...losses) / lossInterval);
   const highTick = Math.floor(Math.max(...losses) / lossInterval) + 1;
   const firstStep = Math.min(...steps);
   const stepSpan = Math.max(1, Math.max(...steps) - firstStep);

@@ -29,7 +29,8 @@ function layOutRegions(sites, width, height) {
     if (!regions.has(site.region)) regions.set(site.region, { sites: [] });
     regions.get(site.region).sites.push(site);
   }
-  const columnCount = Math.max(1, Math.round(Math.sqrt((regions.size * width) / height)));
+  const rowCount = Math.max(1, Math.round(Math.sqrt((regions.size * height) / width)));
+  const columnCount = Math.ceil(regions.size / rowCount);
   const cellWidth = width / columnCount;
   const cellHeight = height / Math.ceil(regions.size / columnCount);
   const maxRadius = Math.min(cellWidth, Math.max(cellHeight - LABEL_HEIGHT, cellHeight / 2)) * 0.48;
