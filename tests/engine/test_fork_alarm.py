@@ -57,20 +57,26 @@ def test_every_site_stops_and_keeps_both_histories(simulation, fork_age_s):
         assert isinstance(read_version(simulation, site), ReadRefusedError)
 
 
+@pytest.mark.parametrize("keeps_witness_history", [False, True])
 def test_recover_ends_the_alarm_and_drops_the_versions_of_the_other_history(
-    simulation, monkeypatch
+    simulation, monkeypatch, keeps_witness_history
 ):
     simulation.loop.run_for(40)
-    abandoned = simulation.hosts[simulation.witness].engine.publisher.list_published()[-1]
+    sites = [simulation.list_others([simulation.witness])[0], simulation.witness]
+    chosen_site, other_site = sites[::-1] if keeps_witness_history else sites
+    abandoned = simulation.hosts[other_site].engine.publisher.list_published()[-1]
     simulation.start_site(simulation.witness)
     simulation.loop.run_for(5)
-    plans = []
+    # The operator chooses the history by the site that plans the recovery.
+    planner = simulation.hosts[chosen_site].engine.recovery_planner
+    plan_recovery, plans = planner.plan_recovery, []
+    monkeypatch.setattr(type(planner), "plan_recovery", lambda _, callback: plan_recovery(callback))
     monkeypatch.setattr(Checker, "check_recovery", lambda checker, plan: plans.append(plan))
     simulation.authority.start_recovery()
     assert simulation.loop.run_until(lambda: plans, 60)
     assert plans[0].may_have_lost_saved_updates
-    assert plans[0].entry.record.author != simulation.witness
-    engine = simulation.hosts[simulation.witness].engine
+    assert (plans[0].entry.record.author == simulation.witness) == keeps_witness_history
+    engine = simulation.hosts[other_site].engine
     assert simulation.loop.run_until(lambda: engine.replica.anchor.generation == 1, 10)
     assert abandoned not in engine.publisher.list_published()
     saved_count = simulation.event_counts["saved"]
