@@ -20,13 +20,20 @@ from parallax_walk.protocol.records import LedgerRow, Record, encode_vote
 from parallax_walk.storage.ledger_reader import read_ledger
 from promises.clients import digest_tensors
 from promises.cluster import CheckedCluster
-from promises.history import MARKER, History, Read
+from promises.history import History, Read
+from promises.privacy_checks import check_budgets, check_marker
+from promises.status_checks import check_statuses
 
-QUORUM_SIZE = 5
-# Four newest versions, the best, the staged and the rollback target; a snapshot with 24 diffs.
-MAX_WEIGHT_FILE_COUNT = 7 + 25
+# The retained versions, and a snapshot with 24 diffs.
+MAX_WEIGHT_FILE_COUNT = 16 + 25
+# The most that a served version's loss may be above the base model's, on a sample of notes.
+MAX_LOSS_INCREASE = 0.2
 MAX_DESCRIPTOR_COUNT = 100
 QUORUM_CLIENTS = ("http_read", "openai_stream", "http_export")
+
+
+def get_quorum_size(record: Record) -> int:
+    return min(len(record.acceptors), 5 if record.format_version == 1 else 4)
 
 
 class Checks:
@@ -41,6 +48,7 @@ class Checks:
         self.answers = [read for read in history.reads if read.step is not None]
         self.saves = [event for event in cluster.events if event["event"] == "saved"]
         self.records: list[Record] = [self.manifest.genesis]
+        self.abandoned_slots: set[int] = set()
         self.counts: dict[str, float] = {"saved_count": len(self.saves)}
 
     def check_ledgers(self) -> None:
@@ -55,23 +63,42 @@ class Checks:
                 self.history.add_violation("damaged database", f"{site_id}: {error}")
                 continue
             ledgers.append({row.record.slot: row.record.hash for row in rows})
-            records |= {row.record.slot: row.record for row in rows}
+            for record in (row.record for row in rows):
+                if record.generation >= records.get(record.slot, record).generation:
+                    records[record.slot] = record
             certified |= {msgspec.msgpack.encode(row): row for row in rows if row.certificate}
+        self.abandoned_slots = self._list_abandoned_slots(records)
         for ledger in ledgers:
             for slot, record_hash in ledger.items():
                 is_same = slot in records and records[slot].hash == record_hash
-                self.check(is_same, "P4", f"ledgers disagree on slot {slot}")
+                self.check(
+                    is_same or slot in self.abandoned_slots,
+                    "P4",
+                    f"ledgers disagree on slot {slot}",
+                )
         while len(self.records) in records:
             self.records.append(records[len(self.records)])
         for row in certified.values():
             signer_count = len({vote.site for vote in self._list_valid_votes(row)})
-            self.check(signer_count >= QUORUM_SIZE, "P1", f"slot {row.record.slot} lacks votes")
+            has_quorum = signer_count >= get_quorum_size(row.record) or row.record.kind == "recover"
+            self.check(has_quorum, "P1", f"slot {row.record.slot} lacks votes")
         certified_slots = {row.record.slot for row in certified.values()}
         for record in self.records[1:]:
             is_covered = record.next_acceptors is None or record.slot in certified_slots
             self.check(is_covered, "P1", f"closing slot {record.slot} has no certificate")
+        self.counts["abandoned_slot_count"] = len(self.abandoned_slots)
         self.counts["slot_count"] = len(self.records) - 1
         self.counts["regeneration_count"] = self.records[-1].epoch
+
+    def _list_abandoned_slots(self, records: dict[int, Record]) -> set[int]:
+        """Return the saved slots that a recovery overwrote after it had warned of a loss."""
+        slots = set()
+        for recovery in self.history.recoveries:
+            first = min(s for s, item in records.items() if item.generation >= recovery.generation)
+            if recovery.may_have_lost_saved_updates:
+                earlier = [save for save in self.saves if save["time"] < recovery.started_at]
+                slots.update(range(first, max(save["slot"] for save in earlier) + 1))
+        return slots
 
     def _list_valid_votes(self, row: LedgerRow) -> list:
         votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
@@ -87,16 +114,18 @@ class Checks:
     def check_chain(self) -> None:
         """P1 to P3: one line of holders, each visit once, and versions from that line."""
         positions: Counter[int] = Counter()
-        weights_hashes = {0: self.records[0].weights_hash}
+        weights_hashes, rollback_step = {0: self.records[0].weights_hash}, 0
         for parent, record in pairwise(self.records):
             label, manifest = f"slot {record.slot}", self.manifests[record.manifest_serial]
-            is_linked = record.parent_hash == blake3(msgspec.msgpack.encode(parent)).digest()
+            is_linked = record.parent_hash == blake3(parent.data).digest()
             self.check(is_linked, "P4", f"{label} does not name its parent")
             self.check(record.acceptors == (parent.next_acceptors or parent.acceptors), "P1", label)
-            self.check(record.epoch - parent.epoch == (record.kind == "regenerate"), "P1", label)
-            if record.kind != "regenerate" and parent.next_holder is not None:
+            is_election = record.kind in ("regenerate", "recover")
+            self.check(record.epoch - parent.epoch == is_election, "P1", f"epoch of {label}")
+            if not is_election and parent.next_holder is not None:
                 self.check(record.author == parent.next_holder.site, "P1", f"author of {label}")
             is_step = record.kind in ("update", "rollback")
+            is_step |= record.kind == "recover" and record.weights_hash != parent.weights_hash
             self.check(record.step - parent.step == is_step, "P2", f"step of {label}")
             self.check(is_step or record.weights_hash == parent.weights_hash, "P2", label)
             weights_hashes[record.step] = record.weights_hash
@@ -110,22 +139,37 @@ class Checks:
                 self.check(not manifest.walk.paused, "pause", f"{label} trains during a pause")
                 is_member = not manifest.sites[record.author].removed
                 self.check(is_member, "removal", f"{label} is from a removed site")
+                if record.visit.ancestor is not None:
+                    self._check_ancestor(record, weights_hashes, rollback_step)
+            elif is_step:
+                rollback_step = record.step
         if self.history.final_slot is not None:
             rollbacks = [item.weights_hash for item in self.records if item.kind == "rollback"]
             self.check(rollbacks == self.history.rollback_hashes, "rollback", "orders != records")
 
+    def _check_ancestor(self, record: Record, hashes: dict[int, bytes], rollback_step: int) -> None:
+        """An early visit's ancestor is committed, recent, and not before the last rollback."""
+        step, weights_hash, max_age = record.visit.ancestor
+        limit = self.manifests[record.manifest_serial].training.max_gradient_age
+        message = f"slot {record.slot} at step {record.step} has {record.visit.ancestor}"
+        self.check(hashes.get(step) == weights_hash and step >= rollback_step, "lookahead", message)
+        self.check(0 <= record.step - 1 - step <= max_age <= limit, "lookahead", message)
+        self.counts["early_visit_count"] = self.counts.get("early_visit_count", 0) + 1
+
     def check_saves(self) -> None:
         """P2: every acknowledgment is in the final ledger, once."""
-        for slot, count in Counter(save["slot"] for save in self.saves).items():
+        saves = [save for save in self.saves if save["slot"] not in self.abandoned_slots]
+        for slot, count in Counter(save["slot"] for save in saves).items():
             self.check(count == 1, "P2", f"slot {slot} was acknowledged {count} times")
-        for save in self.saves:
+        for save in saves:
             if save["slot"] >= len(self.records):
                 # After a liveness violation, the ledgers have not converged.
                 self.check(self.history.final_slot is None, "P2", f"lost: {save}")
                 continue
             record = self.records[save["slot"]]
             actual = [save[name] for name in ("epoch", "step", "weights_hash", "author", "site")]
-            sites = [self.site_ids[record.author], self.site_ids[record.next_holder.site]]
+            receiver = record.next_holder and self.site_ids[record.next_holder.site]
+            sites = [self.site_ids[record.author], receiver]
             expected = [record.epoch, record.step, record.weights_hash.hex(), *sites]
             self.check(actual == expected, "P2", f"the ledger has {expected} for {save}")
 
@@ -133,18 +177,19 @@ class Checks:
         """P2: training each committed visit once gives the ledger's weights and the exports."""
         import torch
 
-        from parallax_walk.training.replay import replay_record
+        from parallax_walk.training.replay import evaluate_loss, replay_record
 
         torch.set_num_threads(1)
-        model, training = self.manifest.model, self.manifest.training
+        model, training = self.manifest.model, self.manifests[min(self.manifests)].training
         notes = [load_node_config(self.cluster.get_config_path(s)).notes for s in self.site_ids]
         weights = create_initial_weights(model, training)
         by_hash, by_step = {weights.weights_hash: weights}, {0: weights}
         for record in self.records[1:]:
             if record.kind == "update":
-                inputs = (model, training, notes[record.author])
+                settings = self.manifests[record.manifest_serial].training
+                inputs = (model, settings, notes[record.author])
                 weights = replay_record(record, weights, by_hash, *inputs)
-            elif record.kind == "rollback":
+            elif record.kind in ("rollback", "recover"):
                 weights = by_hash[record.weights_hash]
             if weights.weights_hash != record.weights_hash:
                 self.history.add_violation("P2", f"the replay diverges at slot {record.slot}")
@@ -156,12 +201,22 @@ class Checks:
                 values = weights.values.astype(np.float32) * np.float32(weights.grid_step)
                 tensors = {spec.name: view for spec, view in split_tensors(values, model)}
                 self.check(read.content == digest_tensors(tensors), "export", str(read))
+        losses = {
+            step: np.mean([evaluate_loss(by_step[step], model, training, n) for n in notes[:4]])
+            for step in {0, *(read.step for read in self.answers)} & by_step.keys()
+        }
+        for step, loss in losses.items():
+            is_healthy = loss <= losses[0] + MAX_LOSS_INCREASE
+            self.check(is_healthy, "damaged version", f"step {step}: {loss} against {losses[0]}")
 
     def check_reads(self) -> None:
         """P3, and the promises of docs/analyst-guide.md."""
         published = {item.published.step: item.published.weights_hash for item in self.records}
+        held_steps = {item.step for record in self.records for item in record.review.held}
+        self.counts["held_version_count"] = len(held_steps)
         contents = defaultdict(set)
         for read in self.answers:
+            self.check(read.step not in held_steps, "held version", str(read))
             if read.step <= max(published) or self.history.final_slot is not None:
                 self.check(read.step in published, "P3", f"unpublished: {read}")
                 expected_hashes = (None, published.get(read.step, b"").hex())
@@ -179,7 +234,8 @@ class Checks:
         for read in self.history.reads:
             self.check(read.status in (None, 200, 404, 429, 503), "API errors", str(read))
             is_refused = read.must_succeed and "version_unavailable" in read.error
-            self.check(not is_refused, "local read", str(read))
+            is_removed = read.site not in self.cluster.members and "was removed" in read.error
+            self.check(is_removed or not is_refused, "local read", str(read))
 
     def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
         earlier_reads = sorted(earlier_reads, key=lambda read: read.finished_at)
@@ -221,18 +277,6 @@ class Checks:
                     gap *= record.author != index
         self.counts |= {"max_visit_gap": max_gap, "visit_gap_bound": bound}
 
-    def check_privacy(self) -> None:
-        """P6: the marker, which every note contains, is in no frame, log, error or state file."""
-        event_counts = Counter(event["event"] for event in self.cluster.events)
-        self.counts["scanned_frame_count"] = 100 * event_counts["hundred_frames_scanned"]
-        self.check(self.counts["scanned_frame_count"], "P6", "no frame was scanned")
-        self.check(not event_counts["marker_in_frame"], "P6", "a frame contains the marker")
-        errors = [read.error for read in self.history.reads]
-        for text in (str(self.cluster.events), *self.history.metrics_pages, *errors):
-            self.check(MARKER not in text, "P6", "a log, metric or error contains the marker")
-        for path in self.cluster.directory.glob("sites/*/state/**/*"):
-            self.check(path.is_dir() or MARKER.encode() not in path.read_bytes(), "P6", str(path))
-
     def check_processes(self) -> None:
         """No node crashes or prints a traceback, except to refuse a start on a full disk."""
         previous: dict[str, dict] = {}
@@ -241,6 +285,7 @@ class Checks:
             if event["event"] == "node_crashed":
                 is_refusal = previous[site_id].get("text", "").startswith("error: state directory")
                 self.check(is_refusal, "no crash", f"{event} after {previous.get(site_id)}")
+            self.check(event["event"] != "fork_detected", "P4", str(event))
             self.check("Traceback" not in str(event), "no crash", str(event)[-1500:])
             previous[site_id] = event
         self.counts["max_resident_mb"] = round(max(self.history.resident_mb, default=0))
@@ -260,7 +305,8 @@ class Checks:
             weights = load_weights(directory / "weights", self.records[-1].weights_hash.hex())
             if self.site_ids.index(site_id) in dict(self.records[-1].acceptors):
                 copy_count += weights is not None
-        self.check(copy_count >= QUORUM_SIZE, "P2", f"{copy_count} acceptors store the weights")
+        quorum_size = get_quorum_size(self.records[-1])
+        self.check(copy_count >= quorum_size, "P2", f"{copy_count} acceptors store the weights")
 
 
 def load_weights(directory: Path, weights_hash: str) -> Weights | None:
@@ -283,8 +329,10 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     checks.check_saves()
     checks.check_reads()
     checks.check_visit_gaps()
-    checks.check_privacy()
     checks.check_processes()
     checks.check_disks()
-    checks.check_replay()
-    return checks.counts
+    # A private visit has secret noise, and an earlier release has another optimizer.
+    if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
+        checks.check_replay()
+    budget_counts = check_budgets(cluster, checks.records, checks.manifests)
+    return checks.counts | check_marker(cluster) | check_statuses(history) | budget_counts

@@ -54,7 +54,7 @@ class Analysts:
         while True:
             await asyncio.sleep(self._random.expovariate(1 / MEAN_THINK_TIME_S))
             # Removed sites stay among the targets.
-            site = self._random.choice(list(self._cluster.nodes))
+            site = self._random.choice(self._cluster.site_ids + list(self._cluster.added_api_urls))
             name = send_read.__name__.removeprefix("send_")
             read = Read(name, time.time(), site, self._random.choice(PROMPTS))
             change_count = self._cluster.change_counts[site]
@@ -90,7 +90,7 @@ class Analysts:
 
     async def send_pinned_read(self, read: Read) -> None:
         steps = [item.step for item in self._history.reads[-40:] if item.step is not None]
-        read.pinned_step = self._random.choice(steps or [0])
+        read.pinned_step = self._random.choice((steps or [0]) + self._cluster.held_steps[-3:] * 4)
         await self.send_http_read(read)
 
     async def send_openai_stream(self, read: Read) -> None:
@@ -167,6 +167,7 @@ async def run_clients(cluster: CheckedCluster, history: History) -> AsyncIterato
             analysts.send_http_export,
         ]
         tasks = [group.create_task(analysts.repeat_reads(sender)) for sender in senders]
+        tasks.append(group.create_task(cluster.sample_statuses()))
         yield
         for task in tasks:
             task.cancel()

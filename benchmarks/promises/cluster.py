@@ -13,20 +13,27 @@ from random import Random
 from typing import Any
 
 import aiohttp
+import msgspec
 import psutil
 from msgspec.structs import replace
 
 from parallax_walk.admin.authority import Authority
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.storage.ledger_reader import read_ledger_hashes
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
-from parallax_walk.testbed.scenario import create_scenario
-from promises.history import MARKER, History
+from parallax_walk.testbed.scenario import Scenario, create_scenario
+from promises.history import MARKER, History, Recovery, StatusSample
 
 LIVENESS_TIMEOUT_S = 120.0
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=20)
 REQUEST_ERRORS = (aiohttp.ClientError, TimeoutError)
 # Unpinned weight files must be deleted "within seconds".
 COLLECTION_DELAY_S = 10.0
+STATUS_TIMEOUT_S = 1.0
+# With six regions, any two of them may be lost.
+REGION_COUNT = 6
+# A status must advise `parallax recover` for this long before the operator runs it.
+RECOVERY_ADVICE_S = 10.0
 
 
 class LivenessError(Exception):
@@ -37,17 +44,22 @@ class CommandError(Exception):
     pass
 
 
+def create_checked_scenario(seed: int, site_count: int, is_private: bool) -> Scenario:
+    random = Random(seed)
+    settings = {"adapter_mb": 0.05, "train_ms": 60.0, "seed": seed, "private": is_private}
+    scenario = create_scenario(site_count, REGION_COUNT, **settings)
+    links = tuple(replace(link, rtt_ms=random.choice((0, 4, 30))) for link in scenario.links)
+    return replace(scenario, links=links)
+
+
 class CheckedCluster(LocalCluster):
-    def __init__(self, directory: Path, seed: int, site_count: int, history: History) -> None:
-        random = Random(seed)
-        scenario = create_scenario(site_count, adapter_mb=0.05, train_ms=60.0, seed=seed)
-        links = tuple(replace(link, rtt_ms=random.choice((0, 4, 30))) for link in scenario.links)
-        options = ClusterOptions(
-            marker=MARKER,
-            proxy_all_links=True,
-            node_entry_point="promises.scanning_node:run_scanning_node",
-        )
-        super().__init__(replace(scenario, links=links), directory, options)
+    def __init__(self, scenario: Scenario, directory: Path, history: History, **options: Any):
+        options |= {
+            "marker": MARKER,
+            "proxy_all_links": True,
+            "node_entry_point": "promises.scanning_node:run_scanning_node",
+        }
+        super().__init__(scenario, directory, ClusterOptions(**options))
         self.history = history
         self.members = list(self.site_ids)
         self.authority_directory = self.directory / "authority"
@@ -60,11 +72,27 @@ class CheckedCluster(LocalCluster):
         # The number of state directories that the current episode may still lose or roll back.
         self.loss_budget = 0
         self.acceptors: list[str] = []
-        self.saved_slot = 0
+        self.held_steps: list[int] = []
+        self.may_need_recovery = False
+        self.backed_up_sites: set[str] = set()
+        self.saved_slot = self.saved_count = 0
         self.log.listeners.append(self._track_saved_slot)
 
     def get_api_url(self, site_id: str) -> str:
         return self.added_api_urls.get(site_id) or super().get_api_url(site_id)
+
+    @property
+    def is_private(self) -> bool:
+        return self.manifest.training.privacy.enabled
+
+    def get_budget_path(self, site_id: str) -> Path:
+        return self.get_site_directory(site_id) / "privacy-budget.sqlite"
+
+    def list_events(self, name: str, site_id: str) -> list[dict[str, Any]]:
+        return [item for item in self.events if (item["event"], item["site"]) == (name, site_id)]
+
+    def load_manifest(self) -> Manifest:
+        return Authority(self.authority_directory).load_manifest()
 
     async def fetch_json(self, site_id: str, route: str, body: object = None) -> Any:
         method, url = "GET" if body is None else "POST", self.get_api_url(site_id) + route
@@ -72,6 +100,46 @@ class CheckedCluster(LocalCluster):
             method, url, json=body, timeout=REQUEST_TIMEOUT, raise_for_status=True
         ) as response:
             return await response.json()
+
+    async def fetch_statuses(self) -> dict[str, Any]:
+        """Return the status of each member that answers, and add it to the history."""
+        statuses = {}
+
+        async def fetch_status(site_id: str) -> None:
+            with suppress(*REQUEST_ERRORS):
+                async with asyncio.timeout(STATUS_TIMEOUT_S):
+                    statuses[site_id] = await self.fetch_json(site_id, "/admin/status")
+
+        await asyncio.gather(*map(fetch_status, self.members))
+        return dict(sorted(statuses.items()))
+
+    async def sample_statuses(self) -> None:
+        while True:
+            for status in (await self.fetch_statuses()).values():
+                sample = msgspec.convert(status | {"sampled_at": time.time()}, StatusSample)
+                self.history.statuses.append(sample)
+            await asyncio.sleep(1)
+
+    def is_recovery_advised(self, status: dict[str, Any]) -> bool:
+        return "parallax recover" in (status["pause_reason"] or "")
+
+    async def run_recovery(self, status: dict[str, Any]) -> None:
+        """Run `parallax recover` if it is still advised after `RECOVERY_ADVICE_S`."""
+        await asyncio.sleep(RECOVERY_ADVICE_S)
+        site_id, slot = status["site_id"], status["slot"]
+        status = await self.fetch_json(site_id, "/admin/status")
+        if status["slot"] != slot or not self.is_recovery_advised(status):
+            return
+        message = f"{status['pause_reason']} after {self.history.faults[-3:]}"
+        self.history.check_condition(self.may_need_recovery, "no operator", message)
+        options = ("--url", self.get_api_url(site_id), "--authority", self.authority_directory)
+        started_at = time.time()
+        try:
+            report = await self.run_command("recover", "--yes", "--observe", 2, *options)
+        except CommandError as error:
+            raise LivenessError(f"`parallax recover` failed after {message}: {error}") from None
+        recovery = msgspec.convert(report | {"started_at": started_at}, Recovery)
+        self.history.recoveries.append(recovery)
 
     async def restart_site(
         self, site_id: str, downtime_s: float, edit_files: Callable[[], None] | None = None
@@ -130,10 +198,23 @@ class CheckedCluster(LocalCluster):
             await asyncio.sleep(0.2)
         raise LivenessError(f"{description} took over {LIVENESS_TIMEOUT_S:g} s: {cause}")
 
+    async def wait_for_save(self) -> None:
+        saved_count = self.saved_count
+
+        async def has_saved() -> bool:
+            status = await self.fetch_json(self.members[0], "/admin/status")
+            if self.is_recovery_advised(status):
+                await self.run_recovery(status)
+            return self.saved_count > saved_count
+
+        await self.retry_until(has_saved, "the next save")
+
     async def wait_for_recovery(self) -> None:
         """Require new work from every member, fresh reads everywhere and an intact committee."""
-        started_at, first_index, first_slot = time.monotonic(), len(self.events), self.saved_slot
-        serial = Authority(self.authority_directory).load_manifest().serial
+        started_at = time.monotonic()
+        await self.wait_for_save()
+        first_index, first_slot = len(self.events), self.saved_slot
+        serial = self.load_manifest().serial
         store_ids, voter_ids = {}, {}
 
         async def check_site(site_id: str) -> None:
@@ -159,7 +240,7 @@ class CheckedCluster(LocalCluster):
             )
 
         async def has_intact_committee() -> bool:
-            manifest = Authority(self.authority_directory).load_manifest()
+            manifest = self.load_manifest()
             status = await self.fetch_json(self.members[0], "/admin/status")
             route = f"/admin/ledger?first_slot={max(1, status['slot'] - 30)}&limit=60"
             items = await self.fetch_json(self.members[0], route)
@@ -173,9 +254,7 @@ class CheckedCluster(LocalCluster):
         self.history.recovery_durations_s.append(time.monotonic() - started_at)
         await self.retry_until(has_intact_committee, "the replacement of wiped acceptors")
         for site_id, (store_id, slot) in self.damaged_databases.items():
-            starts = [
-                e for e in self.events if (e["event"], e["site"]) == ("node_started", site_id)
-            ]
+            starts = self.list_events("node_started", site_id)
             self.history.check_condition(
                 store_ids.get(site_id) != store_id or starts[-1]["slot"] >= slot,
                 "damaged database",
@@ -200,6 +279,14 @@ class CheckedCluster(LocalCluster):
                 slots = read_ledger_hashes(self.get_state_directory(site_id))
                 if len(slots) < slot or statuses[0]["step"] not in [v["step"] for v in versions]:
                     return False
+                message = f"{site_id} stores {versions}"
+                if not any(item["step"] == 0 for item in versions):
+                    raise CommandError(f"step 0 is missing: {message}")
+                losses = [v["held_out_loss"] for v in versions if v["held_out_loss"] is not None]
+                if losses and [v["held_out_loss"] for v in versions if v["is_best"]] != [
+                    min(losses)
+                ]:
+                    raise CommandError(f"the best version is missing or wrong: {message}")
             self.history.final_slot = slot
             return True
 
@@ -215,13 +302,14 @@ class CheckedCluster(LocalCluster):
                 async with aiohttp.request("GET", url, timeout=REQUEST_TIMEOUT) as response:
                     self.history.metrics_pages.append(await response.text())
 
-    async def write_statuses(self, path: Path) -> None:
-        statuses = {}
+    async def audit_sites(self) -> None:
         for site_id in self.members:
-            with suppress(*REQUEST_ERRORS):
-                statuses[site_id] = await self.fetch_json(site_id, "/admin/status")
-        path.write_text(json.dumps(statuses, indent=1))
+            try:
+                await self.run_command("audit", self.get_config_path(site_id))
+            except CommandError as error:
+                self.history.add_violation("audit", str(error))
 
     def _track_saved_slot(self, event: dict[str, Any]) -> None:
         if event["event"] == "saved":
             self.saved_slot = max(self.saved_slot, event["slot"])
+            self.saved_count += 1

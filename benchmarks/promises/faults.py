@@ -1,8 +1,7 @@
-"""Faults within the model of docs/protocol.md. Each function returns once its fault is undone."""
+"""Faults that may overlap. Each function returns once its fault is undone."""
 
 import asyncio
 import os
-import shutil
 import sqlite3
 import time
 from collections.abc import Callable
@@ -11,17 +10,16 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-import msgspec
-
 from parallax_walk.protocol.acceptor import AcceptorState
-from parallax_walk.storage.ledger_reader import read_ledger_hashes
-from parallax_walk.testbed.faults.snapshots import create_snapshot
+from parallax_walk.storage.layout import decode_stored
 from promises import operations
+from promises.backups import LOSS_METHODS, create_backup, discard_state, reboot_site, record_ledger
 from promises.cluster import CheckedCluster
-from promises.history import Fault
+from promises.disasters import DISASTERS
+from promises.history import MAX_LOST_ACCEPTOR_COUNT, Fault
 
-# The fault model's limit on acceptors that are wiped, restored, damaged or removed at one time.
-MAX_LOST_STATE_COUNT = 2
+DISASTER_PROBABILITY = 0.35
+PLANNED_KINDS = {"rolling_restart", "renew_certificates", "roll_back", "add_site", "set_lookahead"}
 
 
 def choose_sites(cluster: CheckedCluster, random: Random, max_count: int) -> list[str]:
@@ -45,6 +43,17 @@ async def kill_sites(cluster: CheckedCluster, random: Random, fault: Fault) -> N
     is_total = fault.kind == "kill_all"
     fault.sites = list(cluster.members) if is_total else choose_sites(cluster, random, 4)
     await asyncio.gather(*(cluster.restart_site(s, draw_duration_s(random)) for s in fault.sites))
+
+
+async def reboot_sites(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    is_total = fault.kind == "blackout"
+    fault.sites = list(cluster.members) if is_total else choose_sites(cluster, random, 5)
+    await asyncio.gather(
+        *(
+            cluster.restart_site(site, draw_duration_s(random), partial(reboot_site, cluster, site))
+            for site in fault.sites
+        )
+    )
 
 
 async def kill_candidates(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
@@ -119,22 +128,19 @@ async def lose_state(cluster: CheckedCluster, random: Random, fault: Fault) -> N
         directory = cluster.get_state_directory(site_id)
         if site_id in cluster.damaged_databases:
             return
-        if (directory / "state.db").exists():
-            cluster.history.destroyed_ledgers.append(read_ledger_hashes(directory))
-        backup_directory = cluster.directory / "backups" / site_id
-        if fault.kind == "restore" and backup_directory.exists():
-            cluster.restore_state(site_id, backup_directory)
-        elif fault.kind == "corrupt_weights":
+        if fault.kind in LOSS_METHODS:
+            discard_state(cluster, site_id, fault.kind)
+            return
+        record_ledger(cluster, site_id)
+        if fault.kind == "corrupt_weights":
             for path in sorted((directory / "weights").iterdir()):
                 if random.random() < 0.7:
                     damage_file(path, random)
-        elif fault.kind == "corrupt_database" and (identity := read_identity(directory)):
+        elif identity := read_identity(directory):
             cluster.damaged_databases[site_id] = identity
             names = [name for name in ("state.db", "state.db-wal") if (directory / name).exists()]
             name = random.choice(names)
             fault.detail += f"{damage_file(directory / name, random)} {name} of {site_id}; "
-        else:
-            cluster.wipe_state(site_id)
 
     await asyncio.gather(
         *(
@@ -152,12 +158,12 @@ def read_identity(directory: Path) -> tuple[int, int] | None:
     ):
         query = "SELECT store_id, value FROM identity, state WHERE key = 'acceptor'"
         for store_id, value in database.execute(query):
-            return store_id, msgspec.msgpack.decode(value, type=AcceptorState).chain.anchor.slot
+            return store_id, decode_stored(value, AcceptorState).chain.anchor.slot
     return None
 
 
 def damage_file(path: Path, random: Random) -> str:
-    """Replace `path`, which a backup may hard link, by a damaged copy. Return the method."""
+    """Replace `path` by a damaged copy. Return the method."""
     data = bytearray(path.read_bytes())
     method = random.choice(("flip_bits", "overwrite_blocks", "truncate"))
     if method == "truncate":
@@ -178,6 +184,8 @@ FAULTS: dict[str, Callable] = {
     "kill": kill_sites,
     "kill_all": kill_sites,
     "kill_candidates": kill_candidates,
+    "reboot": reboot_sites,
+    "blackout": reboot_sites,
     "pause": pause_sites,
     "pause_all": pause_sites,
     "fill_disks": fill_disks,
@@ -186,7 +194,8 @@ FAULTS: dict[str, Callable] = {
     "one_way_partition": partition_sites,
     "flapping_partition": partition_sites,
     "wipe": lose_state,
-    "restore": lose_state,
+    "file_copy": lose_state,
+    "disk_image": lose_state,
     "corrupt_weights": lose_state,
     "corrupt_database": lose_state,
     "add_site": operations.add_site,
@@ -195,36 +204,47 @@ FAULTS: dict[str, Callable] = {
     "replace_key": operations.replace_key,
     "roll_back": operations.roll_back,
     "rolling_restart": operations.restart_in_turn,
+    "damage_training": operations.damage_training,
+    "weaken_privacy": operations.weaken_privacy,
+    "set_lookahead": operations.set_lookahead,
 }
 
 
 async def run_episode(cluster: CheckedCluster, random: Random, kinds: list[str]) -> None:
     history, first_index = cluster.history, len(cluster.events)
     for site_id in cluster.members:
-        backup_directory = cluster.directory / "backups" / site_id
-        if random.random() < 0.3 or not backup_directory.exists():
-            shutil.rmtree(backup_directory, ignore_errors=True)
-            state_directory = cluster.get_state_directory(site_id)
-            await asyncio.to_thread(create_snapshot, state_directory, backup_directory)
-    cluster.loss_budget = MAX_LOST_STATE_COUNT
+        if random.random() < 0.3 or site_id not in cluster.backed_up_sites:
+            await create_backup(cluster, site_id)
+    cluster.loss_budget = MAX_LOST_ACCEPTOR_COUNT
+    disasters = [kind for kind in kinds if kind in DISASTERS]
+    kinds = [kind for kind in kinds if kind in FAULTS]
     chosen = random.sample(kinds, min(len(kinds), random.choice((1, 2, 2, 3, 3, 3))))
+    if disasters and (not kinds or random.random() < DISASTER_PROBABILITY):
+        chosen = [random.choice(disasters)]
+    # A blackout needs every acceptor, so it cannot end once one of them has been removed.
+    cluster.may_need_recovery = "remove_site" in chosen and bool({"blackout", "reboot"} & {*chosen})
     faults = [Fault(kind, time.time(), cluster.saved_slot) for kind in chosen]
     history.faults += faults
 
     async def run_fault(fault: Fault, fault_random: Random) -> None:
         await asyncio.sleep(fault_random.uniform(0, 3))
         fault.started_at = time.time()
-        await FAULTS[fault.kind](cluster, fault_random, fault)
+        await (FAULTS | DISASTERS)[fault.kind](cluster, fault_random, fault)
 
-    await asyncio.gather(*(run_fault(fault, Random(random.random())) for fault in faults))
+    tasks = [asyncio.create_task(run_fault(fault, Random(random.random()))) for fault in faults]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
     if {"fill_disks", "fill_all_disks"}.intersection(chosen):
         # A node that starts on a full disk exits, and its service manager starts it again.
         await asyncio.sleep(1)
-        await asyncio.gather(*map(cluster.ensure_running, cluster.members))
+    await asyncio.gather(*map(cluster.ensure_running, cluster.members))
     await cluster.wait_for_recovery()
     for fault in faults:
         fault.last_slot = cluster.saved_slot
-    if set(chosen) <= {"rolling_restart", "renew_certificates", "roll_back", "add_site"}:
+    if set(chosen) <= PLANNED_KINDS:
         history.check_condition(
             all(event["event"] != "regenerated" for event in cluster.events[first_index:]),
             "planned change",

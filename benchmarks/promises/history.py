@@ -6,6 +6,8 @@ import msgspec
 
 MARKER = "MRN-QX7Z-4471-PLANTED"
 MAX_REPORTED_VIOLATION_COUNT = 5
+# Up to this many acceptors may lose their state at one time without `parallax recover`.
+MAX_LOST_ACCEPTOR_COUNT = 3
 
 
 class Read(msgspec.Struct):
@@ -38,11 +40,40 @@ class Fault(msgspec.Struct):
     last_slot: int | None = None
 
 
+class StatusSample(msgspec.Struct):
+    """The fields of `GET /admin/status` that describe a stall."""
+
+    sampled_at: float
+    site_id: str
+    step: int
+    commit_age_s: float
+    storage_error: str | None
+    trainer_error: str | None
+    pause_reason: str | None
+    required_sites: list[str]
+    pause_cause: str | None = None
+
+
+class Recovery(msgspec.Struct):
+    """A run of `parallax recover`, with its report."""
+
+    started_at: float
+    generation: int
+    may_have_lost_saved_updates: bool
+
+
 class History(msgspec.Struct):
     reads: list[Read] = []
     faults: list[Fault] = []
     # Record hashes by slot, from ledgers that a fault was about to destroy.
     destroyed_ledgers: list[dict[int, bytes]] = []
+    statuses: list[StatusSample] = []
+    recoveries: list[Recovery] = []
+    # The cause of each pause in which the operator started the sites that the status named.
+    followed_pause_causes: list[str] = []
+    # The site and the time of each restore of a privacy budget file.
+    budget_restores: list[tuple[str, float]] = []
+    failover_durations_s: list[float] = []
     rollback_hashes: list[bytes] = []
     recovery_durations_s: list[float] = []
     metrics_pages: list[str] = []

@@ -1,16 +1,22 @@
 """Planned changes, made with the commands of docs/operator-guide.md."""
 
 import asyncio
+import re
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
 
 from parallax_walk.config.loading import load_node_config, write_node_config
 from parallax_walk.testbed.cluster.network import format_address
+from promises.backups import discard_state
 from promises.cluster import CheckedCluster
 from promises.history import Fault
 
 MAX_ADDED_COUNT = MAX_REMOVED_COUNT = 2
+# A private step of one note is a small fraction of a full one.
+PLAIN_DAMAGE_FACTOR, PRIVATE_DAMAGE_FACTOR = 100, 10_000
+LOOKAHEAD_DEPTHS = (0, 1, 4, 16)
 
 
 async def add_site(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
@@ -102,6 +108,81 @@ async def roll_back(cluster: CheckedCluster, random: Random, fault: Fault) -> No
         await cluster.sign_change("rollback", target["step"], *options)
         await cluster.apply_change("resume")
         cluster.history.rollback_hashes.append(bytes.fromhex(target["weights_hash"]))
+        await cluster.wait_for_save()
+
+
+async def damage_training(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    """Raise the rate until the walk pauses, then follow the steps of docs/versions.md."""
+    async with cluster.operator_lock:
+        rate = cluster.load_manifest().training.learning_rate
+        factor = PRIVATE_DAMAGE_FACTOR if cluster.is_private else PLAIN_DAMAGE_FACTOR
+        await cluster.apply_change("set", f"training.learning_rate={rate * factor}")
+
+        async def order_rollback() -> bool:
+            site_id = random.choice(cluster.members)
+            status = await cluster.fetch_json(site_id, "/admin/status")
+            if status["pause_cause"] != "damaged_versions":
+                return False
+            cluster.held_steps += [item["step"] for item in status["held_versions"]]
+            # The clients pin these steps meanwhile.
+            await asyncio.sleep(1)
+            step = int(re.search(r"rollback (\d+)", status["pause_reason"])[1])
+            versions = (await cluster.fetch_json(site_id, "/v1/versions"))["data"]
+            hashes = [item["weights_hash"] for item in versions if item["step"] == step]
+            if not hashes:
+                return False
+            await cluster.sign_change("set", f"training.learning_rate={rate}")
+            await cluster.sign_change("rollback", step, "--url", cluster.get_api_url(site_id))
+            cluster.history.rollback_hashes.append(bytes.fromhex(hashes[0]))
+            return True
+
+        await cluster.retry_until(order_rollback, "the pause for damaged versions")
+        await cluster.push_manifest(cluster.members)
+        await cluster.wait_for_save()
+
+
+async def weaken_privacy(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    """No site has agreed to the change, so none may train until it is undone."""
+    if not cluster.scenario.private:
+        fault.kind = "none"
+        return
+    fault.sites = list(cluster.members)
+    async with cluster.operator_lock:
+        privacy = cluster.load_manifest().training.privacy
+        name, value = random.choice((("enabled", "false"), ("epsilon", 2 * privacy.epsilon)))
+        await cluster.apply_change("set", f"training.privacy.{name}={value}")
+        await asyncio.sleep(random.uniform(2, 6))
+        original = str(getattr(privacy, name)).lower()
+        await cluster.apply_change("set", f"training.privacy.{name}={original}")
+
+
+async def set_lookahead(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    async with cluster.operator_lock:
+        current = cluster.load_manifest().training.lookahead_depth
+        fault.detail = str(random.choice([item for item in LOOKAHEAD_DEPTHS if item != current]))
+        await cluster.apply_change("set", f"training.lookahead_depth={fault.detail}")
+
+
+async def spend_budgets(cluster: CheckedCluster) -> None:
+    """Shorten the plan until every budget is spent. Wiping sites must not refill one."""
+    cluster.history.faults.append(Fault("spend_budgets", 0.0, cluster.saved_slot, cluster.members))
+    await cluster.apply_change("set", "training.privacy.planned_visit_count=1")
+
+    async def are_all_spent() -> bool:
+        statuses = [await cluster.fetch_json(site, "/admin/status") for site in cluster.members]
+        return all(
+            item["pause_cause"] == "no_trainer"
+            and "budget is spent" in (item["trainer_error"] or "")
+            for item in statuses
+        )
+
+    await cluster.retry_until(are_all_spent, "the pause for spent budgets")
+    saved_count = cluster.saved_count
+    for site_id, method in zip(cluster.members, ("wipe", "file_copy"), strict=False):
+        await cluster.restart_site(site_id, 0, partial(discard_state, cluster, site_id, method))
+    await cluster.retry_until(are_all_spent, "the pause for spent budgets after a wipe")
+    is_unchanged = cluster.saved_count == saved_count
+    cluster.history.check_condition(is_unchanged, "budget", "a site trained on a spent budget")
 
 
 async def restart_in_turn(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
