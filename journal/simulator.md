@@ -93,7 +93,7 @@ A planted bug that lets the holder take a token twice was dropped: once a holder
 child is the tail, so the rule is never reached. The Spin mutant with two children covers it.
 
 A schedule cost 1.4 CPU-seconds after these changes: 0.6 with 7 sites and 3 with over 31. Slowing the
-trainers during the final ledger check gained nothing measurable. Drawing fewer large networks
+trainers during the final ledger check gained nothing measurable and weakened it, so that was undone. Drawing fewer large networks
 did, and made room for five and six sites, which have a resumption rule of their own.
 
 | Finding | Rate | Fix |

@@ -139,7 +139,6 @@ def test_lost_advertisement_is_resent_while_another_site_keeps_restarting():
 def test_simple_walk_leaves_a_cluster_of_hung_trainers():
     walk = WalkSettings(policy="simple", visit_deadline_s=6.0)
     simulation = ScriptedSimulation(14, link_offsets=(1, 2), walk=walk)
-    simulation.min_visit_s = 1.0
     holder = simulation.checker.chosen[-1].next_holder.site
     for offset in range(-2, 3):
         simulation.machines[(holder + offset) % 14].is_trainer_hung = True

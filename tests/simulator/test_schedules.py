@@ -22,13 +22,14 @@ def run_simulate_command(*arguments, hash_seed="0"):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_mixed_faults_violate_nothing(seed):
-    assert run_schedule(draw_schedule(seed)).violation is None
+    result = run_schedule(draw_schedule(seed))
+    assert (result.violation, result.excuse) == (None, None)
 
 
 @pytest.mark.parametrize("kind", FAULT_KINDS)
 def test_each_fault_kind_fires_and_violates_nothing(kind):
     result = run_schedule(draw_schedule(FAULT_KINDS.index(kind), 9, (kind,)))
-    assert result.violation is None
+    assert (result.violation, result.excuse) == (None, None)
     assert result.fault_counts[kind] > 0
 
 

@@ -13,12 +13,13 @@ from parallax_walk.walk.bounds import get_max_gap_updates
 
 # Simulated seconds without a new update, after which a true pause is accepted, and then required.
 PAUSE_DELAY_S, STALL_TIMEOUT_S = 10.0, 60.0
-# For the ledger and reads, counted from the last row that a site received.
+# For the ledger and reads. Abandoned rows are removed one by one, so each of those restarts it.
 RECOVERY_TIMEOUT_S = 60.0
 # Time for every site to reconnect, catch up and load its trainer.
 SETTLING_S = 20.0
 BASELINE_UPDATE_COUNT = 10
 READ_SITE_COUNT = 4
+ABANDONED_ROW = "abandoned row"
 
 
 def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
@@ -63,8 +64,6 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
                 )
         if step - settled_step > get_max_gap_updates(len(simulation.machines)):
             raise ViolationError(f"P5: site {unvisited[0]} is reachable and got no visit")
-    # Slow visits keep the remaining checks cheap.
-    simulation.min_visit_s = 1.0
     if problem := _find_recovery_problem(simulation, healthy, start.slot):
         # The walk can stop just after the last visit, when the links of a permanent cut time out.
         if find_false_pause(simulation, connected, healthy) is None:
@@ -103,8 +102,9 @@ def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int
         problem = _find_ledger_problem(simulation, healthy, slot)
         if not problem and not unread:
             break
-        if problem != ledger_problem:
-            ledger_problem, deadline = problem, simulation.loop.now + RECOVERY_TIMEOUT_S
+        if problem != ledger_problem and ABANDONED_ROW in (ledger_problem or ""):
+            deadline = simulation.loop.now + RECOVERY_TIMEOUT_S
+        ledger_problem = problem
         if simulation.loop.now > deadline:
             return f"site {min(unread)} answers no read" if unread else problem
         for site in sorted(unread):
@@ -122,7 +122,7 @@ def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) 
             if row.record in lineage:
                 held_slots.add(row.record.slot)
             elif row.record.slot + 1 in disks[site].disk.rows:
-                return f"site {site} keeps an abandoned row in slot {row.record.slot}"
+                return f"site {site} keeps an {ABANDONED_ROW} in slot {row.record.slot}"
     for site in healthy:
         for gap in disks[site].disk.find_ledger_gaps(range(1, slot + 1)):
             if missing_slots := held_slots.intersection(gap):

@@ -35,7 +35,6 @@ class Simulation:
         self.random = random = Random(f"simulation {schedule.seed}")
         self.loop = EventLoop()
         self.listeners: list[EventListener] = []
-        self.min_visit_s = 0.0
         self.event_counts: Counter[str] = Counter()
         self.all_sites, self.all_links = _describe_network(schedule.scenario)
         self.machines: list[Machine] = []
@@ -62,7 +61,7 @@ class Simulation:
 
     def get_visit_s(self, site: int) -> float:
         scenario = self.schedule.scenario
-        return max(self.min_visit_s, scenario.get_visit_s(scenario.sites[site]))
+        return scenario.get_visit_s(scenario.sites[site])
 
     def create_disk(self) -> SimulatedDisk:
         return SimulatedDisk(self.random.getrandbits(53), self.schedule.ledger_retention_slots)
