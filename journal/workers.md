@@ -79,3 +79,7 @@ The first idea, 1,000 for both, lets two trainers share cores (1.9 s a visit, wh
 not finish three visits in 100 s), but slows a trainer that is alone from 0.56 s to 1.34 s. Inference
 alone went only from 0.60 s to 0.63 s for 16 tokens. So only inference spins less, and several nodes
 on one machine still need `thread_count`.
+
+`consortium init` has the same problem. With pythia-14m on 32 cores, half of them busy, it took 97 s
+and 31 CPU-minutes with the default, and 23 s with a spin count of 1,000 (one run each). It now uses
+1,000.

@@ -1,5 +1,6 @@
 """`parallax consortium`: create a consortium, show its manifest and push it to the nodes."""
 
+import os
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -260,6 +261,15 @@ consortium_app = typer.Typer(
     help="Sign and push the manifest. Only push, rollback and reconcile contact a node.",
     no_args_is_help=True,
 )
+
+
+@consortium_app.callback()
+def limit_thread_spinning() -> None:
+    # Measuring a model takes many short steps, which spinning OpenMP threads slow severalfold on a
+    # busy machine. torch reads this when it is imported. See journal/workers.md.
+    os.environ.setdefault("GOMP_SPINCOUNT", "1000")
+
+
 consortium_app.command("topology")(check_topology)
 consortium_app.command("init")(initialize_consortium)
 consortium_app.command("show")(show_manifest)
