@@ -33,7 +33,7 @@ docs/supervised.md has the figures. The first version had only labels and plain 
 visits the median chat answer had fallen from 37 words to 2.5, so the base model's own conversations
 were added to the data. They help without privacy, but chat still swings between versions.
 
-The private walk did not learn the task in 21 visits. A guess is that each step overshoots on its
+The private walk did not learn the task in 28 visits. A guess is that each step overshoots on its
 site's most frequent label, which is most of the clipped gradient. A batch of 64 at a rate of 0.002
 instead of 0.005 was also at chance after 28 visits, so this is unconfirmed. A walk without privacy
 takes four steps a visit and needed over 100 steps, so the private runs may simply be too short.
