@@ -114,3 +114,18 @@ file leave a quorum. For the hung trainers, the earlier worry was a longer wait 
 hang, so a site now stays out only from its second failure in a row, for as long as those failures took.
 With 5 of 14 neighbors hung under the `simple` policy, the longest time without a save in five runs of
 300 s fell from 49-91 s to 25-31 s.
+
+The liveness check allows 60 s without an update. It now allows two visit deadlines more for each hung
+trainer, but only while every site reports skipped visits. The old generator failed at most two acceptors
+for good. The new one can hang just under half of all sites, and a sweep must try each once: 19 sites
+with a deadline of 6 s take 114 s, whatever the engine does.
+
+Later runs, of about 110,000 schedules in all, found these:
+
+| Finding | Rate | Fix |
+|---|---|---|
+| The status said that no site had the newest weights, although one that was no acceptor did | 3 in 40,000 | The candidate asks every site |
+| A pause asked for `recover` on the strength of reports that had gone stale | 3 in 40,000 | All reports are refreshed |
+| A resumption ignored a site with a newer certificate that connected during the survey | 1 in 44,000 | It waits for every reachable site |
+| A site kept rows of another history without an alarm, because the row after them had no certificate | 1 in 44,000 | A stored descendant confirms that row |
+| The audit failed on a recovery record that only a gap separated from a later, signed one | 2 in 44,000 | Such rows count as before a gap |

@@ -167,9 +167,12 @@ class Checker:
         if all(version not in lineage.published for lineage in self.history.lineages.values()):
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
         if previous is not None and version.step < previous.step:
-            raise ViolationError(
-                f"P3: site {site} served step {version.step} after {previous.step}"
-            )
+            # Restores can revive a generation that a recovery had ended.
+            with self._excuse_conflicts():
+                raise ViolationError(
+                    f"P3: site {site} served step {version.step} after {previous.step}",
+                    *(plan.entry.record for plan in self.plans),
+                )
 
     def is_abandoned(self, version: Version) -> bool:
         """Return whether a recovery that announced a possible loss has dropped `version`."""

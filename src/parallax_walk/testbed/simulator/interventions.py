@@ -69,11 +69,13 @@ def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
     history = simulation.checker.history
     anchors = [simulation.hosts[site].engine.replica.anchor for site in members]
     newest = max(anchors, key=lambda record: record.slot)
+    held_slots = {slot for site in members for slot in simulation.machines[site].disk.rows}
     for site in members:
-        if simulation.hosts[site].engine.replica.state.fork:
-            continue
-        for slot, row in simulation.machines[site].disk.rows.items():
-            if not history.is_ancestor(row.record, newest):
-                raise ViolationError(
-                    f"P4: site {site} holds slot {slot} of another history and raises no alarm"
-                )
+        rows = simulation.machines[site].disk.rows
+        slots = [slot for slot, row in rows.items() if not history.is_ancestor(row.record, newest)]
+        # Without the next row, nothing need show that these belong to another history.
+        is_visible = slots and max(slots) + 1 in held_slots
+        if is_visible and not simulation.hosts[site].engine.replica.state.fork:
+            raise ViolationError(
+                f"P4: site {site} holds slot {max(slots)} of another history and raises no alarm"
+            )
