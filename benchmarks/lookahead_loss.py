@@ -3,7 +3,8 @@
     python benchmarks/lookahead_loss.py CORPORA/ontologies "age=0,4 seed=0,1" "clients=8 steps=1,4"
 
 An arm assigns comma-separated values to the fields of `Run`, and every combination is run and
-printed as one JSON line. The 600 sites have log-uniform sizes, a topic for each region, and the
+printed as one JSON line, with its progress on standard error.
+ The 600 sites have log-uniform sizes, a topic for each region, and the
 batch and noise that their budget gives them. Unless `notes` is 0, a step reads only that many
 notes, with the noise scaled to keep the ratio of batch to noise.
 """
@@ -17,6 +18,7 @@ import math
 import multiprocessing
 import random
 import statistics
+import sys
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -28,6 +30,7 @@ from process_walk import create_training_settings
 from uneven_sites import RepeatedCorpus, draw_log_uniform, generate_route
 from walk_routes import generate_view
 
+from parallax_walk.adapter.delay_correction import STRENGTH, correct_update
 from parallax_walk.adapter.update import apply_update
 from parallax_walk.adapter.weights import create_initial_weights
 from parallax_walk.config.worker_config import WorkerConfig
@@ -52,6 +55,7 @@ TEST_BATCH_SIZE, TEST_TEXT_COUNT = 8, 32
 class Run(NamedTuple):
     model: str = "pythia"
     seed: int = 0
+    rank: int = 8
     # Updates of the walk, or rounds of averaging, and how many of them lie between two reports.
     updates: int = 600
     interval: int = 30
@@ -65,9 +69,9 @@ class Run(NamedTuple):
     limit: float = 0.0
     # The share of the batch that is read on the token's own weights, as a second step.
     fresh: float = 0.0
-    # A change to a delayed step by what the weights have moved since, and its strength.
-    correction: str = "none"
-    strength: float = 1.0
+    # The strength of the correction for the updates since the ancestor.
+    strength: float = STRENGTH
+    dither: float = 0.5
     # The most consecutive visits in one region.
     region_run: int = sweep.MAX_REGION_RUN_LENGTH
     # Clients per round, and their local steps. 0 clients selects the walk.
@@ -81,7 +85,7 @@ class Consortium:
     def __init__(self, run, corpus_directory):
         self.run, self.random = run, random.Random(run.seed)
         dtype = "bfloat16" if run.model == "distilgpt2" else "float32"
-        spec = create_model_spec(MODELS[run.model], 8, seed=run.seed, dtype=dtype)
+        spec = create_model_spec(MODELS[run.model], run.rank, seed=run.seed, dtype=dtype)
         self.model = model = AdapterModel(
             spec, WorkerConfig(device="cpu", thread_count=run.threads)
         )
@@ -110,7 +114,7 @@ class Consortium:
             for topic in topics
         ]
 
-    def compute_gradient(self, site, batch_share=1.0, steps_per_visit=1):
+    def compute_gradient(self, site, batch_share=1.0, steps_per_visit=1, block_indices=None):
         """Return a noisy sum at the model's weights, in deviations of its noise, and its signal."""
         privacy = replace(
             self.settings.privacy, expected_batch_size=round(self.run.batch * batch_share)
@@ -122,24 +126,11 @@ class Consortium:
         share = self.run.notes / plan.expected_batch_size or 1.0
         noise = plan.noise_multiplier * share
         step = StepPlan(plan.sample_rate * share, noise, SEQUENCE_LENGTH, accountant.order)
-        return self._steps[site].compute_noisy_sum(step) / noise, plan.signal
+        return self._steps[site].compute_noisy_sum(step, block_indices) / noise, plan.signal
 
     def measure_loss(self):
         losses = [compute_mean_loss(self.model, batches) for batches in self._test_batches]
         return round(statistics.mean(loss or math.inf for loss in losses), 4)
-
-
-def correct_step(run, spec, change, moved):
-    """Return `change` less some of what the updates in `moved` have already done."""
-    if run.correction == "none" or not moved.any():
-        return change
-    if run.correction == "weight":
-        limit = run.strength * moved.square().mean().sqrt()
-        return change * ((moved.abs() < limit) | (moved * change < 0))
-    sizes = {"all": len(change), "tensor": [item.size for item in spec.tensors], "block": 256}
-    for part, other in zip(*(x.split(sizes[run.correction]) for x in (change, moved)), strict=True):
-        part -= run.strength * max(0, part @ other) / (other @ other + 1e-20) * other
-    return change
 
 
 def run_walk(consortium):
@@ -154,24 +145,28 @@ def run_walk(consortium):
         model.load_values(history[-1].values, history[-1].grid_step)
         yield
         site, total, signals = next(consortium.route), 0, []
+        block_count = step_size.select_step_size(settings, count, math.inf).block_count
+        indices = step_size.draw_block_indices(count, block_count)
         for index, share in parts:
             model.load_values(history[index].values, history[index].grid_step)
-            gradient, signal = consortium.compute_gradient(site, share, len(parts))
+            gradient, signal = consortium.compute_gradient(site, share, len(parts), indices)
             total = total + gradient.clamp(-_MAX_ENTRY_DEVIATIONS, _MAX_ENTRY_DEVIATIONS)
             signals.append(signal)
         signal = math.hypot(*signals)
-        factor = step_size.get_rate_factor(settings, count, step, signal)
+        factor = step_size.get_rate_factor(
+            settings, count, step, signal, 0 if run.limit else min(step, run.age)
+        )
         grid_step = step_size.get_grid_step(settings, count, step)
         if run.limit and factor > run.limit:
             factor = run.limit
             grid_step = settings.peak_grid_step * 2.0 ** round(math.log2(factor))
+            grid_step *= math.sqrt(step_size.get_sparsity(settings, count))
         rate = step_size.select_step_size(settings, count, signal).rate * factor
         change = total * (-rate / total.square().mean().sqrt())
-        moved = torch.from_numpy(
-            history[-1].values * history[-1].grid_step - history[0].values * history[0].grid_step
-        )
-        change = correct_step(run, model.spec, change, moved.float())
-        history.append(apply_update(history[-1], create_update(change, grid_step, None)))
+        update = create_update(change, grid_step, indices)
+        if run.strength:
+            update = correct_update(update, history[0], history[-1], run.strength, run.dither)
+        history.append(apply_update(history[-1], update))
 
 
 def run_averaging(consortium):
@@ -212,6 +207,7 @@ def measure_run(job):
     losses = []
     for _ in itertools.islice(updates, 0, run.updates + 1, run.interval):
         losses.append(consortium.measure_loss())
+        print(json.dumps(run._asdict() | {"losses": losses}), file=sys.stderr, flush=True)
         if losses[-1] > losses[0] + 1:
             break
     return run._asdict() | {"losses": losses, "seconds": round(time.monotonic() - start)}

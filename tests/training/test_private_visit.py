@@ -66,12 +66,13 @@ def with_privacy(settings, **fields):
 
 
 def test_step_shrinks_with_its_age_and_survives_rounding(trainer):
-    settings = replace(SETTINGS, lookahead_depth=3)
+    settings = replace(SETTINGS, lookahead_depth=7)
     sizes = []
-    for age in (0, 3, settings.max_gradient_age):
+    for age in (0, 7, settings.max_gradient_age):
         request = VisitRequest(WEIGHTS.values, WEIGHTS.grid_step, settings, 0, 0, math.inf, age=age)
         sizes.append(get_change_size(trainer.run_visit(request, PassTimer()).update))
-    assert sizes[1] == pytest.approx(sizes[0] / 4, rel=0.15)
+    # Rounding makes a quarter 0.27 or 0.29, by the grid point that the clamped entries get.
+    assert 0.2 * sizes[0] < sizes[1] < 0.35 * sizes[0]
     assert 0.3 * sizes[1] < sizes[2] < 0.7 * sizes[1]
 
 

@@ -8,6 +8,7 @@ from functools import partial
 
 import msgspec
 
+from parallax_walk.adapter.delay_correction import correct_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
@@ -31,6 +32,7 @@ VisitCallback = Callable[[TrainedUpdate | ParallaxError], None]
 @dataclass(slots=True)
 class EarlyVisit:
     ancestor: Record
+    weights: Weights
     max_age: int
     manifest_serial: int
     data_position: int
@@ -93,20 +95,34 @@ class Lookahead:
         if tail not in self._recent_records:
             self._recent_records.appendleft(tail)
         distance = walk.route.index(context.site)
-        if 0 < distance <= self._get_start_distance(tail) and self._may_start_visit(tail):
-            self._start_visit(tail, walk, distance)
+        age_limit = self._get_start_distance(tail)
+        if 0 < distance <= age_limit and self._may_start_visit(tail):
+            if 2 * distance <= age_limit:
+                # The newest weights are late, and older ones are better than no early visit.
+                age_limit = context.manifest.training.max_gradient_age
+            self._start_visit(tail, walk, distance, age_limit)
 
-    def take_visit(self, parent: Record, walk: WalkState, callback: VisitCallback) -> bool:
+    def take_visit(
+        self, parent: Record, weights: Weights, walk: WalkState, callback: VisitCallback
+    ) -> bool:
         """Pass the result of an early visit to `callback`, or return False if none is usable."""
         self._drop_unusable_visit(parent, walk)
         visit = self._visit
         if visit is None:
             return False
         self._set_visit(None)
+        is_private = self._context.manifest.training.privacy.enabled
+
+        def deliver_result(result: TrainedUpdate | ParallaxError) -> None:
+            if is_private and isinstance(result, TrainedUpdate):
+                update = correct_update(result.update, visit.weights, weights)
+                result = result._replace(update=update)
+            callback(result)
+
         if visit.result is None:
-            visit.callback = callback
+            visit.callback = deliver_result
         else:
-            self._context.host.clock.call_later(0, partial(callback, visit.result))
+            self._context.host.clock.call_later(0, partial(deliver_result, visit.result))
         return True
 
     def _get_start_distance(self, tail: Record) -> int:
@@ -125,13 +141,13 @@ class Lookahead:
             and self._publisher.get_pending_rollback(tail) is None
         )
 
-    def _start_visit(self, tail: Record, walk: WalkState, distance: int) -> None:
+    def _start_visit(self, tail: Record, walk: WalkState, distance: int, age_limit: int) -> None:
         manifest = self._context.manifest
         for record in self._recent_records:
             # Each site before this one adds at most one update.
             max_age = tail.step - record.step + distance
             if (
-                max_age <= manifest.training.max_gradient_age
+                max_age <= age_limit
                 and is_in_same_line(record, tail)
                 and record.rollback_serial == tail.rollback_serial
                 and (entry := self._weights.get(record.weights_hash))
@@ -141,12 +157,13 @@ class Lookahead:
                 expires_at = self._context.get_time() + lifetime_s
                 self._started_at_step = tail.step
                 self._run_visit(
-                    EarlyVisit(record, max_age, manifest.serial, position, expires_at),
-                    entry.weights,
+                    EarlyVisit(
+                        record, entry.weights, max_age, manifest.serial, position, expires_at
+                    )
                 )
                 return
 
-    def _run_visit(self, visit: EarlyVisit, weights: Weights) -> None:
+    def _run_visit(self, visit: EarlyVisit) -> None:
         context, record = self._context, visit.ancestor
 
         def finish_visit(result: TrainedUpdate | ParallaxError) -> None:
@@ -164,7 +181,7 @@ class Lookahead:
         self._set_visit(visit)
         context.host.trainer.start_visit(
             context.manifest,
-            weights,
+            visit.weights,
             record.step + visit.max_age,
             visit.data_position,
             finish_visit,

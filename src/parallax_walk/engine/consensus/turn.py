@@ -186,7 +186,7 @@ class Turn:
                 context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
 
         self._is_working, self._push = True, None
-        if not self._lookahead.take_visit(parent, self.walk, finish_visit):
+        if not self._lookahead.take_visit(parent, base.weights, self.walk, finish_visit):
             position = get_data_position(self.walk, context.site)
             context.host.trainer.start_visit(
                 context.manifest, base.weights, parent.step, position, finish_visit, send_deltas
