@@ -242,3 +242,20 @@ def test_source_of_a_damaged_snapshot_finds_the_damage_and_drops_its_file():
 
     assert simulation.loop.run_until(is_file_dropped, 5)
     assert simulation.event_counts["weights_rejected"] == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_receiver_that_stops_before_it_relays_the_proposal_is_replaced_at_once(monkeypatch, seed):
+    # The receiver is the only relay to the acceptors.
+    monkeypatch.setattr("parallax_walk.overlay.paths.EXTRA_COPY_PENALTY", 1000.0)
+    monkeypatch.setattr(
+        "parallax_walk.engine.routing.network.choose_distributor",
+        lambda view, source, preferred: preferred,
+    )
+    simulation = start_simulation(seed)
+    slot = get_newest_record(simulation).slot
+    while get_newest_record(simulation).slot <= slot + 1:
+        assert simulation.loop.now < 120
+        simulation.loop.run_for(0.001)
+    simulation.stop_site(get_newest_record(simulation).next_holder.site, is_silent=False)
+    assert simulation.loop.run_until(lambda: simulation.event_counts["regenerated"], 0.9)

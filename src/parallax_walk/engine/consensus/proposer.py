@@ -30,6 +30,8 @@ class Proposer:
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
+        # The sites that were reachable when the pending proposal was last sent.
+        self._reachable: frozenset[int] = frozenset()
         self._planned_key: tuple[object, ...] | None = None
         self._planned_tree: list[Branch] = []
 
@@ -78,6 +80,7 @@ class Proposer:
         send_proposal(context, proposal, tree, update, self._push)
         self._planned_key = self._push = None
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
+        self._reachable = context.topology.get_view().reachable
         context.log_event(
             events.Proposed(
                 slot=record.slot,
@@ -110,10 +113,16 @@ class Proposer:
             or self._repeat_count >= MAX_REPEAT_COUNT
         ):
             self._pending = None
-        elif now - self._sent_at >= timeouts.PROPOSAL_REPEAT_INTERVAL_S:
+            return
+        reachable = self._context.topology.get_view().reachable
+        if now - self._sent_at >= timeouts.PROPOSAL_REPEAT_INTERVAL_S:
             self._sent_at = now
             self._repeat_count += 1
-            self.repeat_proposal(pending)
+        elif reachable is self._reachable or self._reachable <= reachable:
+            return
+        # A lost site may have been the relay to the acceptors, which then suspect nobody.
+        self._reachable = reachable
+        self.repeat_proposal(pending)
 
     def _get_prefetch_depth(self, record: Record, site: int) -> int:
         """Return how many visits ahead of its turn `site` must start to follow the weights."""
