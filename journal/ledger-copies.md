@@ -20,7 +20,9 @@ The gapless prefix remains only as a hint for whom to ask first, and passes a ga
 The scan that finds the gaps also truncates, and is simply repeated after a failure. Truncation alone
 turned out not to be enough: a site that took no part in a recovery can hold another branch below the
 recovery record. The scan therefore follows parent hashes backwards and removes a row that does not match.
-It removes one row per scan. Deleting in larger steps could remove true rows that have no other copy.
+Deleting more on suspicion could remove true rows that have no other copy, so the first version removed one
+row per scan. After a real fork that took minutes, during which the audit failed. The site now asks for the 256
+rows up to the mismatch, and replaces its own by those whose hashes lead to the recovery record.
 
 A received row that does not link to a stored one first raised the fork alarm at once. The fuzzer then
 stopped the whole walk with damaged rows, so the alarm now needs a valid certificate on the other history.

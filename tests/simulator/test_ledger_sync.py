@@ -1,5 +1,6 @@
 """Ledger copies pass rows that no disk holds, and drop the rows that a recovery abandoned."""
 
+from parallax_walk.engine.ledger import stored_rows
 from parallax_walk.protocol.records import Kind, LedgerRow
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -13,7 +14,7 @@ def test_row_that_no_running_site_holds_delays_no_other_and_spreads_when_it_retu
     simulation.loop.run_for(12)
     simulation.stop_sites(simulation.sites)
     for machine in simulation.machines[1:]:
-        machine.disk.delete_row(3)
+        machine.disk.delete_rows([3])
     simulation.machines[9].disk = simulation.create_disk()
     simulation.start_sites(simulation.sites)
     simulation.machines[0].disk.rows.pop(3)
@@ -59,3 +60,24 @@ def test_abandoned_rows_are_removed_after_a_failed_write():
     )
     assert len(attempts) == 2
     assert records[: slot + 3] == simulation.checker.chosen[1 : slot + 4]
+
+
+def test_long_abandoned_branch_at_most_sites_is_replaced_within_seconds(monkeypatch):
+    monkeypatch.setattr(stored_rows, "MAX_ROW_COUNT", 16)
+    simulation = ScriptedSimulation(10, link_offsets=(1, 2))
+    simulation.wait_for_saves(50)
+    slot = simulation.run_recover().entry.record.slot
+    simulation.loop.run_for(8)
+    simulation.stop_sites(simulation.sites[1:])
+    for machine in simulation.machines[1:]:
+        parent = simulation.checker.chosen[5]
+        for index in range(6, slot - 4):
+            record = simulation.checker.chosen[index]
+            parent = record.replace_fields(parent_hash=parent.hash, walk_time_ms=0)
+            machine.disk.rows[index] = LedgerRow(parent, None)
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(20)
+    for site in simulation.sites:
+        assert (
+            list_stored_records(simulation, site)[:slot] == simulation.checker.chosen[1 : slot + 1]
+        )

@@ -33,7 +33,7 @@ def draw_call(random):
             ("find_ledger_gaps", range(slot, random.randint(1, SLOT_COUNT + 3))),
             ("skip_ledger_gap", slot),
             ("truncate_ledger", slot, generation),
-            ("delete_row", slot),
+            ("delete_rows", [slot, slot + 2]),
             ("write_blob", name, random.randbytes(4)),
             ("read_blob", name),
             ("delete_blobs", [name]),

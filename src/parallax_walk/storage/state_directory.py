@@ -181,12 +181,13 @@ class StateDirectory:
             stored_slots = (slot for (slot,) in execute(query, (slots.start, slots.stop)))
             return list(find_gaps(slots, stored_slots))
 
-    def delete_row(self, slot: int) -> None:
+    def delete_rows(self, slots: Sequence[int]) -> None:
         with self._update_ledger_end():
-            self._database.execute("DELETE FROM ledger WHERE slot = ?", (slot,))
-            self._database.execute(
-                "UPDATE identity SET ledger_end = min(ledger_end, ?)", (slot - 1,)
-            )
+            for slot in slots:
+                self._database.execute("DELETE FROM ledger WHERE slot = ?", (slot,))
+                self._database.execute(
+                    "UPDATE identity SET ledger_end = min(ledger_end, ?)", (slot - 1,)
+                )
 
     def skip_ledger_gap(self, slot: int) -> int:
         with self._update_ledger_end():

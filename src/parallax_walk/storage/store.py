@@ -36,7 +36,7 @@ class Store(Protocol):
     def find_ledger_gaps(self, slots: range) -> list[range]:
         """Return the parts of `slots` that have no row, and that retention has not passed."""
 
-    def delete_row(self, slot: int) -> None: ...
+    def delete_rows(self, slots: Sequence[int]) -> None: ...
 
     def skip_ledger_gap(self, slot: int) -> int:
         """Treat the slots up to `slot` as unobtainable and return `get_ledger_end()`."""

@@ -25,8 +25,11 @@ class LedgerScanner:
         self._recovery: Record | None = None
         # The oldest record that is known to lead to `_recovery`.
         self._ancestor: Record | None = None
+        # Set if the last scan found another branch: the slots that it may also occupy.
+        self.suspect_slots: range | None = None
 
     def find_gaps(self, last_slot: int, recovery: Record | None) -> list[range]:
+        self.suspect_slots = None
         if recovery is not None and recovery != self._recovery:
             self._store.truncate_ledger(recovery.slot, recovery.generation)
             self._recovery = self._ancestor = recovery
@@ -37,6 +40,20 @@ class LedgerScanner:
         self._gaps = [gap for slots in candidates for gap in self._store.find_ledger_gaps(slots)]
         self._next_slot = max(self._next_slot, last_slot + 1)
         return self._gaps
+
+    def remove_displaced_rows(self, run: Sequence[LedgerRow]) -> bool:
+        """If `run` leads to the recovery record, remove the stored rows that differ from it."""
+        if self._ancestor is None or run[-1].record.hash != self._ancestor.parent_hash:
+            return False
+        hashes = {row.record.hash for row in run}
+        stored = read_slots(self._store, range(run[0].record.slot, self._ancestor.slot))
+        if slots := [row.record.slot for row in stored if row.record.hash not in hashes]:
+            self._delete_rows(slots)
+        return True
+
+    def _delete_rows(self, slots: list[int]) -> None:
+        self._store.delete_rows(slots)
+        self._forget_slots_from(slots[0])
 
     def _prune_rows_before(self, ancestor: Record) -> Record | None:
         """Follow parent hashes until a row is missing, or is removed because it does not match.
@@ -52,8 +69,8 @@ class LedgerScanner:
             if record.slot != ancestor.slot - 1:
                 break
             if record.hash != ancestor.parent_hash:
-                self._store.delete_row(record.slot)
-                self._forget_slots_from(record.slot)
+                self._delete_rows([record.slot])
+                self.suspect_slots = range(max(1, ancestor.slot - MAX_ROW_COUNT), ancestor.slot)
                 break
             ancestor = record
         return ancestor

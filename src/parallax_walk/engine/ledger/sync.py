@@ -49,6 +49,8 @@ class LedgerSync:
         # The slots of the open request, and the sites to ask for them, last first.
         self._gaps: list[range] = []
         self._sources: list[int] = []
+        # Whether that request is for rows to replace those of an abandoned branch.
+        self._is_replacing = False
         # The oldest missing slot, and since when it has been that.
         self._oldest_gap = (0, context.get_time())
         self._record_progress()
@@ -96,6 +98,7 @@ class LedgerSync:
             self._is_scanning = False
             if not isinstance(result, ParallaxError):
                 self._set_ledger_end(result[1])
+                self._is_replacing = False
                 if result[0] and not self._replica.writer.storage_error:
                     self._request_gaps(result[0], preferred_source)
 
@@ -111,6 +114,9 @@ class LedgerSync:
             self._oldest_gap = (gaps[0].start, now)
         sampled = context.random.sample(gaps[1:], min(len(gaps), MAX_GAP_COUNT) - 1)
         self._gaps = [gaps[0], *sorted(sampled, key=lambda gap: gap.start)]
+        self._is_replacing = self._scanner.suspect_slots is not None
+        if self._scanner.suspect_slots is not None:
+            self._gaps = [self._scanner.suspect_slots]
         ranks = {
             site: (site == preferred_source, status.ledger_end > replica.writer.ledger_end)
             for site, status in self._neighbors.list_statuses()
@@ -171,10 +177,21 @@ class LedgerSync:
             ]
             self._store_rows(origin, rows)
 
-        if runs:
-            self._run_io(lambda: [find_broken_link(self._store, run) for run in runs], store_runs)
-        else:
+        def replace_rows(is_ancestry: bool) -> None:
+            if is_ancestry:
+                self._is_replacing = False
+                rows = [row for row in runs[-1] if self._is_expected(row.record)]
+                self._replica.writer.add_rows(rows)
+                self._replica.writer.call_when_stored(lambda: self._scan_ledger(origin))
+            else:
+                self._ask_next_source()
+
+        if not runs:
             self._ask_next_source()
+        elif self._is_replacing:
+            self._run_io(lambda: self._scanner.remove_displaced_rows(runs[-1]), replace_rows)
+        else:
+            self._run_io(lambda: [find_broken_link(self._store, run) for run in runs], store_runs)
 
     def _is_expected(self, record: Record) -> bool:
         anchor, recovery = self._replica.anchor, self._get_recovery()

@@ -127,10 +127,11 @@ class SimulatedDisk:
             slots = range(max(slots.start, max(self.rows) - self._retention_slots + 1), slots.stop)
         return list(find_gaps(slots, sorted(slot for slot in self.rows if slot in slots)))
 
-    def delete_row(self, slot: int) -> None:
+    def delete_rows(self, slots: Sequence[int]) -> None:
         self._check_space()
-        self._replaced_rows.setdefault(slot, self.rows.pop(slot, None))
-        self.ledger_end = min(self.ledger_end, slot - 1)
+        for slot in slots:
+            self._replaced_rows.setdefault(slot, self.rows.pop(slot, None))
+            self.ledger_end = min(self.ledger_end, slot - 1)
 
     def skip_ledger_gap(self, slot: int) -> int:
         self.ledger_end = max(self.ledger_end, slot)

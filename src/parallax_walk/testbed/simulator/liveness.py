@@ -13,13 +13,12 @@ from parallax_walk.walk.bounds import get_max_gap_updates
 
 # Simulated seconds without a new update, after which a true pause is accepted, and then required.
 PAUSE_DELAY_S, STALL_TIMEOUT_S = 10.0, 60.0
-# For the ledger and reads. Abandoned rows are removed one by one, so each of those restarts it.
+# For the ledger and reads to recover.
 RECOVERY_TIMEOUT_S = 60.0
 # Time for every site to reconnect, catch up and load its trainer.
 SETTLING_S = 20.0
 BASELINE_UPDATE_COUNT = 10
 READ_SITE_COUNT = 4
-ABANDONED_ROW = "abandoned row"
 
 
 def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
@@ -97,14 +96,11 @@ def _audit_site(simulation: Simulation, site: int) -> None:
 
 def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
     unread = set(simulation.random.sample(healthy, min(READ_SITE_COUNT, len(healthy))))
-    ledger_problem, deadline = None, simulation.loop.now + RECOVERY_TIMEOUT_S
+    deadline = simulation.loop.now + RECOVERY_TIMEOUT_S
     while simulation.checker.excuse is None:
         problem = _find_ledger_problem(simulation, healthy, slot)
         if not problem and not unread:
             break
-        if problem != ledger_problem and ABANDONED_ROW in (ledger_problem or ""):
-            deadline = simulation.loop.now + RECOVERY_TIMEOUT_S
-        ledger_problem = problem
         if simulation.loop.now > deadline:
             return f"site {min(unread)} answers no read" if unread else problem
         for site in sorted(unread):
@@ -122,7 +118,7 @@ def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) 
             if row.record in lineage:
                 held_slots.add(row.record.slot)
             elif row.record.slot + 1 in disks[site].disk.rows:
-                return f"site {site} keeps an {ABANDONED_ROW} in slot {row.record.slot}"
+                return f"site {site} keeps an abandoned row in slot {row.record.slot}"
     for site in healthy:
         for gap in disks[site].disk.find_ledger_gaps(range(1, slot + 1)):
             if missing_slots := held_slots.intersection(gap):
