@@ -59,3 +59,33 @@ is fast only because a sixth of its steps stay at the holder.
 A best-first search with a relay penalty of 0.6 mean link costs and at most 6 consecutive visits in
 a region. Model quality decides the limit, and the penalty sits where less of it buys 3 ms for 0.23
 more relays per update.
+
+## A longer search
+
+With the handoff's software cost falling, the route became the largest part of it. The table shows
+what an order optimized over the whole round could gain: simulated annealing with 2-opt and swap
+moves under the same region limit, from the greedy order. Times are mean ms per handoff.
+
+| diff | greedy, 0.2.0 | annealed, 1 s | annealed, 9 s | greedy, retuned |
+|---|---|---|---|---|
+| 14 kB, `consortium-tiny` | 12.8 | 11.4 | 11.1 | 12.5 |
+| 140 kB, `consortium` | 30.7 | 27.0 | 26.3 | 28.6 |
+| 456 kB, `consortium` | 71.9 | 60.3 | 59.8 | 63.8 |
+
+An annealed order must be computed in one place and then carried: in the manifest, where it would
+never change between rounds, or in the token, at 750 bytes per record. A grid over the greedy
+weights reached two thirds of the gain for large diffs without either. The relay penalty had priced a relay at
+about 50 ms, when it costs about 1 ms, and the search ended before it found the next slow site.
+
+The penalty is now 0.1, the search has 300 expansions, the discount is 0.5, and the pending-neighbor
+penalty and the noise are 0.02. With 10 rounds, one change back at a time:
+
+| variant | consortium, 150 kB | consortium, 450 kB | tiny |
+|---|---|---|---|
+| **default** | 29.0 / 1.74 | 62.0 / 1.81 | 12.1 / 1.59 |
+| relay penalty 0.6 | 30.8 / 1.56 | 66.9 / 1.63 | 12.2 / 1.50 |
+| 40 expansions | 29.5 / 1.73 | 63.5 / 1.79 | 12.4 / 1.59 |
+
+The three topologies that were not used for tuning fell from 105, 95 and 94 ms to 96, 86 and 85 ms.
+The cost is 0.25 more links per update, a longest wait of 2,165 links instead of 1,846, and 0.2 ms
+of planning instead of 0.05 ms, which runs during the visit.

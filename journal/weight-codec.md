@@ -57,6 +57,31 @@ each handover waits for a busy CPU. They were not measured on an idle host. A ha
 costs three more passes over every chunk, so the trainer now clamps them away
 (`update-rounding.md`).
 
+## Updates as a stream
+
+A visit now yields deltas, for all weights or for some blocks of 256. Format version 2 encodes them
+as a series of length-prefixed frames: a header, one segment per 491,520 weights, and the checksum.
+A sparse segment has a bitmap of its blocks, which adds 2 kB per 4 million weights. The checksum
+comes last, so a segment can leave before the result is hashed, and a receiver adds and hashes each
+segment while it is in the cache. Snapshots and diffs between versions keep format version 1.
+
+4 million weights, medians of nine after 50 ms of sleep, on a shared machine. Applying and decoding
+include the copy of the parent and the hash.
+
+| update | bytes | encode (ms) | apply (ms) | decode (ms) |
+|---|---|---|---|---|
+| dense, deviation 0.38 | 461,000 | 3.4 | 3.7 | 5.8 |
+| one block in 8, deviation 1 | 134,000 | 1.4 | 2.9 | 3.7 |
+| one block in 16, deviation 1 | 72,000 | 1.4 | 2.8 | 3.6 |
+
+Applying does not shrink with the update: the copy takes 0.6 ms and the hash 2 ms
+([weight-transfers.md](weight-transfers.md)). At deviation 1, the radius of 2 left 1.2% outliers, and
+listing them made encoding take 3.2 ms. The limit on outliers fell from 1/64 to 1/512 of a chunk,
+which selects the radius of 7, and gave 1.4 ms and 2% fewer bytes.
+
+Threads were measured again, now with a standing pool on an idle machine. Encoding took 3.3, 3.9
+and 4.9 ms on 1, 2 and 4 threads, and decoding 2.9, 3.4 and 4.4 ms.
+
 ## Not built
 
 An arithmetic coder would save at most 0.03 to 0.06 bit at the real operating point, and needs a
