@@ -155,6 +155,8 @@ async def measure_walk_rate(cluster, duration_s):
     start_index = len(cluster.events)
     await asyncio.sleep(duration_s)
     times = [event["time"] for event in cluster.events[start_index:] if event["event"] == "saved"]
+    if len(times) < 2:
+        return round(len(times) / duration_s, 3)
     return round((len(times) - 1) / (times[-1] - times[0]), 3)
 
 

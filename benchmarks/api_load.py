@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import re
 import statistics
 import tempfile
 import time
@@ -86,6 +87,18 @@ async def poll_status(url, latencies_s):
             await asyncio.sleep(0.2)
 
 
+async def wait_for_backlog(url):
+    """The node still processes what closed connections have sent, which must not count as idle."""
+    previous_counts, counts = None, []
+    async with aiohttp.ClientSession(headers={"Authorization": "Bearer probe"}) as session:
+        while counts != previous_counts:
+            async with session.get(f"{url}/metrics") as response:
+                text = await response.text()
+            previous_counts = counts
+            counts = re.findall(r'^parallax_api_requests_total.route="(?!/metrics).*', text, re.M)
+            await asyncio.sleep(WARM_UP_S)
+
+
 async def measure_load(cluster, executor, name, arguments):
     url, duration_s = cluster.get_api_url(cluster.site_ids[0]), arguments.duration_s
     idle_rates, loaded_rates, latencies_s, statuses = [], [], [], Counter()
@@ -97,7 +110,7 @@ async def measure_load(cluster, executor, name, arguments):
         loaded_rates.append(await measure_walk_rate(cluster, duration_s))
         probe.cancel()
         statuses += await asyncio.wrap_future(load)
-        await asyncio.sleep(WARM_UP_S)
+        await wait_for_backlog(url)
     return {
         "load": name,
         "walk_slowdown_percent": round(100 * (1 - sum(loaded_rates) / sum(idle_rates)), 1),
