@@ -3,6 +3,8 @@
 import asyncio
 
 from parallax_walk.cli.status import format_status
+from parallax_walk.testbed.bench import run_bench
+from parallax_walk.testbed.scenario import create_scenario
 from tests.admin.test_live_operations import OperatedCluster
 
 
@@ -47,3 +49,15 @@ def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):
         assert losses[-1] is None
 
     asyncio.run(run())
+
+
+def test_private_scenario_hands_on_sparse_diffs(tmp_path):
+    adapter_mb = 5
+    scenario = create_scenario(
+        4, private=True, adapter_mb=adapter_mb, duration_s=8.0, publish_interval_s=60.0
+    )
+    report = asyncio.run(run_bench(scenario, tmp_path))
+    assert report["private"] and not report["violations"]
+    # A third of the weights change, at under two and a half bits each.
+    assert 0.5 < 8 * report["diff_bytes_mean"] / (adapter_mb * 1e6 / 4) < 2.5 / 3
+    assert "diff_rejected" not in (tmp_path / "events.jsonl").read_text()
