@@ -114,3 +114,8 @@ Sites adopt certificates across gaps all the time, so they cannot wait for the a
 history always starts with an election, so each record carries the slot and a 32-bit digest of its
 newest one, about 8 bytes. Two certificates then prove a fork at any distance, unless the longer
 history had another election beyond the end of the shorter. The ledger copy finds those.
+
+That was thought to be rare, but any restart of the longer side makes such an election. The
+independent check then saw an intact site adopt the other history before its alarm, and `recover`
+keep the longer history instead of the chosen one. A starting site now asks its neighbors for the row
+of its own newest slot first, and after an alarm it adopts only records of its own election.

@@ -29,6 +29,15 @@ def simulation(monkeypatch):
     return simulation
 
 
+def run_other_history(simulation, duration_s, has_later_election):
+    simulation.loop.run_for(duration_s)
+    if has_later_election:
+        others = simulation.list_others([simulation.witness])
+        simulation.stop_sites(others)
+        simulation.start_sites(others)
+        simulation.loop.run_for(10)
+
+
 def read_version(simulation, site):
     results = []
     simulation.hosts[site].engine.reads.resolve_version(0, results.append)
@@ -36,9 +45,9 @@ def read_version(simulation, site):
     return results[0]
 
 
-@pytest.mark.parametrize("fork_age_s", [6, 40])
-def test_every_site_stops_and_keeps_both_histories(simulation, fork_age_s):
-    simulation.loop.run_for(fork_age_s)
+@pytest.mark.parametrize(("age_s", "has_later_election"), [(6, False), (40, False), (20, True)])
+def test_every_site_stops_and_keeps_both_histories(simulation, age_s, has_later_election):
+    run_other_history(simulation, age_s, has_later_election)
     own_anchor = simulation.hosts[simulation.witness].engine.replica.writer.list_states()[0].anchor
     simulation.start_site(simulation.witness)
     simulation.loop.run_for(5)
@@ -57,11 +66,12 @@ def test_every_site_stops_and_keeps_both_histories(simulation, fork_age_s):
         assert isinstance(read_version(simulation, site), ReadRefusedError)
 
 
+@pytest.mark.parametrize("has_later_election", [False, True])
 @pytest.mark.parametrize("keeps_witness_history", [False, True])
 def test_recover_ends_the_alarm_and_drops_the_versions_of_the_other_history(
-    simulation, monkeypatch, keeps_witness_history
+    simulation, monkeypatch, keeps_witness_history, has_later_election
 ):
-    simulation.loop.run_for(40)
+    run_other_history(simulation, 25, has_later_election)
     sites = [simulation.list_others([simulation.witness])[0], simulation.witness]
     chosen_site, other_site = sites[::-1] if keeps_witness_history else sites
     abandoned = simulation.hosts[other_site].engine.publisher.list_published()[-1]

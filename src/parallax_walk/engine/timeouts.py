@@ -16,7 +16,7 @@ WRITE_TIMEOUT_S = 30.0
 # Holding the token. A repeated proposal is also the holder's heartbeat.
 PROPOSAL_REPEAT_INTERVAL_S = 1.0
 COMMIT_TIMEOUT_S = 8.0
-STOPPED_AUTHOR_TIMEOUT_S = 0.6
+STOPPED_AUTHOR_TIMEOUT_S = 0.3
 # The longest wait for the parent's weights, in stall timeouts of a transfer.
 MAX_WAIT_TRANSFER_COUNT = 10
 
@@ -39,6 +39,7 @@ IDLE_ELECTION_DELAY_S = 10.0
 SURVEY_RESEND_INTERVAL_S = 0.5
 MIN_REPORT_LIFETIME_S, MAX_REPORT_LIFETIME_S = 5.0, 60.0
 SURVEY_TIMEOUT_S = 5.0
+ANCESTRY_TIMEOUT_S = 2.0
 
 # Quorum reads. Those that arrive within the round interval share one round trip.
 MIN_READ_ROUND_INTERVAL_S = 0.01

@@ -34,13 +34,15 @@ def propose_chain(state: ReplicaState, chain: Chain) -> Ready:
 def select_chain(committed: Chain, proposals: Iterable[Proposal]) -> Chain:
     """Return the chain that a new ballot must extend, given what a quorum has accepted.
 
-    `committed` is at least as new as the anchor of every proposal. Any record that may have been
-    committed after it is in the chain with the highest ballot and, within it, slot.
+    `committed` is at least as new as the anchor of every proposal of its history. Any record that
+    may have been committed after it is in the chain with the highest ballot and, within it, slot.
     """
     rebased = [
         item
         for proposal in proposals
-        if (item := proposal.rebase(committed)) is not None and item.chain.uncommitted_count
+        if (item := proposal.rebase(committed)) is not None
+        and item.chain.anchor == committed.anchor
+        and item.chain.uncommitted_count
     ]
     return max(rebased, key=lambda item: item.rank).chain if rebased else committed.get_prefix(1)
 

@@ -30,6 +30,12 @@ def is_conflict(first: Record, second: Record) -> bool:
     return has_other_election(older, newer)
 
 
+def is_ancestry_hidden(older: Record, newer: Record) -> bool:
+    """Return whether `newer` descends from an election that is too late to show a conflict."""
+    is_later = older.generation == newer.generation and newer.election_slot > older.slot
+    return is_later and newer.parent_hash != older.hash and not is_conflict(older, newer)
+
+
 def has_other_election(first: Record, second: Record) -> bool:
     """Return whether the records' ancestors in some slot descend from different elections."""
     newest_election_slot = max(first.election_slot, second.election_slot)

@@ -15,7 +15,12 @@ from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol import replica as core
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
-from parallax_walk.protocol.forks import Fork, is_conflict, may_have_other_history
+from parallax_walk.protocol.forks import (
+    Fork,
+    is_ancestry_hidden,
+    is_conflict,
+    may_have_other_history,
+)
 from parallax_walk.protocol.records import Certificate, Entry, Kind, LedgerRow, Record
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.replica import Ready, ReplicaState
@@ -30,7 +35,7 @@ class Replica:
         self._context = context
         self._set_state(_load_state(context))
         self.writer = DurableWriter(context, self.state)
-        self.is_caught_up = False
+        self.is_caught_up = self._has_checked_ancestry = False
         # Whether a quorum of continuous acceptors has confirmed a read of this process.
         self.has_rejoined = False
         # Whether the last recovery may have chosen another history than the one this site had.
@@ -118,13 +123,24 @@ class Replica:
         anchor = chain.anchor
         if anchor.position > self.anchor.position or is_conflict(anchor, self.anchor):
             # Only a manifest commits a recovery record.
-            if anchor.kind is Kind.RECOVER or (
-                self.state.fork and is_conflict(anchor, self.anchor)
-            ):
+            if anchor.kind is Kind.RECOVER or self.awaits_ancestry_check(anchor):
+                return False
+            # After a fork alarm, only the same election proves the same history.
+            if self.state.fork and anchor.election_id != self.anchor.election_id:
                 return False
             self.verify_certificate(anchor, chain.certificate)
             self.commit_chain(chain.get_prefix(1))
         return anchor.position <= self.anchor.position and not is_conflict(anchor, self.anchor)
+
+    def awaits_ancestry_check(self, record: Record) -> bool:
+        """Return whether a starting site must compare ledgers before it adopts `record`."""
+        if self.is_caught_up or self._has_checked_ancestry or self.state.fork:
+            return False
+        return self.anchor.has_walk_started and is_ancestry_hidden(self.anchor, record)
+
+    def finish_ancestry_check(self) -> None:
+        self._has_checked_ancestry = True
+        self._context.request_poll()
 
     def verify_certificate(self, record: Record, certificate: Certificate) -> None:
         keys = [site.public_keys for site in self._context.manifest.sites]

@@ -1,6 +1,7 @@
 """Exchanging status with neighbors: certificates, manifests, and catching up after a start."""
 
 from parallax_walk.engine import events
+from parallax_walk.engine.consensus.ancestry import AncestryCheck
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.manifests import ManifestKeeper
@@ -33,6 +34,7 @@ class Gossip:
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
+        self._ancestry_check = AncestryCheck(context, replica, neighbors)
         context.network.subscribe(NeighborStatus, self._receive_status)
 
     def send_status(self, neighbors: list[int]) -> None:
@@ -48,6 +50,7 @@ class Gossip:
 
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
+        self._ancestry_check.poll()
         if now - self._learned_at >= ROUTINE_INTERVAL_S or not replica.is_caught_up:
             self._learned_at = now
             self._learn_newest_certificate()
