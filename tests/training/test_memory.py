@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from parallax_walk.training import memory, visit
 from parallax_walk.training.batches import create_batch
+from parallax_walk.training.cgroups import list_cgroup_free_sizes
 from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.replay import replay_visit
 from tests.training.test_clipping import create_model
@@ -50,3 +51,29 @@ def test_private_micro_batches_shrink_with_the_free_memory(monkeypatch):
     assert schedules[0] == [24]
     assert any(sum(schedule) == 24 and len(schedule) > 1 for schedule in schedules)
     assert schedules[-1] == [1] * 48
+
+
+@pytest.mark.parametrize(
+    ("cgroup", "limit_path", "limit", "usage", "expected"),
+    [
+        ("0::/", "memory.max", "900", "anon 200\nshmem 100\nfile 600", [600]),
+        ("0::/system.slice/node", "system.slice/memory.max", "900", "anon 950", [0]),
+        ("0::/", "memory.max", "max", "anon 200", []),
+        ("5:cpu:/\n4:memory:/docker/1", "memory/memory.limit_in_bytes", "9", "total_rss 2", [7]),
+    ],
+)
+def test_cgroup_limits_count_without_the_page_cache(
+    tmp_path, cgroup, limit_path, limit, usage, expected
+):
+    assert list_cgroup_free_sizes(tmp_path) == []
+    path = tmp_path / "sys/fs/cgroup" / limit_path
+    files = {tmp_path / "proc/self/cgroup": cgroup, path: limit, path.with_suffix(".stat"): usage}
+    for file_path, text in files.items():
+        file_path.parent.mkdir(parents=True, exist_ok=True)
+        file_path.write_text(text + "\n")
+    assert list_cgroup_free_sizes(tmp_path) == expected
+
+
+def test_free_size_is_within_the_cgroup_limit(monkeypatch):
+    monkeypatch.setattr(memory, "list_cgroup_free_sizes", lambda: [1 << 62, 600])
+    assert memory.get_free_size(torch.device("cpu")) == 600

@@ -11,6 +11,7 @@ from transformers.modeling_layers import GradientCheckpointingLayer
 
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import Batch
+from parallax_walk.training.cgroups import list_cgroup_free_sizes
 
 # The rest is left for temporaries, and for the site's inference worker on the same device.
 _FREE_MEMORY_SHARE = 1 / 3
@@ -107,6 +108,6 @@ class MemoryFit:
 
 def get_free_size(device: torch.device) -> int:
     if device.type != "cuda":
-        return psutil.virtual_memory().available
+        return min([psutil.virtual_memory().available, *list_cgroup_free_sizes()])
     cached_size = torch.cuda.memory_reserved(device) - torch.cuda.memory_allocated(device)
     return torch.cuda.mem_get_info(device)[0] + cached_size
