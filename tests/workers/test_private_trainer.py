@@ -63,3 +63,16 @@ def test_site_with_one_note_and_no_privacy_leaves_the_route_for_a_while(fork_ser
             await wait_until(lambda: trainer.is_ready)
 
     asyncio.run(run())
+
+
+def test_private_visit_omits_the_held_out_loss_of_an_earlier_plain_visit(fork_server, tmp_path):
+    notes = replace(NOTES, privacy_budget_file=str(tmp_path / "budget"))
+
+    async def run():
+        async with start_trainer(replace(fork_server.create_config(), notes=notes)) as trainer:
+            return [
+                (await trainer.train(INITIAL_WEIGHTS, settings, 0, 0, TIMEOUT_S)).visit
+                for settings in (SETTINGS, SETTINGS, PRIVATE_SETTINGS)
+            ]
+
+    assert [visit.held_out_loss is None for visit in asyncio.run(run())] == [True, False, True]

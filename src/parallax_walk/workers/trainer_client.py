@@ -202,7 +202,9 @@ class TrainerClient:
     def _handle_result(self, runner: VisitRunner, trained: Trained) -> None:
         self._restart_delay_s = MIN_RESTART_DELAY_S
         self.contribution = trained.contribution
-        visit = msgspec.structs.replace(trained.visit, held_out_loss=self._held_out_loss)
+        # The loss is from the previous visit, which may have been made without privacy.
+        held_out_loss = self._held_out_loss if trained.contribution.epsilon is None else None
+        visit = msgspec.structs.replace(trained.visit, held_out_loss=held_out_loss)
         self._finish_visit(
             TrainedUpdate(runner.connection.buffer.get_update(trained.update), visit)
         )
