@@ -28,6 +28,10 @@ class Corpus(Protocol):
     def get_note_indices(self, split: Split, unit_index: int) -> range:
         return range(unit_index, unit_index + 1)
 
+    def read_revision(self) -> int:
+        """Return a number that changes whenever another process has changed the notes."""
+        return 0
+
     def hold_snapshot(self) -> contextlib.AbstractContextManager[None]:
         """Within the block, counts and indices are unaffected by other processes. Reentrant."""
         return contextlib.nullcontext()

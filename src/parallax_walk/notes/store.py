@@ -29,6 +29,9 @@ class NoteStore(NotesDatabase, Corpus):
             finally:
                 self._connection.execute("RELEASE snapshot")
 
+    def read_revision(self) -> int:
+        return self._read_integer("PRAGMA data_version")
+
     def count_notes(self, split: Split) -> int:
         match self.read_format_version():
             case 0:

@@ -33,14 +33,14 @@ class PlainTrainer:
             create_step_batches(self._model, self._notes, settings, data_position + index)
             for index in range(min(step_count, _MAX_PREPARED_STEPS))
         ]
-        self._prepared_key = (settings, data_position, self._notes.training_note_count)
+        self._prepared_key = (settings, data_position, self._notes.revision)
         if settings != self._warm_settings:
             warm_up_training(self._model, settings)
             self._warm_settings = settings
 
     def run_visit(self, request: VisitRequest, timer: PassTimer) -> VisitResult:
         settings, note_count = request.settings, self._notes.training_note_count
-        is_prepared = self._prepared_key == (settings, request.data_position, note_count)
+        is_prepared = self._prepared_key == (settings, request.data_position, self._notes.revision)
         prepared_batches = self._step_batches if is_prepared else []
         self._prepared_key, self._step_batches = None, []
         contribution = describe_plain_visit(settings, note_count)

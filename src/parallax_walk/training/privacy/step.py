@@ -81,7 +81,7 @@ class PrivateSteps:
     def prepare_step(self, plan: StepPlan, block_indices: BlockIndices = None) -> None:
         """Do the work that needs no weights. Only the size of `block_indices` matters."""
         self._set_sequence_length(plan.sequence_length)
-        key = (plan, self._notes.training_unit_count, self._notes.training_note_count)
+        key = (plan, self._notes.revision)
         if key != self._sample_key:
             batches = self._sample_batches(plan)
             self._batches = [batch.move_to(self._model.device) for batch in batches]
