@@ -125,7 +125,7 @@ class Consortium:
         self._spent[site] += accountant.compute_cost(plan.sample_rate, plan.noise_multiplier)
         share = self.run.notes / plan.expected_batch_size or 1.0
         noise = plan.noise_multiplier * share
-        step = StepPlan(plan.sample_rate * share, noise, SEQUENCE_LENGTH, accountant.order)
+        step = StepPlan(plan.sample_rate * share, noise, SEQUENCE_LENGTH)
         return self._steps[site].compute_noisy_sum(step, block_indices) / noise, plan.signal
 
     def measure_loss(self):

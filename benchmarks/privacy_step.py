@@ -41,7 +41,6 @@ from parallax_walk.workers.allocator import configure_allocator
 
 UNIT_COUNT = 20_000
 NOISE_MULTIPLIER = 0.8
-RENYI_ORDER = 4
 LLAMA_SHAPES = {
     "llama-1b": {"hidden_size": 2048, "intermediate_size": 8192, "num_hidden_layers": 16},
     "llama-8b": {"hidden_size": 4096, "intermediate_size": 14336, "num_hidden_layers": 32},
@@ -156,7 +155,7 @@ def run_private_step(model, steps, plan, block_indices):
 
 def compare_steps(model, texts, arguments):
     generator, length = random.Random(1), arguments.sequence_length
-    plan = StepPlan(arguments.batch_size / UNIT_COUNT, NOISE_MULTIPLIER, length, RENYI_ORDER)
+    plan = StepPlan(arguments.batch_size / UNIT_COUNT, NOISE_MULTIPLIER, length)
     steps = PrivateSteps(model, NoteDataset(TextCorpus(texts)), LengthSurveys(lambda *_: None))
     block_indices = None
     if arguments.sparsity > 1:

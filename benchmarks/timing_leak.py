@@ -26,7 +26,7 @@ from parallax_walk.training.privacy import survey
 from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.step import PrivateSteps
 
-PLAN = StepPlan(sample_rate=0.1, noise_multiplier=1.0, sequence_length=256, renyi_order=4)
+PLAN = StepPlan(sample_rate=0.1, noise_multiplier=1.0, sequence_length=256)
 SENTENCE = "The patient reports no pain at rest. "
 
 

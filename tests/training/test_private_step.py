@@ -34,7 +34,7 @@ from tests.training.test_clipping import create_model, create_spec
 # Secret randomness cannot be seeded, so each statistical check fails with at most this probability.
 SIGNIFICANCE = 1e-9
 CPU = torch.device("cpu")
-PLAN = StepPlan(sample_rate=0.05, noise_multiplier=0.8, sequence_length=32, renyi_order=5)
+PLAN = StepPlan(sample_rate=0.05, noise_multiplier=0.8, sequence_length=32)
 LONG_NOTE = "a long note " * 100_000
 
 
@@ -259,11 +259,12 @@ def test_one_unit_raises_the_overflow_probability_by_at_most_the_ratio():
 
 
 @pytest.mark.parametrize(
-    ("rate", "noise", "order"), [(0.01, 0.8, 6), (1e-4, 0.5, 4), (0.2, 4, 5), (0.05, 6, 24)]
+    ("rate", "noise", "order"),
+    [(0.01, 0.8, 6), (1e-4, 0.5, 4), (0.2, 4, 5), (0.2, 4, 21), (0.05, 6, 24), (0.05, 6, 60)],
 )
 def test_overflow_adds_no_renyi_divergence(rate, noise, order):
     """Integrate the densities of a step whose overflow is public, with and without a unit."""
-    ratio = compute_overflow_ratio(StepPlan(rate, noise, 32, order))
+    ratio = compute_overflow_ratio(StepPlan(rate, noise, 32))
     limit = rdp.compute_rdp(q=rate, noise_multiplier=noise, steps=1, orders=float(order))
     values, spacing = np.linspace(-14 * noise, 14 * noise + order, 20_001, retstep=True)
 
@@ -281,7 +282,7 @@ def test_overflow_adds_no_renyi_divergence(rate, noise, order):
 
 @pytest.mark.parametrize("distribution", ["short", "uniform", "long"])
 def test_most_of_the_compute_goes_to_notes(distribution):
-    generator, plan = np.random.default_rng(0), StepPlan(256 / 20_000, 0.8, 256, 5)
+    generator, plan = np.random.default_rng(0), StepPlan(256 / 20_000, 0.8, 256)
     lengths = {
         "short": generator.lognormal(3.75, 0.5, 20_000).clip(1, 256).astype(int),
         "uniform": generator.integers(10, 257, 20_000),

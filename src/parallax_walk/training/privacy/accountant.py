@@ -12,7 +12,7 @@ from typing import NamedTuple
 # A subsampled release with little noise is cheaper at a lower order. The filter takes the lowest
 # order that leaves releases without sampling this share of what their best order would.
 _ORDER_TOLERANCE = 0.9
-_ORDERS = range(2, 257)
+ORDERS = range(2, 257)
 _BISECTION_COUNT = 24
 _NOISE_RANGE = (0.1, 1e6)
 
@@ -59,10 +59,10 @@ def create_filter(epsilon: float, delta: float) -> RenyiFilter:
     # The conversion from Renyi DP is the one that Opacus uses.
     limits = {
         order: epsilon + math.log(delta * order) / (order - 1) - math.log1p(-1 / order)
-        for order in _ORDERS
+        for order in ORDERS
     }
     best = max(limit / order for order, limit in limits.items())
-    order = next(order for order in _ORDERS if limits[order] / order >= _ORDER_TOLERANCE * best)
+    order = next(order for order in ORDERS if limits[order] / order >= _ORDER_TOLERANCE * best)
     return RenyiFilter(order, limits[order], epsilon)
 
 

@@ -1,16 +1,17 @@
 """The batch shapes of a private step, fixed before sampling, and the rule for overflow.
 
-docs/privacy.md proves that the rule adds nothing to the Renyi divergence of a step.
+docs/private-step.md proves that the rule adds nothing to the Renyi divergence of a step.
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from parallax_walk.training.privacy.accountant import RenyiFilter, find_threshold
+from parallax_walk.training.privacy.accountant import ORDERS, RenyiFilter, find_threshold
 
 # The spare rows of each width, in standard deviations: see journal/fixed-shapes.md.
 _MARGIN_DEVIATIONS = 2.5
@@ -19,12 +20,11 @@ _OVERFLOW_EXCESS_RANGE = (1e-12, 1000.0)
 
 
 class StepPlan(NamedTuple):
-    """The public parameters of a step. The accountant uses no order above `renyi_order`."""
+    """The public parameters of a step."""
 
     sample_rate: float
     noise_multiplier: float
     sequence_length: int
-    renyi_order: int
 
 
 class LengthHistogram(NamedTuple):
@@ -121,12 +121,18 @@ def group_rows(row_widths: Sequence[int], pass_cost: int) -> tuple[Shape, ...]:
 
 @functools.lru_cache(maxsize=1024)
 def compute_overflow_ratio(plan: StepPlan) -> float:
-    """Return the largest ratio at which overflow reveals no more than the Gaussian mechanism."""
+    """Return the largest ratio at which overflow reveals no more than the Gaussian mechanism.
+
+    It holds at every order, because another epsilon counts the step again at another order.
+    """
     rate = plan.sample_rate
     if rate == 1:
         return 1 + _OVERFLOW_EXCESS_RANGE[0]
-    orders = np.arange(2, plan.renyi_order + 1)
-    costs = [RenyiFilter(order, 0, 0).compute_cost(*plan[:2]) for order in orders.tolist()]
+    # Costs grow with the order, so those above the overflow's largest log ratio need no check.
+    max_divergence = max(math.log1p(rate * _OVERFLOW_EXCESS_RANGE[1]), -math.log1p(-rate))
+    all_costs = (RenyiFilter(order, 0, 0).compute_cost(*plan[:2]) for order in ORDERS)
+    costs = list(itertools.takewhile(lambda cost: cost < max_divergence, all_costs))
+    orders = np.array(ORDERS[: len(costs)])
 
     def is_too_large(excess: float) -> bool:
         """Compare the Renyi divergences of overflow, in both directions, with `costs`.

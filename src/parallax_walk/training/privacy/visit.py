@@ -16,7 +16,6 @@ from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.privacy import step_size
-from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM
 from parallax_walk.training.privacy.layout import StepPlan
@@ -58,8 +57,7 @@ class VisitPlan(NamedTuple):
 
 
 def _create_step_plan(settings: TrainingSettings, site: SitePlan) -> StepPlan:
-    order = create_filter(settings.privacy.epsilon, settings.privacy.delta).order
-    return StepPlan(site.sample_rate, site.noise_multiplier, settings.sequence_length, order)
+    return StepPlan(site.sample_rate, site.noise_multiplier, settings.sequence_length)
 
 
 class PrivateTrainer:
