@@ -68,8 +68,8 @@ New keys that finished within their idle credit also starved running batches, so
 advance the virtual time. By itself that cut the p99 from 13.8 to 9.6 s in one run. Advancing it at
 every step failed the test of equal shares.
 
-On 8 sites, 250 analysts with a think time of 20 s had 28 timeouts in 488 reads before, and none in
-523 and 516 after. With 500 analysts and 5 s, 33% still time out: the busiest site is asked for several
+On 8 sites, 250 analysts with a think time of 20 s had 28 and 14 timeouts in about 486 reads before,
+and none in 523 and 516 after. With 500 analysts and 5 s, 33% still time out: the busiest site is asked for several
 times what its one core can answer. Refusing early would let clients fail over, but would also refuse
 long batch jobs. It was not built.
 
