@@ -22,7 +22,7 @@ from promises.cluster import CheckedCluster, LivenessError, create_checked_scena
 from promises.disasters import DISASTERS
 from promises.faults import FAULTS, run_episode
 from promises.history import History
-from promises.operations import spend_budgets
+from promises.operations import PRIVATE_SETTINGS, spend_budgets
 
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.scenario import load_scenario
@@ -48,6 +48,8 @@ async def run_episodes(arguments: argparse.Namespace, cluster: CheckedCluster) -
         await upgrade.start_upgraded_nodes(cluster, Random(arguments.seed))
     else:
         await cluster.wait_for_recovery()
+    if arguments.private:
+        await cluster.apply_change("set", *PRIVATE_SETTINGS)
     for index in range(arguments.episodes):
         await run_episode(cluster, Random(f"{arguments.seed} {index}"), kinds)
     if arguments.private:

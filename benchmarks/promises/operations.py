@@ -14,8 +14,9 @@ from promises.cluster import CheckedCluster
 from promises.history import Fault
 
 MAX_ADDED_COUNT = MAX_REMOVED_COUNT = 2
-# A private step of one note is a small fraction of a full one.
-PLAIN_DAMAGE_FACTOR, PRIVATE_DAMAGE_FACTOR = 100, 10_000
+DAMAGING_RATE_FACTOR = 100
+# Steps that are fast, and large enough that the tiny model has a gain to lose.
+PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=16", "training.learning_rate=0.1")
 LOOKAHEAD_DEPTHS = (0, 1, 4, 16)
 
 
@@ -115,8 +116,7 @@ async def damage_training(cluster: CheckedCluster, random: Random, fault: Fault)
     """Raise the rate until the walk pauses, then follow the steps of docs/versions.md."""
     async with cluster.operator_lock:
         rate = cluster.load_manifest().training.learning_rate
-        factor = PRIVATE_DAMAGE_FACTOR if cluster.is_private else PLAIN_DAMAGE_FACTOR
-        await cluster.apply_change("set", f"training.learning_rate={rate * factor}")
+        await cluster.apply_change("set", f"training.learning_rate={rate * DAMAGING_RATE_FACTOR}")
 
         async def order_rollback() -> bool:
             site_id = random.choice(cluster.members)

@@ -14,7 +14,6 @@ from promises.stalls import resume_by_status
 
 # Long enough for several versions, each of which the earlier release publishes after 5 s.
 EARLIER_RUN_S = 15.0
-SMALL_BATCH_SETTING = "training.privacy.expected_batch_size=2"
 ENTRY_POINT = "from parallax_walk.cli.app import main; main()"
 
 
@@ -43,7 +42,7 @@ async def run_earlier_cluster(
 async def train_earlier_cluster(cluster: CheckedCluster, checkout: Path, is_private: bool) -> None:
     authority = ("--authority", cluster.authority_directory)
     if is_private:
-        settings = ("training.privacy.enabled=true", SMALL_BATCH_SETTING)
+        settings = ("training.privacy.enabled=true", "training.privacy.expected_batch_size=2")
         await run_earlier_command(checkout, "consortium", "set", *settings, *authority)
         url = ("--url", cluster.get_api_url(cluster.members[0]))
         manifest_file = cluster.authority_directory / "manifest.json"
@@ -64,7 +63,6 @@ async def start_upgraded_nodes(cluster: CheckedCluster, random: Random) -> None:
     await resume_by_status(cluster, random)
     await asyncio.gather(*map(cluster.ensure_running, cluster.members))
     if cluster.is_private:
-        await cluster.sign_change("calibrate")
-        await cluster.apply_change("set", SMALL_BATCH_SETTING)
+        await cluster.apply_change("calibrate")
     await cluster.wait_for_recovery()
     fault.last_slot = cluster.saved_slot
