@@ -36,7 +36,9 @@ async def add_site(cluster: CheckedCluster, random: Random, fault: Fault) -> Non
         template = load_node_config(cluster.get_config_path(template_id))
         config = replace(
             load_node_config(directory / "node.toml"),
-            notes=template.notes,
+            notes=replace(
+                template.notes, privacy_budget_file=str(cluster.get_budget_path(site_id))
+            ),
             worker=template.worker,
             neighbor_addresses={
                 site: format_address(cluster.network.get_peer_address(site)) for site in neighbors
