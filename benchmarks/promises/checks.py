@@ -23,11 +23,10 @@ from promises.cluster import CheckedCluster
 from promises.history import History, Read
 from promises.privacy_checks import check_budgets, check_marker
 from promises.status_checks import check_statuses
+from promises.version_checks import check_exported_losses
 
 # The retained versions, and a snapshot with 24 diffs.
 MAX_WEIGHT_FILE_COUNT = 16 + 25
-# The most that a served version's loss may be above the base model's, on a sample of notes.
-MAX_LOSS_INCREASE = 0.2
 MAX_DESCRIPTOR_COUNT = 100
 QUORUM_CLIENTS = ("http_read", "openai_stream", "http_export")
 
@@ -177,7 +176,7 @@ class Checks:
         """P2: training each committed visit once gives the ledger's weights and the exports."""
         import torch
 
-        from parallax_walk.training.replay import evaluate_loss, replay_record
+        from parallax_walk.training.replay import replay_record
 
         torch.set_num_threads(1)
         model, training = self.manifest.model, self.manifests[min(self.manifests)].training
@@ -201,13 +200,6 @@ class Checks:
                 values = weights.values.astype(np.float32) * np.float32(weights.grid_step)
                 tensors = {spec.name: view for spec, view in split_tensors(values, model)}
                 self.check(read.content == digest_tensors(tensors), "export", str(read))
-        losses = {
-            step: np.mean([evaluate_loss(by_step[step], model, training, n) for n in notes[:4]])
-            for step in {0, *(read.step for read in self.answers)} & by_step.keys()
-        }
-        for step, loss in losses.items():
-            is_healthy = loss <= losses[0] + MAX_LOSS_INCREASE
-            self.check(is_healthy, "damaged version", f"step {step}: {loss} against {losses[0]}")
 
     def check_reads(self) -> None:
         """P3, and the promises of docs/analyst-guide.md."""
@@ -334,5 +326,6 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     # A private visit has secret noise, and an earlier release has another optimizer.
     if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
         checks.check_replay()
-    budget_counts = check_budgets(cluster, checks.records, checks.manifests)
-    return checks.counts | check_marker(cluster) | check_statuses(history) | budget_counts
+    counts = checks.counts | check_marker(cluster) | check_statuses(history)
+    counts |= check_budgets(cluster, checks.records, checks.manifests)
+    return counts | check_exported_losses(cluster, checks.records)

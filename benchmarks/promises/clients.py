@@ -128,6 +128,7 @@ class Analysts:
         name = f"parallax-step-{read.step:09}/{WEIGHTS_FILE_NAME}"
         tensors = safetensors.numpy.load(zipfile.ZipFile(io.BytesIO(data)).read(name))
         read.content = digest_tensors(tensors)
+        self._cluster.exported_tensors[read.step] = tensors
 
     async def send_client_read(self, read: Read) -> None:
         """Use a new `Client` each time, so that only its state directory carries `min_step`."""

@@ -73,6 +73,7 @@ class CheckedCluster(LocalCluster):
         self.loss_budget = 0
         self.acceptors: list[str] = []
         self.held_steps: list[int] = []
+        self.exported_tensors: dict[int, dict[str, Any]] = {}
         self.may_need_recovery = False
         self.backed_up_sites: set[str] = set()
         self.saved_slot = self.saved_count = 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import time
 from functools import partial
 from random import Random
 
@@ -15,8 +16,10 @@ from promises.history import Fault
 
 MAX_ADDED_COUNT = MAX_REMOVED_COUNT = 2
 DAMAGING_RATE_FACTOR = 100
+# A high rate does not harm a model that has learned little, so the walk need not pause.
+DAMAGE_TIMEOUT_S = 25.0
 # Steps that are fast, and large enough that the tiny model has a gain to lose.
-PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=16", "training.learning_rate=0.1")
+PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=64", "training.learning_rate=0.01")
 LOOKAHEAD_DEPTHS = (0, 1, 4, 16)
 
 
@@ -119,16 +122,18 @@ async def damage_training(cluster: CheckedCluster, random: Random, fault: Fault)
     async with cluster.operator_lock:
         rate = cluster.load_manifest().training.learning_rate
         await cluster.apply_change("set", f"training.learning_rate={rate * DAMAGING_RATE_FACTOR}")
+        deadline = time.monotonic() + DAMAGE_TIMEOUT_S
 
         async def order_rollback() -> bool:
             site_id = random.choice(cluster.members)
             status = await cluster.fetch_json(site_id, "/admin/status")
-            if status["pause_cause"] != "damaged_versions":
+            if status["pause_cause"] != "damaged_versions" and time.monotonic() < deadline:
                 return False
             cluster.held_steps += [item["step"] for item in status["held_versions"]]
             # The clients pin these steps meanwhile.
             await asyncio.sleep(1)
-            step = int(re.search(r"rollback (\d+)", status["pause_reason"])[1])
+            advice = re.search(r"rollback (\d+)", status["pause_reason"] or "")
+            step = int(advice[1]) if advice else 0
             versions = (await cluster.fetch_json(site_id, "/v1/versions"))["data"]
             hashes = [item["weights_hash"] for item in versions if item["step"] == step]
             if not hashes:
