@@ -66,7 +66,7 @@ class Checks:
                 if record.generation >= records.get(record.slot, record).generation:
                     records[record.slot] = record
             certified |= {msgspec.msgpack.encode(row): row for row in rows if row.certificate}
-        self.abandoned_slots = self._list_abandoned_slots(records)
+        self._exempt_admitted_losses(records)
         for ledger in ledgers:
             for slot, record_hash in ledger.items():
                 is_same = slot in records and records[slot].hash == record_hash
@@ -89,15 +89,20 @@ class Checks:
         self.counts["slot_count"] = len(self.records) - 1
         self.counts["regeneration_count"] = self.records[-1].epoch
 
-    def _list_abandoned_slots(self, records: dict[int, Record]) -> set[int]:
-        """Return the saved slots that a recovery overwrote after it had warned of a loss."""
-        slots = set()
+    def _exempt_admitted_losses(self, records: dict[int, Record]) -> None:
+        """Exempt the slots and versions that a recovery dropped after it had warned of a loss."""
         for recovery in self.history.recoveries:
+            if not recovery.may_have_lost_saved_updates:
+                continue
             first = min(s for s, item in records.items() if item.generation >= recovery.generation)
-            if recovery.may_have_lost_saved_updates:
-                earlier = [save for save in self.saves if save["time"] < recovery.started_at]
-                slots.update(range(first, max(save["slot"] for save in earlier) + 1))
-        return slots
+            slots = [save["slot"] for save in self.saves if save["time"] < recovery.started_at]
+            self.abandoned_slots.update(range(first, max(slots) + 1))
+            step = records[first].published.step
+            self.answers = [
+                read
+                for read in self.answers
+                if read.finished_at > recovery.started_at or read.step <= step
+            ]
 
     def _list_valid_votes(self, row: LedgerRow) -> list:
         votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
