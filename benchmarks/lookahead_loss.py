@@ -71,7 +71,6 @@ class Run(NamedTuple):
     fresh: float = 0.0
     # The strength of the correction for the updates since the ancestor.
     strength: float = STRENGTH
-    dither: float = 0.5
     # The most consecutive visits in one region.
     region_run: int = sweep.MAX_REGION_RUN_LENGTH
     # Clients per round, and their local steps. 0 clients selects the walk.
@@ -165,7 +164,7 @@ def run_walk(consortium):
         change = total * (-rate / total.square().mean().sqrt())
         update = create_update(change, grid_step, indices)
         if run.strength:
-            update = correct_update(update, history[0], history[-1], run.strength, run.dither)
+            update = correct_update(update, history[0], history[-1], run.strength)
         history.append(apply_update(history[-1], update))
 
 

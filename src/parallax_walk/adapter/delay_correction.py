@@ -19,7 +19,6 @@ def correct_update(
     ancestor: Weights,
     parent: Weights,
     strength: float = STRENGTH,
-    dither: float = 0.5,
 ) -> Update:
     """Return the update for `parent`. It depends on no notes, so it costs no budget."""
     deltas = _split_blocks(update.deltas)
@@ -29,7 +28,7 @@ def correct_update(
     moved = moved[rows]
     moved *= (-strength * overlaps[rows] / np.einsum("ij,ij->i", moved, moved))[:, None]
     # Most corrections are below a grid step, so they are rounded without bias.
-    moved += dither * draw_uniform(0, parent.weights_hash.hex(), moved.shape)
+    moved += 0.5 * draw_uniform(0, parent.weights_hash.hex(), moved.shape)
     deltas[rows] += np.rint(moved)
     limits = np.iinfo(update.deltas.dtype)
     deltas = deltas.reshape(-1)[: update.deltas.size].clip(limits.min, limits.max)

@@ -141,7 +141,9 @@ class SiteEngine:
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
         self._lookahead.poll()
-        self._receiver.poll()
+        # Encoding the parent's weights for the disk would compete with the handoff.
+        if not self._holder.is_sending_early_update:
+            self._receiver.poll()
         self._acceptor.poll()
         self._regenerator.poll()
         self._proposer.poll()

@@ -41,6 +41,10 @@ class HolderRole:
     def is_busy(self) -> bool:
         return self._turn is not None
 
+    @property
+    def is_sending_early_update(self) -> bool:
+        return self._turn is not None and self._turn.is_sending_early_update
+
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):

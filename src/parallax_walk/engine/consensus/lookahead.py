@@ -84,6 +84,10 @@ class Lookahead:
         self._started_at_step: int | None = None
         self._train_s = 0.0
 
+    @property
+    def has_result(self) -> bool:
+        return self._visit is not None and self._visit.result is not None
+
     def poll(self) -> None:
         context, entry = self._context, self._replica.latest.chain.entries[-1]
         if self._visit is None and not context.manifest.training.lookahead_depth:

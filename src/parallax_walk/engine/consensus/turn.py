@@ -74,7 +74,7 @@ class Turn:
         # Set when the turn cannot produce a child, so that the holder must resign.
         self.failure: str | None = None
         self.is_ended = False
-        self._is_working = False
+        self._is_working = self._has_early_result = False
         self._outcome: Outcome | None = None
         self._push: UpdatePush | None = None
         self._planned_view: NetworkView | None = None
@@ -83,6 +83,10 @@ class Turn:
     @property
     def is_idle(self) -> bool:
         return self._outcome is None and not self._is_working
+
+    @property
+    def is_sending_early_update(self) -> bool:
+        return self._has_early_result and self._is_working and self._outcome is None
 
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
@@ -185,13 +189,17 @@ class Turn:
                 self._proposer.plan_handoff(walk.route)
                 context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
 
-        self._is_working, self._push = True, None
-        if not self._lookahead.take_visit(parent, base.weights, self.walk, finish_visit):
+        self._is_working, self._push, self._has_early_result = True, None, False
+        has_result = self._lookahead.has_result
+        if self._lookahead.take_visit(parent, base.weights, self.walk, finish_visit):
+            self._has_early_result = has_result
+        else:
             position = get_data_position(self.walk, context.site)
             context.host.trainer.start_visit(
                 context.manifest, base.weights, parent.step, position, finish_visit, send_deltas
             )
-        context.host.clock.call_later(PLANNING_DELAY_S, plan_handoff)
+        if not self._has_early_result:
+            context.host.clock.call_later(PLANNING_DELAY_S, plan_handoff)
         trainable = context.topology.get_view().trainable
         receiver = next((site for site in self.walk.route[1:] if site in trainable), context.site)
         context.log_event(
