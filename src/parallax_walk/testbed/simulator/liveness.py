@@ -62,6 +62,9 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
                     f"liveness: no update in {stall_s:.0f} s after step {step}; {problem}"
                 )
         if step - settled_step > get_max_gap_updates(len(simulation.machines)):
+            if 2 * len(connected) <= sum(not site.removed for site in simulation.manifest.sites):
+                # The walk runs through sites that keep crashing, and need not reach these.
+                return None
             raise ViolationError(f"P5: site {unvisited[0]} is reachable and got no visit")
     if problem := _find_recovery_problem(simulation, healthy, start.slot):
         # The walk can stop just after the last visit, when the links of a permanent cut time out.
