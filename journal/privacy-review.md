@@ -62,6 +62,12 @@ cost exceeds the overflow's largest log likelihood ratio takes about 1 ms for a 
   shows that a sample was slow, which says little about one unit among hundreds but is not charged.
   Reserving for the worst conversation would slow every site with a chat model. Taking the reading
   time from the noisy survey, as the shapes are, would not. Neither was tried.
+
+  This was then closed from the other side, by making the worst row cheaper. A private row marks one
+  drawn answer, so the template is rendered twice instead of up to 15 times, and its messages share
+  the character limit that the reserve is calibrated on. In three runs the long exchange took 0.39 to
+  0.50 s and the 16 messages 0.23 to 0.35 s, of 0.62 to 0.84 s reserved. The cost is that a sampled
+  conversation teaches one answer at a time; its effect on learning was not measured.
 - An evaluation of a mixture-of-experts model is not extended to a fixed time.
 - Only committed steps expose a lost or restored budget file. A site that has only evaluated since
   the backup regains that part of its held-out budget.

@@ -125,3 +125,31 @@ def test_private_and_plain_steps_agree_on_mixed_notes(tmp_path):
     plan = PLAN._replace(sample_rate=1, noise_multiplier=1e-7)
     actual = create_steps(ListCorpus(notes), model).compute_noisy_sum(plan)
     torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ["u", "a"] * 8,
+        ["s" * 5000, "u" * 5000, "a" * 5000],
+        ["u" * 5000, *["s" * 5000] * 14, "a" * 5000],
+    ],
+)
+def test_private_row_tokenizes_no_more_than_its_reserved_time_covers(tmp_path, texts):
+    tokenizer, character_counts = load_tokenizer(tmp_path), []
+    encode_chat = tokenizer.encode_chat
+
+    def record_call(messages, **options):
+        character_counts.append(sum(len(message.content) for message in messages))
+        return encode_chat(messages, **options)
+
+    tokenizer.encode_chat = record_call
+    answer_ends = set()
+    for position in range(60):
+        character_counts.clear()
+        note = Conversation(create_messages(*texts))
+        row = encode_note(tokenizer, note, 200, position, 6, is_single_answer=True)
+        assert len(character_counts) == 2 and max(character_counts) <= 6 * 200
+        assert row.labels[-1] != IGNORED_LABEL
+        answer_ends.add(len(row.tokens))
+    assert len(answer_ends) == sum(text[0] == "a" for text in texts)

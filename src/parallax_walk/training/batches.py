@@ -104,6 +104,7 @@ def encode_note(
     sequence_length: int,
     position: int,
     characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
+    is_single_answer: bool = False,
 ) -> Row:
     """Tokenize at most `sequence_length` * `characters_per_token` characters of a text."""
     if isinstance(note, str):
@@ -111,7 +112,12 @@ def encode_note(
         return Row(tokens, tokens[1:])
     max_characters = sequence_length * characters_per_token
     tokens, is_answer = encode_example(
-        tokenizer, note, sequence_length + 1, max_characters, _hash_position(position)
+        tokenizer,
+        note,
+        sequence_length + 1,
+        max_characters,
+        _hash_position(position),
+        is_single_answer,
     )
     labels = [token if is_answer[i] else IGNORED_LABEL for i, token in enumerate(tokens)]
     return Row(tokens, labels[1:])

@@ -21,10 +21,23 @@ class MarkedTokens(NamedTuple):
 
 
 def encode_example(
-    tokenizer: Tokenizer, example: SupervisedExample, length: int, max_characters: int, draw: int
+    tokenizer: Tokenizer,
+    example: SupervisedExample,
+    length: int,
+    max_characters: int,
+    draw: int,
+    is_single_answer: bool,
 ) -> MarkedTokens:
-    """Return up to `length` tokens. `draw` selects the last answer of a long conversation."""
+    """Return up to `length` tokens. `draw` selects the last answer of a long conversation.
+
+    With `is_single_answer`, only the drawn answer is marked, so that at most `max_characters` are
+    tokenized, twice, for a conversation of any shape.
+    """
     messages, prompt_count = _list_messages(example)
+    if is_single_answer:
+        answers = _list_answer_indices(messages, prompt_count)
+        prompt_count = answers[draw % len(answers)]
+        messages = messages[: prompt_count + 1]
     if not tokenizer.has_chat_template and isinstance(getattr(example, "prompt", None), str):
         prompt, completion = _clean_messages(tokenizer, messages, max_characters)
         tokens = tokenizer.start_tokens + tokenizer.encode_text(prompt.content + completion.content)
@@ -53,11 +66,15 @@ def _list_messages(example: SupervisedExample) -> tuple[Sequence[ChatMessage], i
     return prompt + completion, len(prompt)
 
 
+def _list_answer_indices(messages: Sequence[ChatMessage], prompt_count: int) -> list[int]:
+    return [i for i in range(prompt_count, len(messages)) if messages[i].role == "assistant"]
+
+
 def _select_messages(
     messages: Sequence[ChatMessage], prompt_count: int, character_count: int, draw: int
 ) -> list[int]:
     """Return the indices of a system message, an answer and the exchanges before it that fit."""
-    answers = [i for i in range(prompt_count, len(messages)) if messages[i].role == "assistant"]
+    answers = _list_answer_indices(messages, prompt_count)
     offsets = [0, *itertools.accumulate(len(message.content) for message in messages)]
 
     def is_fitting(first: int, last: int) -> bool:
@@ -76,13 +93,20 @@ def _select_messages(
 def _clean_messages(
     tokenizer: Tokenizer, messages: Sequence[ChatMessage], max_characters: int
 ) -> list[ChatMessage]:
-    """Remove the middle of a long prompt and the end of a long answer, and escape the rest."""
+    """Shorten the longest messages to `max_characters` in all, and escape the rest.
+
+    A prompt loses its middle, and an answer its end.
+    """
+    lengths = sorted(len(message.content) for message in messages)
+    limit = max(
+        2, *((max_characters - sum(lengths[:i])) // (len(lengths) - i) for i in range(len(lengths)))
+    )
     cleaned = []
     for message in messages:
-        text, half = message.content, max_characters // 2
-        if len(text) > max_characters:
+        text, half = message.content, limit // 2
+        if len(text) > limit:
             is_answer = message.role == "assistant"
-            text = text[:max_characters] if is_answer else text[:half] + text[-half:]
+            text = text[:limit] if is_answer else text[:half] + text[-half:]
         cleaned.append(ChatMessage(message.role, tokenizer.escape_special_tokens(text)))
     return cleaned
 

@@ -46,6 +46,7 @@ class UnitSampler:
         self._split = split
         self._sequence_length = sequence_length
         self._wait_until = wait_until
+        # No row tokenizes more than this one.
         # Random letters miss the tokenizer's cache, and a prompt is tokenized twice.
         generator, durations = random.Random(), []
         for _ in range(3):
@@ -96,7 +97,12 @@ class UnitSampler:
             [note] = self._notes.read_unit_notes(self._split, unit_index, 1, SECRET_RANDOM)
             position = SECRET_RANDOM.getrandbits(62)
             return encode_note(
-                self._tokenizer, note, self._sequence_length, position, _CHARACTERS_PER_TOKEN
+                self._tokenizer,
+                note,
+                self._sequence_length,
+                position,
+                _CHARACTERS_PER_TOKEN,
+                is_single_answer=True,
             )
         except Exception:
             # An error would reveal that the unit was sampled. The survey reports a broken store.
