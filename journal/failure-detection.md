@@ -116,3 +116,24 @@ its descriptor, and reference cycles kept the mapping until a full garbage colle
 in a long-running process. Closing a worker connection now breaks those cycles.
 
 The first soak died in the sampler, at an idle worker that exited between two calls.
+
+## The wait for a stopped author
+
+With a quorum of four, each of the six slowest simulated recoveries from a kill had one cause. The
+author died while pushing its diff, and the receiver waited 0.6 s for the rest before it resigned.
+A needless resignation costs only one regeneration, so the wait is now 0.3 s. Kills, in seconds:
+
+| setting | code | wait | kills | p50 | p90 | p99 | max |
+|---|---|---|---|---|---|---|---|
+| 600 simulated sites, 3 runs of 300 s | 0.2.0 | 0.6 | 143 | 0.58 | 1.07 | 1.51 | 1.70 |
+| | `ed7ad19` | 0.6 | 146 | 0.49 | 1.04 | 1.31 | 1.63 |
+| | `b5ba323` | 0.3 | 148 | 0.49 | 0.80 | 1.24 | 1.33 |
+| the same, a version every 30 s, 4 runs of 100 s | `4596a42` | 0.6 | 56 | 0.50 | 0.98 | 1.50 | 1.72 |
+| | `4596a42` | 0.3 | 55 | 0.52 | 1.02 | 1.17 | 1.31 |
+| 120 real nodes, 61 to 64% host CPU, one run | `4596a42` | 0.6 | 69 | 0.57 | 0.85 | 1.37 | 1.53 |
+| | `99fa768` | 0.3 | 69 | 0.52 | 0.86 | 1.07 | 1.10 |
+| the same on a slower machine, 79% | `4596a42` | 0.3 | 69 | 0.55 | 1.00 | 1.64 | 2.28 |
+
+Only the middle pair differs in nothing but the wait. For comparison, 600 real nodes of `8db12ef`
+on 32 cores had a p99 of 1.77 s over 162 kills, and 1.91 s with a version every 20 s. An attempt to
+run 600 real nodes on 8 cores overloaded the machine and gave no result.
