@@ -40,6 +40,7 @@ def test_five_sites_survive_a_reboot_while_one_is_down():
     simulation.machines[3].disk.counter.values = None
     simulation.start_site(3)
     assert_walk_and_reads_resume(simulation, 0)
+    assert not simulation.event_counts["saved_updates_may_be_lost"]
 
 
 def test_any_one_of_four_stopped_acceptors_ends_the_pause():
@@ -94,3 +95,4 @@ def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver(
     simulation.start_sites(restored)
     simulation.wait_for_saves(3)
     assert chosen[record.slot] == record
+    assert simulation.event_counts["saved_updates_may_be_lost"]

@@ -143,6 +143,13 @@ def create_mandate(
     return Mandate(rule, participants, reports)
 
 
+def find_restored_quorum(committed: Chain, mandate: Mandate) -> set[int]:
+    """Return the restored acceptors if they are enough to have saved updates among themselves."""
+    committee = committed.anchor.child_acceptors
+    restored = classify_acceptors(committed, committee, mandate.reports)[Continuity.RESTORED]
+    return restored if len(restored) >= get_quorum_size(len(committee)) else set()
+
+
 def select_resumed_chain(
     committed: Chain,
     mandate: Mandate,
