@@ -9,7 +9,7 @@ from parallax_walk.config.manifest import Placement, Policy, WalkSettings
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
-SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 46, (13, 20): 16, (21, 40): 6}
+SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40): 3}
 LARGE_SITE_COUNT = 100
 LOOKAHEAD_DEPTHS = (0, 1, 2, 4, 8, 16)
 
