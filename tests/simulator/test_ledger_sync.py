@@ -1,7 +1,10 @@
 """Ledger copies pass rows that no disk holds, and drop the rows that a recovery abandoned."""
 
+import pytest
+
 from parallax_walk.engine.ledger import stored_rows
 from parallax_walk.protocol.records import Kind, LedgerRow
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -81,3 +84,12 @@ def test_long_abandoned_branch_at_most_sites_is_replaced_within_seconds(monkeypa
         assert (
             list_stored_records(simulation, site)[:slot] == simulation.checker.chosen[1 : slot + 1]
         )
+
+
+def test_stored_rows_that_do_not_link_raise_the_alarm():
+    simulation = ScriptedSimulation(10)
+    disk = simulation.machines[simulation.list_acceptors()[0]].disk
+    record = disk.rows[disk.ledger_end].record
+    disk.rows[record.slot] = LedgerRow(record.replace_fields(walk_time_ms=0), None)
+    with pytest.raises(ViolationError, match="reports a fork"):
+        simulation.loop.run_for(8)

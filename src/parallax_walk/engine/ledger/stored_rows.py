@@ -1,6 +1,7 @@
 """The ledger sync's work on the disk. Everything here runs inside an I/O function."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from parallax_walk.protocol.records import LedgerRow, Record
@@ -25,6 +26,7 @@ class LedgerScanner:
         self._recovery: Record | None = None
         # The oldest record that is known to lead to `_recovery`.
         self._ancestor: Record | None = None
+        self._linked_slot = store.get_ledger_end()
         # Set if the last scan found another branch: the slots that it may also occupy.
         self.suspect_slots: range | None = None
 
@@ -40,6 +42,19 @@ class LedgerScanner:
         self._gaps = [gap for slots in candidates for gap in self._store.find_ledger_gaps(slots)]
         self._next_slot = max(self._next_slot, last_slot + 1)
         return self._gaps
+
+    def find_unlinked_rows(self) -> tuple[LedgerRow, LedgerRow] | None:
+        """Return adjacent rows that do not link, among those that the prefix has gained.
+
+        Rows also arrive with certificates, and are then not compared with the stored ones.
+        """
+        stop = min(self._store.get_ledger_end(), self._linked_slot + PRUNING_ROW_COUNT) + 1
+        slots, self._linked_slot = range(self._linked_slot, stop), stop - 1
+        for parent, child in pairwise(read_slots(self._store, slots)):
+            is_adjacent = child.record.slot == parent.record.slot + 1
+            if is_adjacent and child.record.parent_hash != parent.record.hash:
+                return parent, child
+        return None
 
     def remove_displaced_rows(self, run: Sequence[LedgerRow]) -> bool:
         """If `run` leads to the recovery record, remove the stored rows that differ from it."""

@@ -61,6 +61,11 @@ class LedgerSync:
         if self._context.get_time() - self._scanned_at >= REQUEST_INTERVAL_S:
             self._skip_stalled_gaps()
             self._scan_ledger(None)
+            self._run_io(self._scanner.find_unlinked_rows, self._report_unlinked_rows)
+
+    def _report_unlinked_rows(self, rows: tuple[LedgerRow, LedgerRow] | None) -> None:
+        if rows is not None:
+            self._replica.report_fork(*rows)
 
     def _record_progress(self) -> None:
         self._progress_at = self._context.get_time()
