@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.status import PauseCause
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.excuses import Excuse
 from parallax_walk.testbed.simulator.links import MessageFaults
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
@@ -177,6 +178,19 @@ def test_all_acceptors_restored_while_the_others_are_online_need_no_operator():
     simulation.restore_sites(acceptors, backups, "file_copy_and_reboot")
     simulation.start_sites(acceptors)
     simulation.expect_resumption()
+
+
+def test_resumption_before_a_recovery_excuses_no_stale_read():
+    simulation = ScriptedSimulation(16)
+    backups, acceptors = simulation.create_backups(), simulation.list_acceptors()
+    simulation.restore_sites(acceptors, backups, "file_copy_and_reboot")
+    simulation.start_sites(acceptors)
+    simulation.expect_resumption()
+    simulation.wait_for_saves(10)
+    simulation.run_recover()
+    first, last = simulation.checker.chosen[0], simulation.checker.chosen[-1]
+    with pytest.raises(ViolationError, match="served step 0 after"):
+        simulation.checker.check_read(0, first.published, last.published)
 
 
 def test_blackout_and_rolling_reboots_need_no_operator():

@@ -168,10 +168,12 @@ class Checker:
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
         if previous is not None and version.step < previous.step:
             # Restores can revive a generation that a recovery had ended.
+            generation = self._simulation.hosts[site].engine.replica.anchor.generation
+            recoveries = [plan.entry.record for plan in self.plans]
             with self._excuse_conflicts():
                 raise ViolationError(
                     f"P3: site {site} served step {version.step} after {previous.step}",
-                    *(plan.entry.record for plan in self.plans),
+                    *(record for record in recoveries if record.generation > generation),
                 )
 
     def is_abandoned(self, version: Version) -> bool:

@@ -95,13 +95,11 @@ def find_excuse(
 
 
 def _has_missed(history: History, resumption: Resumption, record: Record) -> bool:
+    if history.proposal_times[record.hash] >= resumption.time:
+        return False
     if record.kind is Kind.RECOVER:
         return resumption.manifest_generation < record.generation
-    return (
-        history.is_ancestor(resumption.anchor, record)
-        and history.proposal_times[record.hash] < resumption.time
-        and not any(
-            trace in history.proposed and history.is_ancestor(record, history.proposed[trace])
-            for trace in resumption.traces
-        )
+    return history.is_ancestor(resumption.anchor, record) and not any(
+        trace in history.proposed and history.is_ancestor(record, history.proposed[trace])
+        for trace in resumption.traces
     )
