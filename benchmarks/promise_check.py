@@ -112,6 +112,7 @@ def main() -> int:
         "failed_read_count": sum(read.step is None for read in history.reads),
         "max_recovery_s": round(max(history.recovery_durations_s, default=0), 1),
         "max_failover_s": round(max(history.failover_durations_s, default=0), 1),
+        "max_resident_mb": round(max(history.resident_mb, default=0)),
         "resumptions": dict(Counter(event["rule"] for event in cluster.events if "rule" in event)),
         "followed_pauses": dict(Counter(history.followed_pause_causes)),
         "recovery_count": len(history.recoveries),

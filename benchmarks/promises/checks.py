@@ -3,7 +3,6 @@
 import bisect
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -11,8 +10,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from parallax_walk.adapter.codec import decode_weights
-from parallax_walk.adapter.weights import Weights, create_initial_weights, split_tensors
+from parallax_walk.adapter.weights import create_initial_weights, split_tensors
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.errors import ParallaxError
@@ -20,19 +18,21 @@ from parallax_walk.protocol.records import LedgerRow, Record, encode_vote
 from parallax_walk.storage.ledger_reader import read_ledger
 from promises.clients import digest_tensors
 from promises.cluster import CheckedCluster
-from promises.history import History, Read
+from promises.history import QUORUM_SIZE, History, Read
 from promises.privacy_checks import check_budgets, check_marker
+from promises.resource_checks import check_disks, check_processes
 from promises.status_checks import check_statuses
 from promises.version_checks import check_exported_losses
 
-# The retained versions, and a snapshot with 24 diffs.
-MAX_WEIGHT_FILE_COUNT = 16 + 25
-MAX_DESCRIPTOR_COUNT = 100
+# Of the records that releases 0.1.0 and 0.2.0 wrote.
+FORMAT_1_QUORUM_SIZE = 5
 QUORUM_CLIENTS = ("http_read", "openai_stream", "http_export")
 
 
 def get_quorum_size(record: Record) -> int:
-    return min(len(record.acceptors), 5 if record.format_version == 1 else 4)
+    return min(
+        len(record.acceptors), FORMAT_1_QUORUM_SIZE if record.format_version == 1 else QUORUM_SIZE
+    )
 
 
 class Checks:
@@ -274,49 +274,6 @@ class Checks:
                     gap *= record.author != index
         self.counts |= {"max_visit_gap": max_gap, "visit_gap_bound": bound}
 
-    def check_processes(self) -> None:
-        """No node crashes or prints a traceback, except to refuse a start on a full disk."""
-        previous: dict[str, dict] = {}
-        for event in self.cluster.events:
-            site_id = event["site"]
-            if event["event"] == "node_crashed":
-                is_refusal = previous[site_id].get("text", "").startswith("error: state directory")
-                self.check(is_refusal, "no crash", f"{event} after {previous.get(site_id)}")
-            self.check(event["event"] != "fork_detected", "P4", str(event))
-            self.check("Traceback" not in str(event), "no crash", str(event)[-1500:])
-            previous[site_id] = event
-        self.counts["max_resident_mb"] = round(max(self.history.resident_mb, default=0))
-        count = max(self.history.descriptor_counts, default=0)
-        self.check(count <= MAX_DESCRIPTOR_COUNT, "resources", f"{count} file descriptors")
-
-    def check_disks(self) -> None:
-        """The final weights are on a quorum of disks, and the retention rule holds."""
-        if self.history.final_slot is None:
-            return
-        copy_count = 0
-        for site_id in self.cluster.members:
-            directory = self.cluster.get_state_directory(site_id)
-            count = len(list((directory / "weights").iterdir()))
-            self.check(count <= MAX_WEIGHT_FILE_COUNT, "resources", f"{site_id}: {count} files")
-            self.check(not directory.stat().st_mode & 0o077, "private state", site_id)
-            weights = load_weights(directory / "weights", self.records[-1].weights_hash.hex())
-            if self.site_ids.index(site_id) in dict(self.records[-1].acceptors):
-                copy_count += weights is not None
-        quorum_size = get_quorum_size(self.records[-1])
-        self.check(copy_count >= quorum_size, "P2", f"{copy_count} acceptors store the weights")
-
-
-def load_weights(directory: Path, weights_hash: str) -> Weights | None:
-    for path in directory.glob(f"{weights_hash}.*"):
-        base = None if path.suffix == ".full" else load_weights(directory, path.suffix[1:])
-        try:
-            weights = decode_weights(path.read_bytes(), base)
-        except ParallaxError:
-            continue
-        if weights.weights_hash.hex() == weights_hash:
-            return weights
-    return None
-
 
 def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]:
     """Add violations to `history`, and return counts of what was checked."""
@@ -326,8 +283,8 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     checks.check_saves()
     checks.check_reads()
     checks.check_visit_gaps()
-    checks.check_processes()
-    checks.check_disks()
+    check_processes(cluster)
+    check_disks(cluster, checks.records[-1])
     # A private visit has secret noise, and an earlier release has another optimizer.
     if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
         checks.check_replay()

@@ -124,6 +124,10 @@ class CheckedCluster(LocalCluster):
     def is_recovery_advised(self, status: dict[str, Any]) -> bool:
         return "parallax recover" in (status["pause_reason"] or "")
 
+    async def run_recover_command(self, site_id: str) -> Any:
+        options = ("--url", self.get_api_url(site_id), "--authority", self.authority_directory)
+        return await self.run_command("recover", "--yes", "--observe", 2, *options)
+
     async def run_recovery(self, status: dict[str, Any]) -> None:
         """Run `parallax recover` if it is still advised after `RECOVERY_ADVICE_S`."""
         await asyncio.sleep(RECOVERY_ADVICE_S)
@@ -133,10 +137,9 @@ class CheckedCluster(LocalCluster):
             return
         message = f"{status['pause_reason']} after {self.history.faults[-3:]}"
         self.history.check_condition(self.may_need_recovery, "no operator", message)
-        options = ("--url", self.get_api_url(site_id), "--authority", self.authority_directory)
         started_at = time.time()
         try:
-            report = await self.run_command("recover", "--yes", "--observe", 2, *options)
+            report = await self.run_recover_command(site_id)
         except CommandError as error:
             raise LivenessError(f"`parallax recover` failed after {message}: {error}") from None
         recovery = msgspec.convert(report | {"started_at": started_at}, Recovery)

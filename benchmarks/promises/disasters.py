@@ -13,11 +13,10 @@ from random import Random
 from parallax_walk.testbed.cluster.processes import ClusterError
 from promises.backups import LOSS_METHODS, create_backup, discard_state, reboot_site
 from promises.cluster import CheckedCluster
-from promises.history import MAX_LOST_ACCEPTOR_COUNT, Fault
+from promises.history import MAX_LOST_ACCEPTOR_COUNT, QUORUM_SIZE, Fault
 from promises.stalls import resume_by_status
 
 MAX_FAILOVER_S = 10.0
-QUORUM_SIZE = 4
 
 
 def list_acceptors_first(cluster: CheckedCluster, random: Random) -> list[str]:

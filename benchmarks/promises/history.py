@@ -6,6 +6,7 @@ import msgspec
 
 MARKER = "MRN-QX7Z-4471-PLANTED"
 MAX_REPORTED_VIOLATION_COUNT = 5
+QUORUM_SIZE = 4
 # Up to this many acceptors may lose their state at one time without `parallax recover`.
 MAX_LOST_ACCEPTOR_COUNT = 3
 
