@@ -7,7 +7,7 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from parallax_walk.storage.ledger_reader import read_ledger_hashes
+from parallax_walk.storage.ledger_reader import read_ledger
 from promises.cluster import CheckedCluster
 
 LOSS_METHODS = ("file_copy", "disk_image", "wipe")
@@ -45,7 +45,9 @@ async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
 def record_ledger(cluster: CheckedCluster, site_id: str) -> None:
     directory = cluster.get_state_directory(site_id)
     if (directory / "state.db").exists():
-        cluster.history.destroyed_ledgers.append(read_ledger_hashes(directory))
+        records = [row.record for row in read_ledger(directory)]
+        ledger = {record.slot: (record.generation, record.hash) for record in records}
+        cluster.history.destroyed_ledgers.append(ledger)
 
 
 def reboot_site(cluster: CheckedCluster, site_id: str) -> None:

@@ -1,6 +1,7 @@
 """Holds the recorded history and the final disks against each promise."""
 
 import bisect
+import math
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
@@ -47,7 +48,8 @@ class Checks:
         self.answers = [read for read in history.reads if read.step is not None]
         self.saves = [event for event in cluster.events if event["event"] == "saved"]
         self.records: list[Record] = [self.manifest.genesis]
-        self.abandoned_slots: set[int] = set()
+        # The first record of each recovery that warned of a loss.
+        self.lossy_records: list[Record] = []
         self.counts: dict[str, float] = {"saved_count": len(self.saves)}
 
     def check_ledgers(self) -> None:
@@ -61,17 +63,23 @@ class Checks:
             except ParallaxError as error:
                 self.history.add_violation("damaged database", f"{site_id}: {error}")
                 continue
-            ledgers.append({row.record.slot: row.record.hash for row in rows})
+            ledgers.append(
+                {row.record.slot: (row.record.generation, row.record.hash) for row in rows}
+            )
             for record in (row.record for row in rows):
                 if record.generation >= records.get(record.slot, record).generation:
                     records[record.slot] = record
             certified |= {msgspec.msgpack.encode(row): row for row in rows if row.certificate}
         self._exempt_admitted_losses(records)
         for ledger in ledgers:
-            for slot, record_hash in ledger.items():
+            for slot, (generation, record_hash) in ledger.items():
                 is_same = slot in records and records[slot].hash == record_hash
+                is_abandoned = any(
+                    generation < item.generation and slot >= item.slot
+                    for item in self.lossy_records
+                )
                 self.check(
-                    is_same or slot in self.abandoned_slots,
+                    is_same or is_abandoned,
                     "P4",
                     f"ledgers disagree on slot {slot}",
                 )
@@ -85,7 +93,7 @@ class Checks:
         for record in self.records[1:]:
             is_covered = record.next_acceptors is None or record.slot in certified_slots
             self.check(is_covered, "P1", f"closing slot {record.slot} has no certificate")
-        self.counts["abandoned_slot_count"] = len(self.abandoned_slots)
+        self.counts["admitted_loss_count"] = self.counts["saved_count"] - len(self.saves)
         self.counts["slot_count"] = len(self.records) - 1
         self.counts["regeneration_count"] = self.records[-1].epoch
 
@@ -95,14 +103,12 @@ class Checks:
             if not recovery.may_have_lost_saved_updates:
                 continue
             first = min(s for s, item in records.items() if item.generation >= recovery.generation)
-            slots = [save["slot"] for save in self.saves if save["time"] < recovery.started_at]
-            self.abandoned_slots.update(range(first, max(slots) + 1))
-            step = records[first].published.step
-            self.answers = [
-                read
-                for read in self.answers
-                if read.finished_at > recovery.started_at or read.step <= step
-            ]
+            self.lossy_records.append(records[first])
+            started_at, step = recovery.started_at, records[first].published.step
+            self.saves = [s for s in self.saves if s["time"] > started_at or s["slot"] < first]
+            for read in self.answers:
+                if read.finished_at < started_at and read.step > step:
+                    read.abandoned_at = read.abandoned_at or started_at
 
     def _list_valid_votes(self, row: LedgerRow) -> list:
         votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
@@ -162,10 +168,9 @@ class Checks:
 
     def check_saves(self) -> None:
         """P2: every acknowledgment is in the final ledger, once."""
-        saves = [save for save in self.saves if save["slot"] not in self.abandoned_slots]
-        for slot, count in Counter(save["slot"] for save in saves).items():
+        for slot, count in Counter(save["slot"] for save in self.saves).items():
             self.check(count == 1, "P2", f"slot {slot} was acknowledged {count} times")
-        for save in saves:
+        for save in self.saves:
             if save["slot"] >= len(self.records):
                 # After a liveness violation, the ledgers have not converged.
                 self.check(self.history.final_slot is None, "P2", f"lost: {save}")
@@ -201,7 +206,8 @@ class Checks:
             by_hash[record.weights_hash] = by_step[record.step] = weights
         self.counts["replayed_step_count"] = self.records[-1].step
         for read in self.answers:
-            if read.request == "export" and (weights := by_step.get(read.step)):
+            is_export = read.request == "export" and read.abandoned_at is None
+            if is_export and (weights := by_step.get(read.step)):
                 values = weights.values.astype(np.float32) * np.float32(weights.grid_step)
                 tensors = {spec.name: view for spec, view in split_tensors(values, model)}
                 self.check(read.content == digest_tensors(tensors), "export", str(read))
@@ -214,14 +220,15 @@ class Checks:
         contents = defaultdict(set)
         for read in self.answers:
             self.check(read.step not in held_steps, "held version", str(read))
-            if read.step <= max(published) or self.history.final_slot is not None:
+            is_known = read.step <= max(published) or self.history.final_slot is not None
+            if is_known and read.abandoned_at is None:
                 self.check(read.step in published, "P3", f"unpublished: {read}")
                 expected_hashes = (None, published.get(read.step, b"").hex())
                 self.check(read.weights_hash in expected_hashes, "P3", f"wrong hash: {read}")
             self.check(read.step >= (read.min_step or 0), "P3", f"below min_step: {read}")
             self.check(read.pinned_step in (None, read.step), "pinned read", str(read))
             if read.content is not None:
-                contents[read.step, read.request].add(read.content)
+                contents[read.step, read.request, read.abandoned_at].add(read.content)
         for key, texts in contents.items():
             self.check(len(texts) == 1, "one version", f"greedy answers to {key}: {texts}")
         # A quorum read is at least as new as any answer that any client got before it started.
@@ -235,12 +242,17 @@ class Checks:
             self.check(is_removed or not is_refused, "local read", str(read))
 
     def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
+        """An abandoned version binds only the reads that started before its recovery."""
         earlier_reads = sorted(earlier_reads, key=lambda read: read.finished_at)
-        times = [read.finished_at for read in earlier_reads]
-        newest_steps = [0, *accumulate((read.step for read in earlier_reads), max)]
-        for read in later_reads:
-            step = newest_steps[bisect.bisect_left(times, read.started_at)]
-            self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
+        recovery_times = [recovery.started_at for recovery in self.history.recoveries]
+        for start, end in pairwise((0, *recovery_times, math.inf)):
+            binding = [read for read in earlier_reads if (read.abandoned_at or math.inf) > start]
+            times = [read.finished_at for read in binding]
+            newest_steps = [0, *accumulate((read.step for read in binding), max)]
+            for read in later_reads:
+                step = newest_steps[bisect.bisect_left(times, read.started_at)]
+                if start <= read.finished_at < end:
+                    self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
 
     def check_visit_gaps(self) -> None:
         """P5: a site's count of updates restarts only while a fault affects that site."""

@@ -28,6 +28,8 @@ class Read(msgspec.Struct):
     error: str = ""
     # The same site process, with undamaged files, had already answered with `min_step`.
     must_succeed: bool = False
+    # The start of the recovery that dropped this version, after it had warned of a loss.
+    abandoned_at: float | None = None
 
 
 class Fault(msgspec.Struct):
@@ -66,8 +68,8 @@ class Recovery(msgspec.Struct):
 class History(msgspec.Struct):
     reads: list[Read] = []
     faults: list[Fault] = []
-    # Record hashes by slot, from ledgers that a fault was about to destroy.
-    destroyed_ledgers: list[dict[int, bytes]] = []
+    # The generation and hash of each slot, from ledgers that a fault was about to destroy.
+    destroyed_ledgers: list[dict[int, tuple[int, bytes]]] = []
     statuses: list[StatusSample] = []
     recoveries: list[Recovery] = []
     # The cause of each pause in which the operator started the sites that the status named.
