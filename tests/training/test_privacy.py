@@ -122,6 +122,15 @@ def test_token_position_restores_a_lost_budget_file(tmp_path, fault):
     assert held_out_share == pytest.approx(0 if fault == "none" else 1, abs=0.01)
 
 
+def test_visit_at_an_old_position_does_not_make_the_file_look_restored(tmp_path):
+    budget = PrivacyBudget(tmp_path / "budget")
+    charge_planned_steps(budget, range(5))
+    expected = charge_planned_steps(budget, [1])
+    budget.charge_unrecorded_steps(SETTINGS, UNIT_COUNT, 5)
+    assert budget.get_spent_cost("training", PRIVACY) == pytest.approx(expected)
+    assert budget.get_spent_cost("held_out", PRIVACY) == 0
+
+
 def test_unusable_budget_file_stops_training(tmp_path):
     (tmp_path / "corrupt").write_bytes(b"corrupt" * 100)
     sqlite3.connect(tmp_path / "newer").execute("PRAGMA user_version = 2")

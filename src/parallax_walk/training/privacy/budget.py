@@ -65,7 +65,9 @@ class PrivacyBudget:
             if not spent <= accountant.limit:
                 raise create_budget_error(accountant)
             if end_position is not None:
-                connection.execute("UPDATE progress SET data_position = ?", (end_position,))
+                # A site with a restored state directory can start a visit at an old position.
+                query = "UPDATE progress SET data_position = max(data_position, ?)"
+                connection.execute(query, (end_position,))
         return spent
 
     def charge_unrecorded_steps(
