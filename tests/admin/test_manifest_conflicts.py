@@ -6,18 +6,22 @@ import shutil
 from types import SimpleNamespace
 
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes
 from parallax_walk.admin.authority import Authority
+from parallax_walk.admin.members import get_newest_key
 from parallax_walk.admin.reconciliation import sign_reconciliation
+from parallax_walk.config.keys import load_certificate
 from parallax_walk.config.manifest import Site
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import sign_manifest
 from parallax_walk.engine.manifests import load_newest_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.overlay.tls import LinkRefusedError, authorize_peer, parse_identity
 from parallax_walk.serving.client import Client
-from tests.admin.consortia import create_consortium
+from tests.admin.consortia import create_consortium, run_command
 from tests.admin.test_live_operations import OperatedCluster
 
 
@@ -73,9 +77,23 @@ def test_reconciliation_keeps_what_no_manifest_may_undo(authorities):
     assert merged.sites[1].public_keys[-1] == bytes(32)
     assert [site.site_id for site in merged.sites if site.removed] == ["s2", "first"]
     assert merged.sites[-1].site_id == "third"
-    assert ["is dropped" in warnings[0], "first and second" in warnings[1]] == [True, True]
+    for text in ("publish_interval_s = 9.0 of", "first and second", "differs in its links"):
+        assert any(text in warning for warning in warnings)
     with pytest.raises(ConfigurationError, match="already replaces"):
         sign_reconciliation(authority, [rival])
+
+
+def test_revocation_covers_a_certificate_that_another_copy_issued(authorities):
+    authority, copy = authorities
+    key = get_newest_key(authority.load_manifest().sites[1])
+    certificate = load_certificate(copy.create_certificate("s1", key))
+    identity = parse_identity(certificate.public_bytes(Encoding.DER))
+    assert authorize_peer(identity, authority.load_manifest(), {"s1": 1}) == 1
+    run_command("consortium", "revoke", "s1", "--authority", authority.directory)
+    sign_setting(copy, "walk.publish_interval_s=9")
+    merged, _ = sign_reconciliation(copy, [authority.load_manifest()])
+    with pytest.raises(LinkRefusedError, match="revoked"):
+        authorize_peer(identity, merged, {"s1": 1})
 
 
 def test_outdated_copy_continues_from_the_newer_manifest(authorities):

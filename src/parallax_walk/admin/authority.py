@@ -138,7 +138,9 @@ class Authority:
         return [load_certificate(path) for path in paths]
 
     def is_key_revoked(self, manifest: Manifest, site: Site) -> bool:
-        """Return True if the newest key of `site` has certificates, all revoked in `manifest`."""
+        """Return whether `manifest` revokes the newest key of `site`, or all its certificates."""
+        if site.public_keys[-1] in manifest.revoked_public_keys:
+            return True
         serials = {
             get_certificate_serial(certificate)
             for certificate in self.list_certificates(site.site_id)

@@ -88,9 +88,16 @@ def append_public_key(manifest: Manifest, site_id: str, public_key: bytes) -> Ma
     return update_site(manifest, site_id, public_keys=(*public_keys, public_key))
 
 
-def revoke_certificates(manifest: Manifest, serials: Iterable[str]) -> Manifest:
-    revoked = dict.fromkeys((*manifest.revoked_certificate_serials, *serials))
-    return replace(manifest, revoked_certificate_serials=tuple(revoked))
+def revoke_certificates(
+    manifest: Manifest, serials: Iterable[str], public_keys: Iterable[bytes] = ()
+) -> Manifest:
+    all_serials = dict.fromkeys((*manifest.revoked_certificate_serials, *serials))
+    all_keys = dict.fromkeys((*manifest.revoked_public_keys, *public_keys))
+    return replace(
+        manifest,
+        revoked_certificate_serials=tuple(all_serials),
+        revoked_public_keys=tuple(all_keys),
+    )
 
 
 def set_link(manifest: Manifest, site_a: str, site_b: str, **fields: Any) -> Manifest:

@@ -254,7 +254,7 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
             f"{config.key_file} is not the key of {config.certificate_file}",
             f"set key_file to the certified key; if it is lost, {_REKEY_FIX}",
         )
-    if serial in manifest.revoked_certificate_serials:
+    if manifest.is_revoked(serial, key.public_bytes_raw()):
         raise _CheckError(f"certificate {serial} is revoked", _REKEY_FIX)
     if key.public_bytes_raw() != manifest.sites[site].public_keys[-1]:
         raise _CheckError(

@@ -12,7 +12,7 @@ from parallax_walk.config.manifest import Manifest, Site
 
 
 class Member(msgspec.Struct, frozen=True):
-    """`certificate_expiry` is None if the site's newest key has no unrevoked certificate."""
+    """`certificate_expiry` is None if the authority has no unrevoked certificate of the key."""
 
     site_id: str
     region: str
@@ -20,6 +20,7 @@ class Member(msgspec.Struct, frozen=True):
     key_fingerprint: str
     certificate_expiry: date | None
     neighbors: list[str]
+    is_revoked: bool
 
 
 def get_newest_key(site: Site) -> Ed25519PublicKey:
@@ -39,6 +40,7 @@ def list_members(authority: Authority, manifest: Manifest) -> list[Member]:
             get_key_fingerprint(get_newest_key(site)),
             _get_certificate_expiry(authority, manifest, site),
             sorted(neighbors[index]),
+            authority.is_key_revoked(manifest, site),
         )
         for index, site in enumerate(manifest.sites)
         if not site.removed
@@ -51,7 +53,7 @@ def _get_certificate_expiry(authority: Authority, manifest: Manifest, site: Site
             certificate.not_valid_after_utc.date()
             for certificate in authority.list_certificates(site.site_id)
             if get_public_key(certificate) == get_newest_key(site)
-            and get_certificate_serial(certificate) not in manifest.revoked_certificate_serials
+            and not manifest.is_revoked(get_certificate_serial(certificate), site.public_keys[-1])
         ),
         default=None,
     )

@@ -43,6 +43,11 @@ def _describe_undone(merged: Manifest, rival: Manifest) -> Iterator[str]:
     for kept, other in zip(merged.sites, rival.sites, strict=False):
         if kept.site_id != other.site_id:
             yield f"{kept.site_id} and {other.site_id} were added at one index; enrol both again"
+        elif replace(other, public_keys=kept.public_keys, removed=kept.removed) != kept:
+            yield f"manifest {rival.identifier} describes {kept.site_id} differently"
+    for name in ("links", "evaluation_texts", "rollback"):
+        if getattr(merged, name) != getattr(rival, name):
+            yield f"manifest {rival.identifier} differs in its {name.replace('_', ' ')}"
 
 
 def merge_manifests(kept: Manifest, rival: Manifest) -> Manifest:
@@ -62,7 +67,7 @@ def merge_manifests(kept: Manifest, rival: Manifest) -> Manifest:
     )
     recoveries = [item.recovery for item in (kept, rival) if item.recovery is not None]
     return replace(
-        revoke_certificates(kept, rival.revoked_certificate_serials),
+        revoke_certificates(kept, rival.revoked_certificate_serials, rival.revoked_public_keys),
         sites=sites,
         links=links,
         generation=max(kept.generation, rival.generation),

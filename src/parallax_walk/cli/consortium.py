@@ -198,7 +198,8 @@ def show_manifest(
         *format_forecasts(manifest.training, manifest.model),
         *(
             f"{member.site_id}: region {member.region}, {member.address or 'outbound-only'}, "
-            f"key {member.key_fingerprint}, certificate {member.certificate_expiry or 'revoked'}, "
+            f"key {member.key_fingerprint}, certificate "
+            f"{'revoked' if member.is_revoked else member.certificate_expiry or 'not on file'}, "
             f"neighbors {' '.join(member.neighbors)}"
             for member in members
         ),

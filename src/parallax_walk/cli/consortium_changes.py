@@ -133,20 +133,15 @@ def revoke_certificates(
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Revoke every certificate of a site. It stays a member, and can return with a new key."""
+    """Revoke a site's key and certificates. It stays a member, and can return with a new key."""
     from parallax_walk.admin import changes
     from parallax_walk.config.keys import get_certificate_serial
 
     authority = open_authority(authority_directory)
     manifest = authority.load_manifest()
-    changes.get_member_index(manifest, site_id)
-    serials = list(map(get_certificate_serial, authority.list_certificates(site_id)))
-    if not serials:
-        raise ConfigurationError(
-            f"{authority_directory} has no certificate of {site_id}; restore its issued "
-            "directory, or remove the site"
-        )
-    sign_change(authority, changes.revoke_certificates(manifest, serials), as_json)
+    keys = manifest.sites[changes.get_member_index(manifest, site_id)].public_keys
+    serials = map(get_certificate_serial, authority.list_certificates(site_id))
+    sign_change(authority, changes.revoke_certificates(manifest, serials, keys), as_json)
 
 
 def set_link(

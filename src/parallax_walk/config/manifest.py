@@ -93,6 +93,8 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     evaluation: EvaluationSettings = EvaluationSettings()
     # Public texts on which versions are evaluated instead of the sites' held-out notes.
     evaluation_texts: tuple[str, ...] = ()
+    # No certificate of these keys is valid, whichever copy of the authority issued it.
+    revoked_public_keys: tuple[bytes, ...] = ()
     # Every earlier manifest, oldest first.
     ancestors: tuple[ManifestIdentifier, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
@@ -101,3 +103,9 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def identifier(self) -> ManifestIdentifier:
         return ManifestIdentifier(self.serial, self.digest)
+
+    def is_revoked(self, certificate_serial: str, public_key: bytes) -> bool:
+        return (
+            certificate_serial in self.revoked_certificate_serials
+            or public_key in self.revoked_public_keys
+        )

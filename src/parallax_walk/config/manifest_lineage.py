@@ -66,6 +66,8 @@ def check_successor(old: Manifest, new: Manifest) -> None:
             raise ConfigurationError(f"the manifest restores the removed site {old_site.site_id}")
     if dropped := set(old.revoked_certificate_serials) - set(new.revoked_certificate_serials):
         raise ConfigurationError(f"the manifest drops the revocation of certificate {min(dropped)}")
+    if not set(old.revoked_public_keys).issubset(new.revoked_public_keys):
+        raise ConfigurationError("the manifest drops the revocation of a key")
     if (
         old.recovery is not None
         and new.recovery != old.recovery

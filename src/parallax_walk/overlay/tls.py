@@ -38,7 +38,7 @@ def parse_identity(certificate_der: bytes) -> PeerIdentity:
 
 def authorize_peer(identity: PeerIdentity, manifest: Manifest, neighbors: dict[str, int]) -> int:
     """Return the peer's site index. `neighbors` maps the admissible site ids to their indexes."""
-    if identity.serial in manifest.revoked_certificate_serials:
+    if manifest.is_revoked(identity.serial, identity.public_key):
         raise LinkRefusedError(f"certificate {identity.serial} of {identity.site_id} is revoked")
     peer = neighbors.get(identity.site_id)
     if peer is None:
