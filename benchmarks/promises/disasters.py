@@ -143,9 +143,11 @@ async def lose_acceptors(cluster: CheckedCluster, random: Random, fault: Fault) 
     started_at, saved_count = time.monotonic(), cluster.saved_count
 
     async def has_resumed() -> bool:
-        site_id = random.choice([site for site in cluster.members if site not in sites])
-        await cluster.fetch_json(site_id, "/v1/completions", {"prompt": "a", "max_tokens": 1})
-        return cluster.saved_count >= saved_count + 3
+        if cluster.saved_count < saved_count + 3:
+            return False
+        # Another survivor may have lost all of its neighbors, and rightly refuse.
+        body = {"prompt": "a", "max_tokens": 1}
+        return bool(await cluster.fetch_json(cluster.log.holder, "/v1/completions", body))
 
     await cluster.retry_until(has_resumed, f"saves and reads without {sites}")
     duration_s = time.monotonic() - started_at
