@@ -103,3 +103,19 @@ At 120 visits, against 3.736 for pythia-14m and 3.28 to 3.33 for distilgpt2:
 - A frozen factor A: 3.747, and 3.43 for distilgpt2. Factor A at three times the rate: 3.715.
 - An initial A three times larger: 4.137 and 3.287.
 - Runs of six visits in one topic cost 0.07, and raised the loss early on. The sweep's limit was left as it is.
+
+## After the defaults were fixed
+
+- **Pooled Opacus stays ahead** by up to 0.11, although the proxy had the optimizers level. The proxy
+  gave both the same noise. At the same epsilon the pool is seven times larger and spends everything on
+  a short run: its noise multiplier was 0.55, where the sites' were about 0.6 to 1.0. The part that is
+  due to one topic per step was not measured separately.
+- **Slow sites.** With every site cut to about 11 notes a visit, the shipped code took pythia-14m from
+  4.48 to 4.24 in 210 visits, and to 4.37 under a manifest of 0.2.0. The loss fell at every report.
+- **Manifests of 0.2.0** at full batches stalled at 4.03 to 4.06 with the signal's scale alone. With the
+  decay applied to them too, they reach 3.92 in 252 visits. `consortium calibrate` was added because
+  their rate cannot suit every model.
+- **The first steps are at the edge.** After 4 visits one distilgpt2 run had a worst topic above the
+  base's (4.47 against 4.32), and labelled examples from skewed sites overshoot at the default rate. A
+  short warmup, or a clamp on the step's norm in function space, is the next thing to try.
+- No GPU could be had, so the default batch was not run at 600 sites.
