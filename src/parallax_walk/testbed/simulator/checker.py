@@ -79,7 +79,8 @@ class Checker:
         return self.history.newest.records
 
     def check_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
-        if event == "proposed":
+        # A process can stop between creating a record and logging it.
+        if event in ("proposed", "node_stopped"):
             self._note_records(host)
         elif self.excuse is not None:
             return
