@@ -225,3 +225,112 @@ The [earlier list](#promises-that-this-check-does-not-cover) stands, except for 
 consortia of 8 to 11 sites. Also unchecked here: a rolling upgrade from 0.1.0, the upload limit and
 redirects of weight transfers, the spread of the first visits after a network-wide restart, the new
 pause reasons, and the changelog's entries on commands, input formats and speed.
+
+## Check of the protocol with unlimited restores
+
+Everything above describes release 0.2.0. A model that wrote none of the product then extended the
+check from the rewritten documents. Unchanged, it reported only its own outdated constants: a quorum
+of five, and a hash over the re-encoded record.
+
+### Added promises
+
+| Promise | Source | Check |
+|---|---|---|
+| No count of restores forks the ledger or loses a save | protocol.md | P1 to P4 after blackouts with file copies and disk images: beside stale sites, of five to seven acceptors, and of all sites but three. Half of the resumptions are interrupted by reboots |
+| A stall names the sites that end it | recovery.md | The operator starts only named sites, and no more than the status asks for. 40 s without a save or new advice is a violation |
+| Every stall has a true reason | recovery.md | Every status is sampled each second. Violations: 20 s without a commit or a reason; one reason through five samples with rising steps; the cause `unknown` |
+| No operator after a blackout, three lost acceptors, or restores among running sites | recovery.md | Advice to run `recover` is a violation there |
+| Three acceptors or two regions cost at most 10 s | recovery.md | They are frozen; three saves and a quorum read must follow |
+| `recover` reports a possible loss | recovery.md | Only after that warning may the older generation's saves and versions be missing |
+| Two histories stop every site, and `recover` keeps the chosen one | recovery.md | `benchmarks/fork_check.py` |
+| No budget is exceeded or reset | privacy.md | Opacus's epsilon for the file and for the log; charges cover all released steps; the spent share never falls; a wipe refills no spent budget |
+| No manifest weakens privacy | site-options.md | No update under a manifest with a higher epsilon or without privacy |
+| A held or damaged version is not served | versions.md | No answer has a held step, also when pinned; exports are scored, and none is 0.6 above the best |
+| Step 0 and the best version are kept | versions.md | On every site at the end |
+| An early visit's ancestor is committed and recent | lookahead.md | Its hash, its age and the last rollback; the replay |
+| A 0.2.0 cluster upgrades | CHANGELOG.md | Clients and saves of both releases are one history. Half of the sites start first |
+
+A disk image is imitated by rewriting the files in place, with the budget file, while the marker and
+the count file keep their inodes, and by clearing the runtime directory. The losses stay clear of the
+two unrecognizable restores, except in `fork_check.py`, which needs one.
+
+### Findings
+
+10. **`recover` kept the wrong history.** With the URL of an intact site at slot 87, it resumed after
+    slot 129 of the restored side. A second intact site had already adopted that side's certificate.
+    A starting site now compares ledgers first, and a plan ignores the other history.
+11. **Abandoned rows stayed after that recovery.** They were replaced one at a time, seconds apart,
+    so the 12 sites had four different ledgers and `audit` failed. The first report said "for good",
+    from watching for 20 s. The simulator had missed it because its timeout restarted at every row.
+12. **A restored state directory closed the held-out budget.** With lookahead, the restored site
+    trained early at its old data position, which moved the budget file's position back. The real
+    token then looked like a restored file: committed steps were charged again, and the held-out
+    budget was closed (seeds 18 and 20). Nothing leaked. The position now only rises.
+13. **A restored site can call itself caught up beside a newer neighbor.** In seed 20 it stayed 300
+    slots behind for 6 s, until a newer manifest arrived. The majority rule compares only the
+    positions at which the others started. No answer was wrong.
+
+Five reports were errors of the check, which was corrected:
+
+- A removed site now refuses local reads, as it should (seeds 1 and 8).
+- An added site shared the budget file of the site whose settings it copied (seed 8).
+- A failover of 12.6 s was two reads at a survivor with no neighbor left. The walk resumed after
+  3.0 s (seed 17).
+- A version was "unpublished" after a recovery that had warned of a loss. No disk had those 11 slots
+  (seed 11). The first exemption for this was too wide, and a reviewer narrowed it.
+- Three private runs of seed 4 waited in vain for a pause. Even at a rate of 10 the tiny model stays
+  near a loss of 4.6, against 6.6 for its base, so nothing was damaged. The fault now gives up after
+  25 s, and the scored exports decide.
+
+### Planted bugs
+
+Each was planted alone in a copy of 2bc0441, and caught in the first run.
+
+| Bug | Report |
+|---|---|
+| A restored site keeps its voter id | Ledgers disagree; two sets of weights for step 48 |
+| A held version is published | A held step was answered; its loss was 4.68 after 3.66 |
+| Repeated charges are not added up | 25 steps released, 14 charged |
+| The status has no pause | A stall without a reason; no site to start |
+| A record names the wrong ancestor step | The hash is not that step's |
+
+`fork_check.py` fails at 045dfcc, before the fixes of findings 10 and 11.
+
+### Runs
+
+On virtual machines with 8 vCPUs, up to three runs at a time. Each ran once; many restrict `--faults`.
+
+| Commit | Seeds | Sites | Privacy | Faults | Saves | Answers | Findings |
+|---|---|---|---|---|---|---|---|
+| 5abc427 | 1, 2, 5, 7 | 5 to 24 | off | 45 | 3,332 | 19,026 | |
+| 5abc427 | 3, 4, 6 (upgrade) | 8 to 12 | on | 17 | 2,708 | 19,339 | |
+| 045dfcc | 9 to 12 | 5 to 24 | off | 84 | 6,696 | 27,668 | |
+| 045dfcc | 4, 8 | 8, 14 | on | 29 | 3,140 | 11,502 | |
+| 2482f62 | 13 (upgrade); 4 | 12; 8 | off; on | 9 | 2,223 | 10,127 | |
+| 2bc0441 | 14 to 16 | 7 to 12 | on | 52 | 7,467 | 26,094 | |
+| 958e95d | 17, 18 | 16, 12 | on | 27 | 2,815 | 13,855 | 12 |
+| 00cbc03 | 19 (upgrade), 20, 21 | 6 to 18 | on | 68 | 4,591 | 25,837 | 12, 13 |
+| 3bbe058 | 11 | 18 | off | 6 | 689 | 6,442 | |
+
+When all sites but three were restored after a blackout, the walk paused and usually needed
+`parallax recover`, which always warned of a loss. In seed 11 at 3bbe058, six recoveries dropped 10
+saves. A site that is no acceptor can have a certificate 20 slots old on its disk.
+
+### Changed tests
+
+The tests whose expectations changed between 6391ec9 and 5abc427 were read for weaker assertions.
+The simulator's liveness check had become weaker: it slowed the walk while ledgers caught up, and
+restarted its timeout at every row. Its mixed-fault tests also passed on an excused conflict. All
+three were reversed. Two changes remain. A stall among hung trainers may last two visit deadlines
+longer for each of them, if every site reports it. A planted bug may match its pattern in any of 150
+schedules, where it had to be the first violation.
+
+### Not checked
+
+- Pretrained models, real text and the default batch and publication interval. Private runs use
+  batches of 64 short notes, and a version is due every second.
+- Loss of unsynced writes, real disk images and separate machines.
+- Conflicting manifests, imported adapters, pinned texts, training hours, proxies and API keys.
+- Whether timing depends on a sample, and that an update really carries its noise.
+- A restored budget file at a site that has not trained since the backup. From reading the source,
+  its evaluation reports since then are forgotten.
