@@ -25,6 +25,10 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
         simulation.record_event(0, "pause_resolved", {"cause": pause.cause, "sites": pause.sites})
         if injector.repair_sites(simulation.random.sample(pause.sites, pause.site_count)):
             continue
+        # A named site without a fault can be cut off by one that keeps crashing.
+        crashing_sites = [item.site for item in simulation.machines if item.crashes_on_token]
+        if pause.sites and injector.repair_sites(crashing_sites):
+            continue
         if pause.cause not in (PauseCause.NEEDS_RECOVERY, PauseCause.NO_WEIGHTS):
             raise ViolationError(f"liveness: no site that {pause} names has a fault")
         authority.start_recovery()
