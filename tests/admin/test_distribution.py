@@ -7,7 +7,12 @@ from msgspec.structs import replace
 from parallax_walk.admin import changes
 from parallax_walk.admin.distribution import check_push_safety
 from parallax_walk.admin.doctor import describe_clock_skew
-from parallax_walk.admin.recovery import RecoveryRequest, sign_request
+from parallax_walk.admin.recovery import (
+    RecoveryError,
+    RecoveryRequest,
+    check_majority_reachable,
+    sign_request,
+)
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.status import RecoveryPlan
@@ -42,6 +47,21 @@ def test_push_refuses_any_removal_from_four_acceptors_even_while_paused(authorit
     status = SimpleNamespace(pause_reason="paused", acceptors=RUNNING.acceptors[:4])
     with pytest.raises(ConfigurationError, match="can lose only 0"):
         check_push_safety(current, changes.remove_site(current, "s1"), status, list_sites())
+
+
+@pytest.mark.parametrize(("member_count", "required_count"), [(3, 3), (5, 4), (7, 4), (12, 7)])
+def test_recovery_needs_a_majority_and_a_quorum(member_count, required_count):
+    status = SimpleNamespace(
+        site_id="s0",
+        member_count=member_count,
+        reachable_count=required_count,
+        acceptors=RUNNING.acceptors[:member_count],
+    )
+    client = SimpleNamespace(get_status=lambda: status)
+    check_majority_reachable(client)
+    status.reachable_count -= 1
+    with pytest.raises(RecoveryError, match=f"needs {required_count}"):
+        check_majority_reachable(client)
 
 
 def test_push_refuses_to_fence_a_running_walk(authority):

@@ -18,7 +18,7 @@ from parallax_walk.admin.distribution import (
 )
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
-from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.serving.client import Client
 from parallax_walk.status import RecoveryPlan
 from parallax_walk.waiting import poll_condition
@@ -57,11 +57,15 @@ def check_walk_stopped(client: Client, observation_s: float) -> None:
 
 def check_majority_reachable(client: Client) -> None:
     status = client.get_status()
-    if status.reachable_count * 2 <= status.member_count:
+    # With fewer than a quorum, the new generation could commit nothing.
+    quorum_size = get_quorum_size(min(status.member_count, len(status.acceptors)))
+    required_count = max(status.member_count // 2 + 1, quorum_size)
+    if status.reachable_count < required_count:
         raise RecoveryError(
             f"{status.site_id} reaches {status.reachable_count} of {status.member_count} members, "
-            "and a recovery needs a majority; restart more nodes, with empty state directories "
-            "if necessary, or use a node on the larger side of the partition"
+            f"and a recovery needs {required_count}, a majority and a quorum; restart more nodes, "
+            "with empty state directories if necessary, "
+            "or use a node on the larger side of the partition"
         )
 
 
