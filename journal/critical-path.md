@@ -1,5 +1,7 @@
 # What is on the critical path of a handoff
 
+The sections up to "With everything counted" describe release 0.2.0.
+
 ## Problem
 
 The walk is sequential, so every millisecond between two visits is lost. On `consortium.json` a
@@ -80,3 +82,72 @@ With other jobs on the machine, the same scenario gave 53% with ordinary schedul
 the cluster's scheduling group had priority, at 95% to 99% host CPU in both. Training overran its
 visit by 242 ms in the first run. `nice` alone changed nothing, because the kernel schedules
 sessions as groups. Every figure therefore carries its host CPU.
+
+## With everything counted
+
+The figures above had no privacy, and a visit's padding hid its loading and rounding. The padding now
+holds only the forward, backward and optimizer passes.
+
+The starting point is a side commit on 0.2.0 (`2a203a0`, on top of `3d5fc98`) that changes only the
+benchmark. It times the passes with the same class, gives `private` scenarios 0.2.0's default private
+settings with one note of 32 tokens per step, and reports the diff size. Its fork server and its
+preparation fill the accountant's caches, as a long-lived worker would have them. It reached 31% to
+33% on `consortium-private.json`, far below the 72% that had been estimated: each of four steps drew
+noise for 4 million weights on the CPU. A GPU would do part of that faster, so this start flatters
+the gain. Without privacy it reached 66% on `consortium-tiny.json`, and 10 and 60 ms on loopback.
+
+### Roofline
+
+| scenario | mean visit | transfer and delay on the route | share that leaves | measured overhead |
+|---|---|---|---|---|
+| `consortium-private` | 609 ms | 29 ms | 95.5% | 50 ms |
+| `consortium` | 609 ms | 62 ms | 90.8% | 91 ms |
+| `consortium-tiny` | 50 ms | 12 ms | 80.5% | 21 ms |
+
+### Each change
+
+Handoffs were traced by timing about 30 functions in the four processes involved. A process that has
+just woken runs Python three to five times slower than a warm loop, so only cold times are given.
+
+| change | gain | measured by |
+|---|---|---|
+| Sparse private updates, with noise drawn before the weights arrive | diff 1,080 to 141 kB; most of the 0.9 s | the scenario, together with all others |
+| The conversion to int8 truncates, in place of `trunc_`, and no weights are rebuilt | rounding 29-33 ms to 6-7 ms | 4 million weights, alone |
+| A longer search for the route | 8 ms at 456 kB, 2 ms at 140 kB | [the route model](sweep-route.md) |
+| Segments are sent while the others are rounded, and applied on the event loop instead of threads | 47 to 35 ms on `loopback-16mb`; 111 to 95 ms on 120 shaped sites | one pair of runs each |
+| The worker loads the parent one visit early, and then only the changed blocks | none on a CPU: 2.0 ms for a full load, 1.9 to 2.7 ms for a seventh of the blocks | trace; on a GPU it saves the upload, which was not measured |
+| A term's last diff is no longer sent twice | one transfer in 64 handoffs | simulator |
+| Visits are prepared 3 s ahead, from commits | a private preparation takes 0.5 to 1 s, longer than the previous visit | not isolated |
+| A receiver relays to the acceptors after it has started its visit | about 0.3 ms | trace |
+| Prefetches and versions as diffs | bytes only | [weight-transfers.md](weight-transfers.md) |
+| BBR | 44 ms on real links, none in the testbed | [idle-links.md](idle-links.md) |
+
+### What failed
+
+- **Threads, three times.** Rounding, encoding and decoding were no faster on two or four threads of
+  an idle machine. Encoding and decoding as jobs on a thread made a segment wait for the interpreter
+  lock. Hashing on a thread while the event loop encodes was expected to save 5 ms; in six pairs of
+  runs its mean was between 2 ms lower and 5 ms higher, and it was removed.
+- **One message per sparse segment** cost more CPU at both ends than it overlapped. Segments after the
+  first now share messages of at least 48 kB.
+- **Two leaks came with streaming.** An abandoned copy of a diff kept its base in memory for 30 s, and
+  a reference cycle kept two copies of the weights at each former holder. The second showed as 53 MB
+  per idle node, and is 25 MB now.
+- **A kill could take 1.6 to 2.2 s to repair** (3 of 168 over 1.5 s). In the clearest trace the
+  receiver died before it relayed the proposal, so the acceptors kept watching its author. The author
+  now repeats a proposal when any site is lost. In the simulator that case fell from 1.5 s to 0.5 s,
+  and on real nodes the worst of 370 kills took 1.41 s.
+
+### Where the rest goes
+
+- **A private handoff:** about 4 ms until the first byte leaves, and 5 to 9 ms from the last byte to
+  the first pass. On fast links the proposal also waits for the copy and hash of the whole adapter,
+  which the sender finishes about 15 ms after its last pass.
+- **A spreading version** raises the mean from about 53 ms to 170 ms for 12 s on one busy machine, which
+  is more than a point of the headline. The worst cases, 2 s each, were handoffs to 20 Mb/s sites,
+  probably receiving the version beside the token's weights: priority applies only at the sender.
+  Postponing a version at a site that is about to hold the token is the next thing to try.
+- **`consortium-tiny`** would need 3 ms of software per handoff to reach 76%. It has about 7: 2 ms of
+  rounding, 3 ms in the sending node and 2 to 3 ms at the receiver, none of it in one large piece.
+- **Streaming layers** out of the last backward pass was not built. A private visit cannot use it,
+  since clipping needs the whole gradient. It remains the only large gain for `consortium`.

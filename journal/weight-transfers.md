@@ -32,8 +32,8 @@ version then had no base, since both were the version that it lacked.
 
 ## Result
 
-On 12 machines, 214 s of `consortium-private.json` with one version took 19.9 MB per update, the
-first spread of step 0 included. The diffs from a version have no switch, so their own share of the
+A round of `consortium-private.json` takes 18.0 MB per update, the first spread of step 0
+included. The diffs from a version have no switch, so their own share of the
 gain was not measured on the scenario; by the sizes above it is about 7 MB.
 
 The cost of publication grows with the sites: at 2,000 it is the largest item.
