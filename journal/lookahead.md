@@ -98,6 +98,11 @@ age 8 the limit of 0.22 is just stable without it. Rounding to nearest looks as 
 seed, and is the next thing to confirm. Updates without privacy are all signal, and are not corrected;
 their limit of 1 / (1 + age) was not tuned on real text.
 
+Checks on what was not tuned on, one seed each at age 8. On the `kernel` corpus, distilgpt2 * learned
+as much per update as sequentially (4.29 against 4.34 after 900), and pythia-14m reached 4.95 after
+about 1,050 updates instead of 660. SmolLM2 * had 2.98 against 2.89 after 210. With full batches of 256,
+pythia-14m had 4.03 against 3.85 after 210 updates; the reduced batches had 4.04 against 3.90 to 3.94 after 240.
+
 ## Larger batches
 
 pythia-14m, loss 3.8. Four times the batch takes four times as long, so it needs four times the depth
@@ -136,7 +141,7 @@ instead of 308. These are single seeds, and the longer handoffs were not measure
 | No correction | 8 | 374% | 43 |
 | Correction; waits for the newest weights | 8 | 386% | 50 |
 | The same | 12 | 348% | 77 |
-| The parent's weights are stored after the handoff | 8 | 388% to 403% | 27 |
+| The parent's weights are stored after the handoff | 8 | 371% to 404% | 27 |
 
 - Half of the sites first chose the parent of the newest record, whose diff was still being decoded.
   Waiting for it lowered the mean age from 9.3 to 8.5.
