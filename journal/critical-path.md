@@ -88,7 +88,7 @@ sessions as groups. Every figure therefore carries its host CPU.
 The figures above had no privacy, and a visit's padding hid its loading and rounding. The padding now
 holds only the forward, backward and optimizer passes.
 
-The starting point is a side commit on 0.2.0 (`2a203a0`, on top of `3d5fc98`) that changes only the
+The starting point is 0.2.0 (`3d5fc98`) with [a patch](critical-path-start.patch) that changes only the
 benchmark. It times the passes with the same class, gives `private` scenarios 0.2.0's default private
 settings with one note of 32 tokens per step, and reports the diff size. Its fork server and its
 preparation fill the accountant's caches, as a long-lived worker would have them. It reached 31% to
