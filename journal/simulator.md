@@ -129,3 +129,12 @@ Later runs, of about 110,000 schedules in all, found these:
 | A resumption ignored a site with a newer certificate that connected during the survey | 1 in 44,000 | It waits for every reachable site |
 | A site kept rows of another history without an alarm, because the row after them had no certificate | 1 in 44,000 | A stored descendant confirms that row |
 | The audit failed on a recovery record that only a gap separated from a later, signed one | 2 in 44,000 | Such rows count as before a gap |
+
+The last run, of 301,499 schedules at 85af53d, is in [the verification page](../docs/verification.md#results).
+Its five false alarms were seeds 2060876, 2072443, 2108117, 2122073 and 2285987. Each passes on that
+engine with the corrected checks. Likely fixes for the open ones, none of them tried:
+
+- A site could stay inactive while a reachable site advertises a newer manifest.
+- A candidate gives up one unobtainable record per attempt, with a growing timeout. The survey for weights
+  could rule out all of them at once.
+- A site could advertise that it can write only after its first write.
