@@ -1,4 +1,4 @@
-"""Only lower bounds on time are asserted. benchmarks/shaper_accuracy.py measures the rest."""
+"""Only lower bounds on time are asserted. The shaper_accuracy benchmark measures the rest."""
 
 import asyncio
 import random

@@ -1,0 +1,1 @@
+"""A regular package, because a dependency installs another one named `benchmarks`."""

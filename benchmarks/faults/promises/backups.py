@@ -1,0 +1,85 @@
+"""Backups of running sites, and the ways in which a site loses its state directory."""
+
+import asyncio
+import shutil
+import sqlite3
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+from benchmarks.faults.promises.cluster import CheckedCluster
+from parallax_walk.storage.ledger_reader import read_ledger
+
+LOSS_METHODS = ("file_copy", "disk_image", "wipe")
+# A disk image restores these with their inodes, and the marker with its change time too.
+MARKER_NAME, COUNT_NAME = "restore-marker", "state.db-count"
+
+
+def get_backup_directory(cluster: CheckedCluster, site_id: str) -> Path:
+    return cluster.directory / "backups" / site_id
+
+
+def copy_database(source_path: Path, destination_path: Path) -> None:
+    with (
+        closing(sqlite3.connect(source_path)) as source,
+        closing(sqlite3.connect(destination_path)) as destination,
+    ):
+        source.backup(destination)
+
+
+async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
+    """Copy the state directory at one instant, as a file system snapshot does, and the budget."""
+    directory = get_backup_directory(cluster, site_id)
+    shutil.rmtree(directory, ignore_errors=True)
+    cluster.pause_node(site_id)
+    await asyncio.sleep(0.02)
+    try:
+        shutil.copytree(cluster.get_state_directory(site_id), directory / "state")
+    finally:
+        cluster.resume_node(site_id)
+    if (budget_path := cluster.get_budget_path(site_id)).exists():
+        await asyncio.to_thread(copy_database, budget_path, directory / budget_path.name)
+    cluster.backed_up_sites.add(site_id)
+
+
+def record_ledger(cluster: CheckedCluster, site_id: str) -> None:
+    directory = cluster.get_state_directory(site_id)
+    if (directory / "state.db").exists():
+        records = [row.record for row in read_ledger(directory)]
+        ledger = {record.slot: (record.generation, record.hash) for record in records}
+        cluster.history.destroyed_ledgers.append(ledger)
+
+
+def reboot_site(cluster: CheckedCluster, site_id: str) -> None:
+    with suppress(FileNotFoundError):
+        cluster.reboot_machine(site_id)
+
+
+def discard_state(cluster: CheckedCluster, site_id: str, method: str) -> None:
+    """Apply one of `LOSS_METHODS` to a stopped site."""
+    record_ledger(cluster, site_id)
+    directory, backup = cluster.get_state_directory(site_id), get_backup_directory(cluster, site_id)
+    if method == "disk_image" and backup.exists():
+        restore_image(directory, backup / "state")
+        budget_path = cluster.get_budget_path(site_id)
+        if (backup / budget_path.name).exists():
+            copy_database(backup / budget_path.name, budget_path)
+            cluster.history.budget_restores.append((site_id, time.time()))
+        reboot_site(cluster, site_id)
+        return
+    cluster.wipe_state(site_id)
+    if method == "file_copy" and backup.exists():
+        shutil.copytree(backup / "state", directory, dirs_exist_ok=True)
+    # The inodes have changed, so the backup can no longer serve as a disk image.
+    cluster.backed_up_sites.discard(site_id)
+
+
+def restore_image(directory: Path, image_directory: Path) -> None:
+    for path in directory.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        elif path.name not in (MARKER_NAME, COUNT_NAME):
+            path.unlink()
+    skip_names = shutil.ignore_patterns(MARKER_NAME, COUNT_NAME)
+    shutil.copytree(image_directory, directory, ignore=skip_names, dirs_exist_ok=True)
+    (directory / COUNT_NAME).write_bytes((image_directory / COUNT_NAME).read_bytes())

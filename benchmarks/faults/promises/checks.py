@@ -1,0 +1,305 @@
+"""Holds the recorded history and the final disks against each promise."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from benchmarks.faults.promises.clients import digest_tensors
+from benchmarks.faults.promises.cluster import CheckedCluster
+from benchmarks.faults.promises.history import QUORUM_SIZE, History, Read
+from benchmarks.faults.promises.privacy_checks import check_budgets, check_marker
+from benchmarks.faults.promises.resource_checks import check_disks, check_processes
+from benchmarks.faults.promises.status_checks import check_statuses
+from benchmarks.faults.promises.version_checks import check_exported_losses
+from parallax_walk.adapter.weights import create_initial_weights, split_tensors
+from parallax_walk.admin.authority import Authority
+from parallax_walk.config.loading import load_node_config
+from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.records import LedgerRow, Record, encode_vote
+from parallax_walk.storage.ledger_reader import read_ledger
+
+# Of the records that releases 0.1.0 and 0.2.0 wrote.
+FORMAT_1_QUORUM_SIZE = 5
+QUORUM_CLIENTS = ("http_read", "openai_stream", "http_export")
+
+
+def get_quorum_size(record: Record) -> int:
+    return min(
+        len(record.acceptors), FORMAT_1_QUORUM_SIZE if record.format_version == 1 else QUORUM_SIZE
+    )
+
+
+class Checks:
+    def __init__(self, cluster: CheckedCluster, history: History) -> None:
+        self.cluster, self.history, self.check = cluster, history, history.check_condition
+        authority = Authority(cluster.authority_directory)
+        paths = sorted((authority.directory / "manifests").iterdir())
+        manifests = [authority.verify_manifest(path.read_bytes()) for path in paths]
+        self.manifests = {manifest.serial: manifest for manifest in manifests}
+        self.manifest = manifests[-1]
+        self.site_ids = [site.site_id for site in self.manifest.sites]
+        self.answers = [read for read in history.reads if read.step is not None]
+        self.saves = [event for event in cluster.events if event["event"] == "saved"]
+        self.records: list[Record] = [self.manifest.genesis]
+        # The first record of each recovery that warned of a loss.
+        self.lossy_records: list[Record] = []
+        self.counts: dict[str, float] = {"saved_count": len(self.saves)}
+
+    def check_ledgers(self) -> None:
+        """P1, P4: all ledgers that ever existed agree, and quorums signed them."""
+        records: dict[int, Record] = {}
+        certified: dict[bytes, LedgerRow] = {}
+        ledgers = list(self.history.destroyed_ledgers)
+        for site_id in self.cluster.nodes:
+            try:
+                rows = list(read_ledger(self.cluster.get_state_directory(site_id)))
+            except ParallaxError as error:
+                self.history.add_violation("damaged database", f"{site_id}: {error}")
+                continue
+            ledgers.append(
+                {row.record.slot: (row.record.generation, row.record.hash) for row in rows}
+            )
+            for record in (row.record for row in rows):
+                if record.generation >= records.get(record.slot, record).generation:
+                    records[record.slot] = record
+            certified |= {msgspec.msgpack.encode(row): row for row in rows if row.certificate}
+        self._exempt_admitted_losses(records)
+        for ledger in ledgers:
+            for slot, (generation, record_hash) in ledger.items():
+                is_same = slot in records and records[slot].hash == record_hash
+                is_abandoned = any(
+                    generation < item.generation and slot >= item.slot
+                    for item in self.lossy_records
+                )
+                self.check(
+                    is_same or is_abandoned,
+                    "P4",
+                    f"ledgers disagree on slot {slot}",
+                )
+        while len(self.records) in records:
+            self.records.append(records[len(self.records)])
+        for row in certified.values():
+            signer_count = len({vote.site for vote in self._list_valid_votes(row)})
+            has_quorum = signer_count >= get_quorum_size(row.record) or row.record.kind == "recover"
+            self.check(has_quorum, "P1", f"slot {row.record.slot} lacks votes")
+        certified_slots = {row.record.slot for row in certified.values()}
+        for record in self.records[1:]:
+            is_covered = record.next_acceptors is None or record.slot in certified_slots
+            self.check(is_covered, "P1", f"closing slot {record.slot} has no certificate")
+        self.counts["admitted_loss_count"] = self.counts["saved_count"] - len(self.saves)
+        self.counts["slot_count"] = len(self.records) - 1
+        self.counts["regeneration_count"] = self.records[-1].epoch
+
+    def _exempt_admitted_losses(self, records: dict[int, Record]) -> None:
+        """Exempt the slots and versions that a recovery dropped after it had warned of a loss."""
+        for recovery in self.history.recoveries:
+            if not recovery.may_have_lost_saved_updates:
+                continue
+            first = min(s for s, item in records.items() if item.generation >= recovery.generation)
+            self.lossy_records.append(records[first])
+            started_at, step = recovery.started_at, records[first].published.step
+            self.saves = [s for s in self.saves if s["time"] > started_at or s["slot"] < first]
+            for read in self.answers:
+                if read.finished_at < started_at and read.step > step:
+                    read.abandoned_at = read.abandoned_at or started_at
+
+    def _list_valid_votes(self, row: LedgerRow) -> list:
+        votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
+        for vote in row.certificate.votes:
+            for key in self.manifest.sites[vote.site].public_keys:
+                try:
+                    Ed25519PublicKey.from_public_bytes(key).verify(vote.value, data)
+                except InvalidSignature:
+                    continue
+                votes += [vote] if vote.site in dict(row.record.acceptors) else []
+        return votes
+
+    def check_chain(self) -> None:
+        """P1 to P3: one line of holders, each visit once, and versions from that line."""
+        positions: Counter[int] = Counter()
+        weights_hashes, rollback_step = {0: self.records[0].weights_hash}, 0
+        for parent, record in pairwise(self.records):
+            label, manifest = f"slot {record.slot}", self.manifests[record.manifest_serial]
+            is_linked = record.parent_hash == blake3(parent.data).digest()
+            self.check(is_linked, "P4", f"{label} does not name its parent")
+            self.check(record.acceptors == (parent.next_acceptors or parent.acceptors), "P1", label)
+            is_election = record.kind in ("regenerate", "recover")
+            self.check(record.epoch - parent.epoch == is_election, "P1", f"epoch of {label}")
+            if not is_election and parent.next_holder is not None:
+                self.check(record.author == parent.next_holder.site, "P1", f"author of {label}")
+            is_step = record.kind in ("update", "rollback")
+            is_step |= record.kind == "recover" and record.weights_hash != parent.weights_hash
+            self.check(record.step - parent.step == is_step, "P2", f"step of {label}")
+            self.check(is_step or record.weights_hash == parent.weights_hash, "P2", label)
+            weights_hashes[record.step] = record.weights_hash
+            published = record.published
+            self.check(published.step >= parent.published.step, "P3", f"publication in {label}")
+            self.check(weights_hashes.get(published.step) == published.weights_hash, "P3", label)
+            if record.kind == "update":
+                is_next = record.visit.data_position == positions[record.author]
+                self.check(is_next, "P2", f"{label} repeats or skips data of its author")
+                positions[record.author] = record.visit.data_position + record.visit.step_count
+                self.check(not manifest.walk.paused, "pause", f"{label} trains during a pause")
+                is_member = not manifest.sites[record.author].removed
+                self.check(is_member, "removal", f"{label} is from a removed site")
+                if record.visit.ancestor is not None:
+                    self._check_ancestor(record, weights_hashes, rollback_step)
+            elif is_step:
+                rollback_step = record.step
+        if self.history.final_slot is not None:
+            rollbacks = [item.weights_hash for item in self.records if item.kind == "rollback"]
+            self.check(rollbacks == self.history.rollback_hashes, "rollback", "orders != records")
+
+    def _check_ancestor(self, record: Record, hashes: dict[int, bytes], rollback_step: int) -> None:
+        """An early visit's ancestor is committed, recent, and not before the last rollback."""
+        step, weights_hash, max_age = record.visit.ancestor
+        limit = self.manifests[record.manifest_serial].training.max_gradient_age
+        message = f"slot {record.slot} at step {record.step} has {record.visit.ancestor}"
+        self.check(hashes.get(step) == weights_hash and step >= rollback_step, "lookahead", message)
+        self.check(0 <= record.step - 1 - step <= max_age <= limit, "lookahead", message)
+        self.counts["early_visit_count"] = self.counts.get("early_visit_count", 0) + 1
+
+    def check_saves(self) -> None:
+        """P2: every acknowledgment is in the final ledger, once."""
+        for slot, count in Counter(save["slot"] for save in self.saves).items():
+            self.check(count == 1, "P2", f"slot {slot} was acknowledged {count} times")
+        for save in self.saves:
+            if save["slot"] >= len(self.records):
+                # After a liveness violation, the ledgers have not converged.
+                self.check(self.history.final_slot is None, "P2", f"lost: {save}")
+                continue
+            record = self.records[save["slot"]]
+            actual = [save[name] for name in ("epoch", "step", "weights_hash", "author", "site")]
+            receiver = record.next_holder and self.site_ids[record.next_holder.site]
+            sites = [self.site_ids[record.author], receiver]
+            expected = [record.epoch, record.step, record.weights_hash.hex(), *sites]
+            self.check(actual == expected, "P2", f"the ledger has {expected} for {save}")
+
+    def check_replay(self) -> None:
+        """P2: training each committed visit once gives the ledger's weights and the exports."""
+        import torch
+
+        from parallax_walk.training.replay import replay_record
+
+        torch.set_num_threads(1)
+        model, training = self.manifest.model, self.manifests[min(self.manifests)].training
+        notes = [load_node_config(self.cluster.get_config_path(s)).notes for s in self.site_ids]
+        weights = create_initial_weights(model, training)
+        by_hash, by_step = {weights.weights_hash: weights}, {0: weights}
+        for record in self.records[1:]:
+            if record.kind == "update":
+                settings = self.manifests[record.manifest_serial].training
+                inputs = (model, settings, notes[record.author])
+                weights = replay_record(record, weights, by_hash, *inputs)
+            elif record.kind in ("rollback", "recover"):
+                weights = by_hash[record.weights_hash]
+            if weights.weights_hash != record.weights_hash:
+                self.history.add_violation("P2", f"the replay diverges at slot {record.slot}")
+                return
+            by_hash[record.weights_hash] = by_step[record.step] = weights
+        self.counts["replayed_step_count"] = self.records[-1].step
+        for read in self.answers:
+            is_export = read.request == "export" and read.abandoned_at is None
+            if is_export and (weights := by_step.get(read.step)):
+                values = weights.values.astype(np.float32) * np.float32(weights.grid_step)
+                tensors = {spec.name: view for spec, view in split_tensors(values, model)}
+                self.check(read.content == digest_tensors(tensors), "export", str(read))
+
+    def check_reads(self) -> None:
+        """P3, and the promises of docs/analyst-guide.md."""
+        published = {item.published.step: item.published.weights_hash for item in self.records}
+        held_steps = {item.step for record in self.records for item in record.review.held}
+        self.counts["held_version_count"] = len(held_steps)
+        contents = defaultdict(set)
+        for read in self.answers:
+            self.check(read.step not in held_steps, "held version", str(read))
+            is_known = read.step <= max(published) or self.history.final_slot is not None
+            if is_known and read.abandoned_at is None:
+                self.check(read.step in published, "P3", f"unpublished: {read}")
+                expected_hashes = (None, published.get(read.step, b"").hex())
+                self.check(read.weights_hash in expected_hashes, "P3", f"wrong hash: {read}")
+            self.check(read.step >= (read.min_step or 0), "P3", f"below min_step: {read}")
+            self.check(read.pinned_step in (None, read.step), "pinned read", str(read))
+            if read.content is not None:
+                contents[read.step, read.request, read.abandoned_at].add(read.content)
+        for key, texts in contents.items():
+            self.check(len(texts) == 1, "one version", f"greedy answers to {key}: {texts}")
+        # A quorum read is at least as new as any answer that any client got before it started.
+        self._check_order(self.answers, [r for r in self.answers if r.client in QUORUM_CLIENTS])
+        client_answers = [read for read in self.answers if read.client == "client_read"]
+        self._check_order(client_answers, client_answers)
+        for read in self.history.reads:
+            self.check(read.status in (None, 200, 404, 429, 503), "API errors", str(read))
+            is_refused = read.must_succeed and "version_unavailable" in read.error
+            is_removed = read.site not in self.cluster.members and "was removed" in read.error
+            self.check(is_removed or not is_refused, "local read", str(read))
+
+    def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
+        """An abandoned version binds only the reads that started before its recovery."""
+        earlier_reads = sorted(earlier_reads, key=lambda read: read.finished_at)
+        recovery_times = [recovery.started_at for recovery in self.history.recoveries]
+        for start, end in pairwise((0, *recovery_times, math.inf)):
+            binding = [read for read in earlier_reads if (read.abandoned_at or math.inf) > start]
+            times = [read.finished_at for read in binding]
+            newest_steps = [0, *accumulate((read.step for read in binding), max)]
+            for read in later_reads:
+                step = newest_steps[bisect.bisect_left(times, read.started_at)]
+                if start <= read.finished_at < end:
+                    self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
+
+    def check_visit_gaps(self) -> None:
+        """P5: a site's count of updates restarts only while a fault affects that site."""
+        member_count = len(self.site_ids)
+        bound, max_gap = max(2 * member_count - 1, member_count + 16), 0
+        first_slot = self.history.faults[0].first_slot if self.history.faults else 0
+        for index, site_id in enumerate(self.site_ids):
+            exempt_slots = set()
+            for fault in self.history.faults:
+                # Later additions and removals must not change who was a neighbor in the episode.
+                first_record = self.records[min(fault.first_slot, len(self.records) - 1)]
+                neighbors = {
+                    self.site_ids[link.a + link.b - index]
+                    for link in self.manifests[first_record.manifest_serial].links
+                    if index in (link.a, link.b)
+                }
+                episode = [f for f in self.history.faults if f.first_slot == fault.first_slot]
+                is_isolated = neighbors <= {site for item in episode for site in item.sites}
+                if site_id in fault.sites or is_isolated:
+                    last_slot = fault.last_slot or len(self.records)
+                    exempt_slots.update(range(fault.first_slot, last_slot + 1))
+            gap = 0
+            for record in self.records[first_slot + 1 :]:
+                sites = self.manifests[record.manifest_serial].sites
+                if record.slot in exempt_slots or index >= len(sites) or sites[index].removed:
+                    gap = 0
+                elif record.kind == "update":
+                    gap += 1
+                    max_gap = max(max_gap, gap)
+                    self.check(gap != bound + 1, "P5", f"{site_id} waits at slot {record.slot}")
+                    gap *= record.author != index
+        self.counts |= {"max_visit_gap": max_gap, "visit_gap_bound": bound}
+
+
+def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]:
+    """Add violations to `history`, and return counts of what was checked."""
+    checks = Checks(cluster, history)
+    checks.check_ledgers()
+    checks.check_chain()
+    checks.check_saves()
+    checks.check_reads()
+    checks.check_visit_gaps()
+    check_processes(cluster)
+    check_disks(cluster, checks.records[-1])
+    # A private visit has secret noise, and an earlier release has another optimizer.
+    if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
+        checks.check_replay()
+    counts = checks.counts | check_marker(cluster) | check_statuses(history)
+    counts |= check_budgets(cluster, checks.records, checks.manifests)
+    return counts | check_exported_losses(cluster, checks.records)
