@@ -5,7 +5,7 @@ from parallax_walk.overlay.link_messages import (
     Hello,
     LinkRefusedError,
     create_hello,
-    negotiate_wire_version,
+    verify_hello,
 )
 from parallax_walk.protocol.records import Record, Visit, compute_hash
 from tests.protocol.chains import create_started_chain
@@ -33,9 +33,13 @@ def test_record_of_a_later_format_is_refused():
         Record(msgspec.msgpack.encode((99, header, payload)))
 
 
-def test_links_use_the_highest_common_wire_version():
+@pytest.mark.parametrize(("wire_version", "release"), [(1, "0.2.0"), (2, "0.3.0")])
+def test_hello_of_an_earlier_wire_version_is_refused(wire_version, release):
+    with pytest.raises(LinkRefusedError, match=f"{release} or earlier.*upgrade"):
+        verify_hello(Hello(1, b"", 0.0, wire_versions=(wire_version,)), b"")
+
+
+def test_hello_of_a_later_release_that_also_offers_this_wire_version_is_accepted():
     hello = create_hello(b"")
     later = msgspec.structs.replace(hello, wire_versions=(*hello.wire_versions, 99))
-    assert negotiate_wire_version(later) == max(hello.wire_versions)
-    with pytest.raises(LinkRefusedError, match=r"0\.2\.0 or earlier.*upgrade"):
-        negotiate_wire_version(Hello(1, b"", 0.0))
+    assert verify_hello(later, b"") is None

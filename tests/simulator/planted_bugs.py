@@ -6,12 +6,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.engine import pauses
-from parallax_walk.engine.consensus import lookahead, recovery, replica, resumer, turn
+from parallax_walk.engine.consensus import recovery, replica, resumer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.ledger.stored_rows import LedgerScanner
 from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.visits import lookahead, turn
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.protocol import candidate, reads, records, rejoin, resumption, voting
 from parallax_walk.protocol import replica as core

@@ -24,7 +24,7 @@ def create_simulation(site_count):
 def create_detached_engine():
     """Return an engine that does not run, and whose commits the checker does not see."""
     engine = create_simulation(7).hosts[0].engine
-    engine.replica.commit_listeners.pop()
+    engine.replica._commit_listeners.pop()
     return engine
 
 
@@ -35,7 +35,7 @@ def create_chain(entry):
 def test_children_of_a_losing_closing_record_are_not_committed():
     replica = create_detached_engine().replica
     committed_records = []
-    replica.commit_listeners.append(committed_records.extend)
+    replica.add_commit_listener(committed_records.extend)
 
     def create_branch(ballot):
         chain = replica.committed

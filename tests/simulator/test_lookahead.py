@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from parallax_walk.engine.consensus.lookahead import LIFETIME_DEADLINE_COUNT
+from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
 

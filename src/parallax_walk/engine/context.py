@@ -8,8 +8,9 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.network import Network
-from parallax_walk.engine.visit_backoff import VisitBackoff
-from parallax_walk.protocol.records import Holder, Voter
+from parallax_walk.engine.visits.backoff import VisitBackoff
+from parallax_walk.protocol.records import Certificate, Holder, Record, Voter
+from parallax_walk.protocol.verification import verify_certificate
 
 
 class Context:
@@ -51,6 +52,10 @@ class Context:
 
     def get_site_id(self, site: int) -> str:
         return self.manifest.sites[site].site_id
+
+    def verify_certificate(self, record: Record, certificate: Certificate) -> None:
+        keys = [site.public_keys for site in self.manifest.sites]
+        verify_certificate(record, certificate, keys, self.host.signer.verify_signature)
 
     def log_event(self, event: Event) -> None:
         self.event_counts[event.name] += 1

@@ -9,7 +9,6 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
 from parallax_walk.engine.consensus.fork_alarm import ForkAlarm
 from parallax_walk.engine.consensus.holder_role import HolderRole
-from parallax_walk.engine.consensus.lookahead import Lookahead
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.quorum_reads import QuorumReads
@@ -21,15 +20,17 @@ from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.gossip import Gossip
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Commit, Propose
-from parallax_walk.engine.routing.gossip import Gossip
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
+from parallax_walk.engine.visits.handoff_sender import HandoffSender
+from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 
@@ -65,8 +66,8 @@ class SiteEngine:
         )
         self._link_state = LinkState(context, neighbors, replica.anchor.position)
         self._gossip = Gossip(context, replica, neighbors, self._link_state, self.manifests)
-        self._ledger_sync = LedgerSync(context, replica, neighbors)
-        self._proposer = proposer = Proposer(context, replica)
+        self._ledger_sync = LedgerSync(context, replica, neighbors, replica.report_fork)
+        self._proposer = proposer = Proposer(context, replica, HandoffSender(context, replica))
         self._watchdog = watchdog = Watchdog(context, replica, weights)
         self._acceptor = AcceptorRole(context, replica, weights, watchdog)
         self._regenerator = Regenerator(

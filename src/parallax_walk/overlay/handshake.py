@@ -17,7 +17,6 @@ from parallax_walk.overlay.link_messages import (
     Accept,
     Hello,
     LinkMessage,
-    negotiate_wire_version,
     verify_hello,
 )
 from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity
@@ -43,7 +42,6 @@ class Handshake(ConnectionHandler):
     identity: PeerIdentity
     peer: int
     peer_hello: Hello
-    wire_version: int
 
     def __init__(
         self,
@@ -102,7 +100,6 @@ class Handshake(ConnectionHandler):
         self._owner.authorize_identity(self.identity)
         if isinstance(message, Hello) and not self._has_hello:
             verify_hello(message, self._owner.genesis_hash)
-            self.wire_version = negotiate_wire_version(message)
             self.peer_hello, self._has_hello = message, True
             if self.is_dialer:
                 self.round_trip_s = time.monotonic() - self._hello_sent_at

@@ -10,9 +10,10 @@ from parallax_walk.overlay.tls import LinkRefusedError
 
 # The layout of Hello. Every release reads it, so that a refusal can explain the other versions.
 HANDSHAKE_VERSION = 1
-# The versions of the messages between sites that this release speaks. Version 1 is that of
-# releases 0.1.0 and 0.2.0.
-WIRE_VERSIONS = (2,)
+# The version of the messages between sites. Relays pass messages on unchanged, so it cannot differ
+# from link to link.
+WIRE_VERSION = 3
+_LAST_RELEASES_BY_WIRE_VERSION = {1: "0.2.0", 2: "0.3.0"}
 
 
 class Hello(msgspec.Struct, frozen=True, tag="hello"):
@@ -55,25 +56,21 @@ def decode_link_message(data: bytes) -> LinkMessage:
 
 def create_hello(genesis_hash: bytes, **fields: Any) -> Hello:
     return Hello(
-        HANDSHAKE_VERSION, genesis_hash, time.time(), wire_versions=WIRE_VERSIONS, **fields
-    )
-
-
-def negotiate_wire_version(hello: Hello) -> int:
-    """Return the highest version that both ends speak, or raise LinkRefusedError."""
-    if common_versions := set(hello.wire_versions).intersection(WIRE_VERSIONS):
-        return max(common_versions)
-    older, newer = sorted((max(hello.wire_versions, default=0), max(WIRE_VERSIONS)))
-    release = " (parallax-walk 0.2.0 or earlier)" if older == 1 else ""
-    raise LinkRefusedError(
-        f"one end of this link speaks wire version {older}{release} and the other version "
-        f"{newer}; upgrade the site with the older release, keeping its state directory"
+        HANDSHAKE_VERSION, genesis_hash, time.time(), wire_versions=(WIRE_VERSION,), **fields
     )
 
 
 def verify_hello(hello: Hello, genesis_hash: bytes) -> None:
     if hello.version != HANDSHAKE_VERSION:
         raise LinkRefusedError(f"handshake version {hello.version} is not {HANDSHAKE_VERSION}")
+    if WIRE_VERSION not in hello.wire_versions:
+        older, newer = sorted((max(hello.wire_versions, default=0), WIRE_VERSION))
+        last_release = _LAST_RELEASES_BY_WIRE_VERSION.get(older)
+        release = f" (parallax-walk {last_release} or earlier)" if last_release else ""
+        raise LinkRefusedError(
+            f"one end of this link speaks wire version {older}{release} and the other version "
+            f"{newer}; upgrade the site with the older release, keeping its state directory"
+        )
     if hello.genesis_hash != genesis_hash:
         raise LinkRefusedError(
             f"genesis hash {hello.genesis_hash[:8].hex()} differs from {genesis_hash[:8].hex()}"

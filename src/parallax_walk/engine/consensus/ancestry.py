@@ -51,5 +51,5 @@ class AncestryCheck:
             if anchor.hash in (row.record.hash, row.record.parent_hash):
                 replica.finish_ancestry_check()
             elif row.certificate is not None and is_conflict(anchor, row.record):
-                replica.verify_certificate(row.record, row.certificate)
+                self._context.verify_certificate(row.record, row.certificate)
                 replica.report_fork(LedgerRow(anchor, replica.committed.certificate), row)

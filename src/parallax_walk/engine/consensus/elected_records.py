@@ -1,13 +1,13 @@
 """Filling in the record that a candidate appends to the chain that it adopts."""
 
-from collections.abc import Iterable
 from dataclasses import replace
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Ballot, Committee, Kind, Record
+from parallax_walk.protocol.records import Ballot, Kind
 from parallax_walk.protocol.resumption import Mandate
 from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.policies import repair_walk
@@ -31,17 +31,6 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
     return repair_walk(
         state, view, context.site, settings.policy, parent.diff_size, parent.hash, has_failed
     )
-
-
-def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
-    """A site that has not been heard keeps its id, or is left out if it has none.
-
-    Under any other id, its return would look like a restore.
-    """
-    topology = context.topology
-    unheard = {v.site: v for v in parent.child_acceptors if v.site not in topology.advertisements}
-    voters = (unheard.get(site) or topology.get_voter(site) for site in sites)
-    return tuple(voter for voter in voters if voter.voter_id)
 
 
 def extend_chain(

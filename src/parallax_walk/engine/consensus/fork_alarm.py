@@ -32,5 +32,5 @@ class ForkAlarm:
                 or row.record.manifest_serial > self._context.manifest.serial
             ):
                 return
-            self._replica.verify_certificate(row.record, row.certificate)
+            self._context.verify_certificate(row.record, row.certificate)
         self._replica.report_fork(proof.fork.own_row, proof.fork.other_row)

@@ -1,14 +1,14 @@
 """Taking the token, keeping it alive during a `Turn`, and then proposing its child or resigning."""
 
 from parallax_walk.engine import events, timeouts
-from parallax_walk.engine.consensus.lookahead import Lookahead
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.replica import Replica
-from parallax_walk.engine.consensus.turn import Handoff, Turn
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Reject, Resign
 from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.visits.lookahead import Lookahead
+from parallax_walk.engine.visits.turn import Handoff, Turn
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol import holder
 from parallax_walk.protocol.candidate import has_quorum
@@ -79,7 +79,7 @@ class HolderRole:
         self._turn = turn = Turn(
             self._context,
             self._weights,
-            self._proposer,
+            self._proposer.sender,
             self._publisher,
             self._lookahead,
             entry,

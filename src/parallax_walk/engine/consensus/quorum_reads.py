@@ -1,21 +1,12 @@
 """Collecting the acceptors' replies that confirm this site's certificate."""
 
-from dataclasses import dataclass
-
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import ReadIndexReply, ReadIndexRequest
+from parallax_walk.engine.replica_view import QuorumRead
 from parallax_walk.protocol.reads import Reply, is_read_confirmed
 from parallax_walk.protocol.records import Voter
-
-
-@dataclass(slots=True, eq=False)
-class QuorumRead:
-    arrival_id: int
-    retry_interval_s: float
-    # The published step, as of a moment after the read arrived.
-    confirmed_step: int | None = None
 
 
 class QuorumReads:

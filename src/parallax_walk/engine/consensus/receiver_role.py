@@ -34,7 +34,7 @@ class ReceiverRole:
         self._pending: dict[bytes, PendingSave] = {}
         self._quiet_until = float("-inf")
         self._has_walk_started = replica.anchor.has_walk_started
-        replica.commit_listeners.append(self._record_commits)
+        replica.add_commit_listener(self._record_commits)
         context.network.subscribe(Votes, self._receive_votes)
 
     def get_pinned_hashes(self) -> list[bytes]:

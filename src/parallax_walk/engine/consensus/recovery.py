@@ -3,11 +3,11 @@
 from collections.abc import Callable
 
 from parallax_walk.engine import timeouts
-from parallax_walk.engine.consensus.elected_records import create_committee
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.archive import Archive
+from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.holder import create_child

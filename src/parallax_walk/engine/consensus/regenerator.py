@@ -67,7 +67,7 @@ class Regenerator:
         self._attempt_count = 0
         # Records whose weights no site delivered.
         self._unobtainable_hashes: set[bytes] = set()
-        replica.commit_listeners.append(self._reset_backoff)
+        replica.add_commit_listener(self._reset_backoff)
         context.network.subscribe(PreVoteGrant, self._receive_grant)
         context.network.subscribe(Promise, self._receive_promise)
         context.network.subscribe(Reject, self._receive_rejection)

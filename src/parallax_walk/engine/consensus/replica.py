@@ -1,6 +1,6 @@
 """Owns a site's protocol state. `apply_ready` is the only way to change it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
@@ -11,6 +11,7 @@ from parallax_walk.engine.consensus.outputs import send_outputs
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Commit
+from parallax_walk.engine.replica_view import CommitListener
 from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol import replica as core
 from parallax_walk.protocol.acceptor import AcceptorState
@@ -21,15 +22,15 @@ from parallax_walk.protocol.forks import (
     is_conflict,
     may_have_other_history,
 )
-from parallax_walk.protocol.records import Certificate, Entry, Kind, LedgerRow, Record
+from parallax_walk.protocol.records import Entry, Kind, LedgerRow, Record
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.replica import Ready, ReplicaState
-from parallax_walk.protocol.verification import check_chain, verify_certificate
+from parallax_walk.protocol.verification import check_chain
 from parallax_walk.storage import layout
 
 
 class Replica:
-    """`anchor`, `committed` and `latest` are those of `state`."""
+    """`anchor`, `committed`, `latest` and `fork` are those of `state`."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -43,8 +44,7 @@ class Replica:
         self.committed_at = context.get_time()
         # The slot of the first certificate that this process saw with the current step.
         self.step_slot = self.anchor.slot
-        # Each is called with the newly committed records when the anchor advances.
-        self.commit_listeners: list[Callable[[list[Record]], None]] = []
+        self._commit_listeners: list[CommitListener] = []
         context.network.subscribe(Commit, self._receive_commit)
 
     @property
@@ -76,6 +76,9 @@ class Replica:
             f"{_describe_record(second)} are both committed; run `parallax recover`"
         )
 
+    def add_commit_listener(self, listener: CommitListener) -> None:
+        self._commit_listeners.append(listener)
+
     def start(self) -> None:
         if self._context.host.disk.store.continuity is Continuity.RESTORED:
             cause = "the state directory is a copy, or lacks writes of its last run"
@@ -103,7 +106,7 @@ class Replica:
             if self.anchor.generation != old.anchor.generation:
                 self.has_left_fork = may_have_other_history(old.anchor, self.anchor, old.fork)
             self.committed_at = self._context.get_time()
-            for listener in self.commit_listeners:
+            for listener in self._commit_listeners:
                 listener(list(ready.committed_records))
         if state.latest is not old.latest or ready.committed_records or state.fork is not old.fork:
             self._context.request_poll()
@@ -128,7 +131,7 @@ class Replica:
             # After a fork alarm, only the same election proves the same history.
             if self.state.fork and anchor.election_id != self.anchor.election_id:
                 return False
-            self.verify_certificate(anchor, chain.certificate)
+            self._context.verify_certificate(anchor, chain.certificate)
             self.commit_chain(chain.get_prefix(1))
         return anchor.position <= self.anchor.position and not is_conflict(anchor, self.anchor)
 
@@ -141,10 +144,6 @@ class Replica:
     def finish_ancestry_check(self) -> None:
         self._has_checked_ancestry = True
         self._context.request_poll()
-
-    def verify_certificate(self, record: Record, certificate: Certificate) -> None:
-        keys = [site.public_keys for site in self._context.manifest.sites]
-        verify_certificate(record, certificate, keys, self._context.host.signer.verify_signature)
 
     def commit_chain(self, committed: Chain) -> None:
         """Adopt `committed`, a single entry whose certificate has been verified."""
@@ -184,7 +183,7 @@ class Replica:
         self.learn_chain(message.committed)
 
     def _set_state(self, state: ReplicaState) -> None:
-        self.state, self.anchor = state, state.anchor
+        self.state, self.anchor, self.fork = state, state.anchor, state.fork
         self.committed, self.latest = state.committed, state.latest
         self._context.voter = state.voter
 

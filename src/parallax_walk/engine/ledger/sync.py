@@ -9,7 +9,6 @@ from contextlib import suppress
 from typing import TypeVar
 
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.ledger.stored_rows import (
     MAX_ROW_COUNT,
@@ -19,6 +18,7 @@ from parallax_walk.engine.ledger.stored_rows import (
     read_requested_rows,
 )
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
+from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError, ParallaxError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
@@ -38,10 +38,17 @@ GAP_TIMEOUT_S = 30.0
 
 
 class LedgerSync:
-    def __init__(self, context: Context, replica: Replica, neighbors: Neighbors) -> None:
+    def __init__(
+        self,
+        context: Context,
+        replica: ReplicaView,
+        neighbors: Neighbors,
+        report_fork: Callable[[LedgerRow, LedgerRow], None],
+    ) -> None:
         self._context = context
         self._replica = replica
         self._neighbors = neighbors
+        self._report_fork = report_fork
         self._store = context.host.disk.store
         self._scanner = LedgerScanner(self._store)
         self._scanned_at = float("-inf")
@@ -65,7 +72,7 @@ class LedgerSync:
 
     def _report_unlinked_rows(self, rows: tuple[LedgerRow, LedgerRow] | None) -> None:
         if rows is not None:
-            self._replica.report_fork(*rows)
+            self._report_fork(*rows)
 
     def _record_progress(self) -> None:
         self._progress_at = self._context.get_time()
@@ -212,7 +219,7 @@ class LedgerSync:
         """
         stored, received = link.stored, link.received
         if link.is_confirmed or any(map(self._is_certified, run[run.index(received) :])):
-            self._replica.report_fork(stored, received)
+            self._report_fork(stored, received)
         return stored.record.slot < received.record.slot and (
             stored.record.generation < self._replica.anchor.generation
         )
@@ -220,7 +227,7 @@ class LedgerSync:
     def _is_certified(self, row: LedgerRow) -> bool:
         if row.certificate is not None:
             with suppress(InvalidMessageError):
-                self._replica.verify_certificate(row.record, row.certificate)
+                self._context.verify_certificate(row.record, row.certificate)
                 return True
         return False
 

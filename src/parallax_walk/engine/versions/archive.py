@@ -10,9 +10,9 @@ import msgspec
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import VersionList
+from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.retention import select_retained_versions
@@ -35,7 +35,7 @@ class Archive:
     def __init__(
         self,
         context: Context,
-        replica: Replica,
+        replica: ReplicaView,
         weights: WeightStore,
         neighbors: Neighbors,
         newest_count: int,
@@ -59,7 +59,7 @@ class Archive:
         self._scrub_at = context.get_time() + self._get_scrub_interval_s() * context.random.random()
         self._scrub_count = 0
         self._has_recreated_initial_weights = False
-        replica.commit_listeners.append(self._record_commits)
+        replica.add_commit_listener(self._record_commits)
         context.network.subscribe(VersionList, self._receive_list)
 
     def list_published(self) -> list[Version]:
@@ -124,7 +124,7 @@ class Archive:
             [
                 version
                 for message in self._neighbor_lists.values()
-                if message.generation == anchor.generation and self._replica.state.fork is None
+                if message.generation == anchor.generation and self._replica.fork is None
                 for version in message.published
             ]
         )

@@ -11,9 +11,9 @@ from random import Random
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import EvaluationReports
+from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.pooling import MIN_ROBUST_REPORT_COUNT
@@ -59,7 +59,7 @@ class Evaluation:
 
 class Evaluations:
     def __init__(
-        self, context: Context, replica: Replica, weights: WeightStore, neighbors: Neighbors
+        self, context: Context, replica: ReplicaView, weights: WeightStore, neighbors: Neighbors
     ) -> None:
         self._context = context
         self._replica = replica

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.versions.evaluations import Evaluations
@@ -41,7 +41,7 @@ class Publisher:
     def __init__(
         self,
         context: Context,
-        replica: Replica,
+        replica: ReplicaView,
         weights: WeightStore,
         neighbors: Neighbors,
         retained_count: int,
@@ -52,7 +52,7 @@ class Publisher:
         self.archive = Archive(context, replica, weights, neighbors, retained_count)
         self.evaluations = Evaluations(context, replica, weights, neighbors)
         self._announced = get_version_fields(replica.anchor)
-        replica.commit_listeners.append(self._log_decisions)
+        replica.add_commit_listener(self._log_decisions)
 
     def list_published(self) -> list[Version]:
         return self.archive.list_published()

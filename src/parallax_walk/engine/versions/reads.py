@@ -4,9 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from parallax_walk.engine import timeouts
-from parallax_walk.engine.consensus.quorum_reads import QuorumRead, QuorumReads
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import QuorumRead, QuorumReader, ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.versions import Version
@@ -29,7 +28,11 @@ class Read:
 
 class Reads:
     def __init__(
-        self, context: Context, replica: Replica, publisher: Publisher, quorum_reads: QuorumReads
+        self,
+        context: Context,
+        replica: ReplicaView,
+        publisher: Publisher,
+        quorum_reads: QuorumReader,
     ) -> None:
         self._context = context
         self._replica = replica

@@ -8,11 +8,11 @@ from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.update import Update, prepare_result
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
-from parallax_walk.engine.consensus.lookahead import Lookahead
-from parallax_walk.engine.consensus.proposer import Proposer
-from parallax_walk.engine.consensus.record_builder import RecordBuilder
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.visits.handoff_sender import HandoffSender
+from parallax_walk.engine.visits.lookahead import Lookahead
+from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush
 from parallax_walk.engine.weights.store import WeightStore
@@ -55,7 +55,7 @@ class Turn:
         self,
         context: Context,
         weights: WeightStore,
-        proposer: Proposer,
+        sender: HandoffSender,
         publisher: Publisher,
         lookahead: Lookahead,
         entry: Entry,
@@ -63,7 +63,7 @@ class Turn:
     ) -> None:
         self._context = context
         self._weights = weights
-        self._proposer = proposer
+        self._sender = sender
         self._publisher = publisher
         self._lookahead = lookahead
         self._builder = RecordBuilder(context, publisher)
@@ -159,7 +159,7 @@ class Turn:
         def get_push(update: Update) -> UpdatePush:
             if self._push is None:
                 route = walk.route if (walk := self._plan_walk()) else ()
-                self._push = self._proposer.start_push(base.weights, update, route)
+                self._push = self._sender.start_push(base.weights, update, route)
             return self._push
 
         def send_deltas(update: Update, ready_count: int) -> None:
@@ -186,7 +186,7 @@ class Turn:
 
         def plan_handoff() -> None:
             if not self.is_ended and (walk := self._plan_walk()):
-                self._proposer.plan_handoff(walk.route)
+                self._sender.plan_handoff(walk.route)
                 context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
 
         self._is_working, self._push, self._has_early_result = True, None, False

@@ -11,8 +11,8 @@ import msgspec
 from parallax_walk.adapter.delay_correction import correct_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
@@ -72,7 +72,7 @@ class Lookahead:
     """Has at most one early visit, and gives it to at most one turn."""
 
     def __init__(
-        self, context: Context, replica: Replica, weights: WeightStore, publisher: Publisher
+        self, context: Context, replica: ReplicaView, weights: WeightStore, publisher: Publisher
     ) -> None:
         self._context = context
         self._replica = replica

@@ -1,10 +1,10 @@
 """Filling in the holder's next record: receiver, acceptors, versions and running estimates."""
 
 import math
+from collections.abc import Iterable
 from typing import Any
 
 from parallax_walk.config.manifest import Rollback
-from parallax_walk.engine.consensus.elected_records import create_committee
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
 from parallax_walk.engine.weights.cache import CachedWeights
@@ -112,6 +112,17 @@ class RecordBuilder:
             return None
         successors = create_committee(context, sites, parent)
         return None if set(successors) == set(committee) else successors
+
+
+def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
+    """A site that has not been heard keeps its id, or is left out if it has none.
+
+    Under any other id, its return would look like a restore.
+    """
+    topology = context.topology
+    unheard = {v.site: v for v in parent.child_acceptors if v.site not in topology.advertisements}
+    voters = (unheard.get(site) or topology.get_voter(site) for site in sites)
+    return tuple(voter for voter in voters if voter.voter_id)
 
 
 def _update_estimates(parent: Record, visit: Visit) -> dict[str, Any]:

@@ -1,0 +1,76 @@
+"""What the components below `consensus` may use of it. None of this changes the protocol state."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Protocol
+
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.records import LedgerRow, Record
+
+# Receives the newly committed records, oldest first, when the anchor advances.
+CommitListener = Callable[[list[Record]], None]
+
+
+class Writer(Protocol):
+    """The writer of the site's database."""
+
+    ledger_end: int
+
+    @property
+    def storage_error(self) -> str | None: ...
+
+    def add_rows(self, rows: Iterable[LedgerRow]) -> None: ...
+
+    def set_value(self, key: str, value: bytes) -> None: ...
+
+    def is_value_stored(self, key: str) -> bool: ...
+
+    def call_when_stored(self, callback: Callable[[], None]) -> None: ...
+
+
+class ReplicaView(Protocol):
+    @property
+    def anchor(self) -> Record:
+        """The newest record that this site knows to be committed."""
+
+    @property
+    def committed(self) -> Chain:
+        """The anchor with its certificate."""
+
+    @property
+    def latest(self) -> Proposal:
+        """The highest-ranking proposal that extends the anchor."""
+
+    @property
+    def fork(self) -> Fork | None: ...
+
+    @property
+    def is_caught_up(self) -> bool: ...
+
+    @property
+    def has_left_fork(self) -> bool:
+        """Whether the last recovery may have chosen another history than this site's."""
+
+    @property
+    def alarm(self) -> str | None:
+        """Why this site answers no read."""
+
+    @property
+    def writer(self) -> Writer: ...
+
+    def add_commit_listener(self, listener: CommitListener) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class QuorumRead:
+    arrival_id: int
+    retry_interval_s: float
+    # The published step, as of a moment after the read arrived.
+    confirmed_step: int | None = None
+
+
+class QuorumReader(Protocol):
+    def open_read(self, retry_interval_s: float) -> QuorumRead: ...
+
+    def cancel_read(self, read: QuorumRead) -> None: ...
