@@ -6,17 +6,21 @@ from parallax_walk.errors import CorruptDataError
 from parallax_walk.model.chat import ChatMessage
 
 
-class PromptCompletion(msgspec.Struct, frozen=True, tag="prompt_completion"):
+class PromptCompletion(msgspec.Struct, frozen=True, omit_defaults=True, tag="prompt_completion"):
     """Both fields are strings, or both are messages and `completion` has an assistant message."""
 
     prompt: str | tuple[ChatMessage, ...]
     completion: str | tuple[ChatMessage, ...]
+    # The indices in `completion` of the assistant messages that have no loss.
+    masked_indices: tuple[int, ...] = ()
 
 
-class Conversation(msgspec.Struct, frozen=True, tag="conversation"):
+class Conversation(msgspec.Struct, frozen=True, omit_defaults=True, tag="conversation"):
     """At least one of `messages` has the role `assistant`."""
 
     messages: tuple[ChatMessage, ...]
+    # The indices of the assistant messages that have no loss.
+    masked_indices: tuple[int, ...] = ()
 
 
 SupervisedExample = PromptCompletion | Conversation

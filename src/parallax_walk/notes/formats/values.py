@@ -1,25 +1,22 @@
 """Builds a note and its identifiers from the values of one row."""
 
-import json
 import re
 from collections.abc import Sequence
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
-from parallax_walk.model.chat import ChatMessage
 from parallax_walk.notes.formats.columns import Layout
+from parallax_walk.notes.formats.examples import UnknownFieldError, read_example
 from parallax_walk.notes.formats.rows import (
     NULL_MARKERS,
     BadRow,
     SourceFileError,
     SourceNote,
     is_missing,
-    normalize_line_endings,
 )
-from parallax_walk.notes.note import Conversation, Note, PromptCompletion
+from parallax_walk.notes.note import Note
 
-_ROLES = ("system", "developer", "user", "assistant", "tool")
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
@@ -29,7 +26,7 @@ def read_values(position: str, values: Sequence[Any], layout: Layout) -> SourceN
     try:
         note = _read_note(position, values, layout)
     except ValueError as error:
-        return BadRow(position, str(error))
+        return BadRow(position, str(error), is_uncertain=isinstance(error, UnknownFieldError))
     patient_id = note_id = line_number = None
     if layout.patient is not None:
         patient_id = _read_identifier(values[layout.patient])
@@ -72,17 +69,9 @@ def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
             "with --prompt-column and --completion-column, --messages-column or --text-column",
             position,
         )
-    if messages is not None:
-        return Conversation(_read_messages(messages, needs_answer=True))
-    if not has_pair:
+    if messages is None and not has_pair:
         return _read_text(text)
-    if prompt is None or completion is None:
-        raise ValueError("the prompt or the completion is empty")
-    if isinstance(prompt, str) and isinstance(completion, str):
-        return PromptCompletion(normalize_line_endings(prompt), normalize_line_endings(completion))
-    if not isinstance(prompt, list) or not isinstance(completion, list):
-        raise ValueError("the prompt and the completion are not both strings or both messages")
-    return PromptCompletion(_read_messages(prompt), _read_messages(completion, needs_answer=True))
+    return read_example(prompt, completion, messages)
 
 
 def _get_value(values: Sequence[Any], index: int | None) -> Any:
@@ -99,31 +88,3 @@ def _read_text(value: object) -> str:
     if value is not None and not isinstance(value, str):
         raise ValueError("the text is not a string")
     return value or ""
-
-
-def _read_messages(value: object, needs_answer: bool = False) -> tuple[ChatMessage, ...]:
-    """A cell of a delimited file holds the messages as JSON."""
-    try:
-        items = json.loads(value, strict=False) if isinstance(value, str) else value
-    except (ValueError, RecursionError):
-        items = None
-    if not isinstance(items, list):
-        raise ValueError("the messages are not a JSON array")
-    messages = tuple(map(_read_message, items))
-    has_answer = any(message.role == "assistant" and message.content for message in messages)
-    if needs_answer and not has_answer:
-        raise ValueError("no message with the role assistant has content")
-    return messages
-
-
-def _read_message(item: object) -> ChatMessage:
-    if not isinstance(item, dict) or item.get("role") not in _ROLES:
-        raise ValueError(f"a message has none of the roles {', '.join(_ROLES)}")
-    content = item.get("content")
-    if isinstance(content, list) and all(
-        isinstance(part, dict) and isinstance(part.get("text"), str) for part in content
-    ):
-        content = "".join(part["text"] for part in content)
-    if not isinstance(content, str) or item.get("tool_calls"):
-        raise ValueError("a message has content other than text, such as an image or a tool call")
-    return ChatMessage(item["role"], normalize_line_endings(content))
