@@ -3,6 +3,7 @@
 import random
 from itertools import pairwise
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -76,7 +77,7 @@ def test_best_is_the_version_with_the_lowest_loss_and_each_loss_is_its_own():
 def test_step_0_stays_the_best_until_a_version_improves_on_it():
     judge = Judge()
     assert judge.judge(5.05) is None
-    assert judge.record.review.best[::3] == (0, BASE_LOSS)
+    assert (judge.record.review.best.step, judge.record.review.best.held_out_loss) == (0, BASE_LOSS)
     assert judge.judge(5.15) is HoldCause.WORSE_THAN_BASE
 
 
@@ -141,7 +142,9 @@ def test_pinning_texts_hides_the_losses_that_were_measured_on_notes():
     judge.judge(2.0)
     earlier = judge.record.published
     judge.manifest = replace(judge.manifest, evaluation_texts=("A text.",))
-    judge.record = judge.record.replace_fields(review=judge.record.review._replace(initial=None))
+    judge.record = judge.record.replace_fields(
+        review=msgspec.structs.replace(judge.record.review, initial=None)
+    )
     judge.losses[1] = [4.5] * 7
     assert judge.judge(4.6) is None
     release_0_2_0 = Version(9, b"", 0, held_out_loss=0.1)

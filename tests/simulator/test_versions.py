@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Rollback
@@ -123,7 +123,7 @@ def test_last_updates_are_published_and_orders_obeyed_without_a_trainer(monkeypa
     simulation.authority.pause_walk()
     simulation.order_rollback(simulation.manifest.genesis.published)
     simulation.wait_until(lambda: simulation.head.kind is Kind.ROLLBACK)
-    assert simulation.head.published[:2] == (
+    assert astuple(simulation.head.published)[:2] == (
         simulation.head.step,
         simulation.manifest.genesis.weights_hash,
     )
@@ -219,7 +219,9 @@ def test_versions_of_release_0_2_0_stay_except_an_unpublished_one(monkeypatch):
     simulation.stop_sites([0])
     disk = simulation.machines[0].disk
     best, staged = Version(1, b"best", 0, 2.5), Version(10**6, b"staged", 0, 1.0)
-    disk.write_batch({VERSIONS_KEY: msgspec.msgpack.encode([best[:4], staged[:4]])}, [])
+    disk.write_batch(
+        {VERSIONS_KEY: msgspec.msgpack.encode([astuple(best)[:4], astuple(staged)[:4]])}, []
+    )
     disk.sync()
     simulation.start_sites([0])
     simulation.wait_for_publication()

@@ -1,10 +1,10 @@
 """The records that make up the ledger, and the certificates that commit them.
 
 Sites are identified by their index in the manifest. A record is its encoded bytes, and its hash
-covers them, so decoding them with more fields changes no hash. To extend `Payload`, `Visit` or
-`Version`, append a field whose default describes the records written without it.
+covers them, so decoding them with more fields changes no hash. Every `Extensible` can grow.
 """
 
+from collections.abc import Hashable, Mapping
 from enum import StrEnum
 from functools import lru_cache
 from typing import TYPE_CHECKING, Annotated, Any, NamedTuple
@@ -13,6 +13,7 @@ import msgspec
 from blake3 import blake3
 
 from parallax_walk.protocol import record_format_1
+from parallax_walk.protocol.extensible import Extensible, append_unknown_fields, find_unknown_fields
 from parallax_walk.protocol.versions import Review, Version
 
 RECORD_FORMAT_VERSION = 2
@@ -60,7 +61,7 @@ Committee = tuple[Voter, ...]
 Position = tuple[int, int]
 
 
-class Ancestor(NamedTuple):
+class Ancestor(Extensible, frozen=True):
     """The weights on which a visit trained while its site waited for the token."""
 
     step: int
@@ -69,7 +70,7 @@ class Ancestor(NamedTuple):
     max_age: int
 
 
-class Visit(msgspec.Struct, frozen=True, array_like=True):
+class Visit(Extensible, frozen=True):
     """The inputs needed to replay one update, and the measurements of its author."""
 
     data_position: int
@@ -82,7 +83,7 @@ class Visit(msgspec.Struct, frozen=True, array_like=True):
     ancestor: Ancestor | None = None
 
 
-class Header(msgspec.Struct, frozen=True, array_like=True):
+class Header(Extensible, frozen=True):
     """The fields that consensus depends on.
 
     A term is a run of slots that share `acceptors`. A record that sets `next_acceptors` closes
@@ -108,8 +109,11 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     election_slot: int = 0
     election_id: int = 0
 
+    def get_identity(self) -> Hashable:
+        return Header
 
-class Payload(msgspec.Struct, frozen=True, array_like=True):
+
+class Payload(Extensible, frozen=True):
     """What a record says about training and publication. A child inherits these fields."""
 
     diff_size: int
@@ -127,6 +131,9 @@ class Payload(msgspec.Struct, frozen=True, array_like=True):
     # Links between the author and the next holder.
     hop_count: int = 0
     review: Review = Review()
+
+    def get_identity(self) -> Hashable:
+        return Payload
 
 
 if TYPE_CHECKING:
@@ -162,8 +169,12 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
         return {name: getattr(self, name) for name in _FIELD_NAMES}
 
     def replace_fields(self, **changes: Any) -> "Record":
-        """Return a record of the current format that has `changes` applied."""
-        return create_record(**(self.get_fields() | changes))
+        """Return a record of the current format that has `changes` and keeps unknown fields."""
+        unknown_fields = {}
+        if self.format_version > 1:
+            parts, untyped = _PARTS_DECODER.decode(self.data), msgspec.msgpack.decode(self.data)
+            unknown_fields = dict(find_unknown_fields(parts, untyped))
+        return _encode_record(self.get_fields() | changes, unknown_fields)
 
     @property
     def position(self) -> Position:
@@ -237,8 +248,13 @@ _PARTS_DECODER = msgspec.msgpack.Decoder(tuple[int, Header, Payload])
 
 def create_record(**fields: Any) -> Record:
     """Return the record with `fields`, which are those of `Header` and `Payload`."""
+    return _encode_record(fields, {})
+
+
+def _encode_record(fields: dict[str, Any], unknown_fields: Mapping[Hashable, list[Any]]) -> Record:
     header = Header(**{name: fields.pop(name) for name in Header.__struct_fields__ & fields.keys()})
-    return Record(msgspec.msgpack.encode((RECORD_FORMAT_VERSION, header, Payload(**fields))))
+    parts = RECORD_FORMAT_VERSION, header, Payload(**fields)
+    return Record(msgspec.msgpack.encode(append_unknown_fields(parts, unknown_fields)))
 
 
 @lru_cache(DECODED_RECORD_CACHE_SIZE)

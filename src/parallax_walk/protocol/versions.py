@@ -3,14 +3,17 @@
 Losses are in nats per token. Fields are only ever appended, with a default.
 """
 
+from collections.abc import Hashable
 from enum import StrEnum
 from typing import NamedTuple
+
+from parallax_walk.protocol.extensible import Extensible
 
 # Stands for every higher loss, and for one that is not a number.
 MAX_LOSS = 100.0
 
 
-class Version(NamedTuple):
+class Version(Extensible, frozen=True):
     """The weights at `step`, selected for publication at `walk_time_ms`.
 
     Losses are comparable if they have the same `loss_source`. Without one, `held_out_loss` is
@@ -25,6 +28,9 @@ class Version(NamedTuple):
     loss_error: float | None = None
     loss_source: str | None = None
 
+    def get_identity(self) -> Hashable:
+        return Version, self.step, self.weights_hash
+
 
 class HoldCause(StrEnum):
     WORSE_THAN_BEST = "worse_than_best"
@@ -33,16 +39,17 @@ class HoldCause(StrEnum):
     REPETITION = "repetition"
 
 
-class HeldVersion(NamedTuple):
+class HeldVersion(Extensible, frozen=True):
     """A version that is not published. `value` is the measurement that exceeded its limit."""
 
     step: int
-    cause: HoldCause
+    # A `HoldCause`, or a cause that a later release added.
+    cause: str
     value: float
     baseline_step: int
 
 
-class Review(NamedTuple):
+class Review(Extensible, frozen=True):
     """The results of all evaluations so far."""
 
     # Step 0, once its loss is known.
@@ -56,6 +63,9 @@ class Review(NamedTuple):
     # The newest held versions, oldest first.
     held: tuple[HeldVersion, ...] = ()
     consecutive_held_count: int = 0
+
+    def get_identity(self) -> Hashable:
+        return Review
 
 
 class Estimate(NamedTuple):

@@ -10,7 +10,7 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Ancestor, Record
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
 from parallax_walk.training.contribution import describe_plain_visit
 from parallax_walk.training.visit import VisitState, compute_mean_loss
@@ -55,9 +55,9 @@ def replay_record(
     """Return the weights of an update record. `earlier_weights` has its ancestor's, by hash."""
     visit = record.visit
     assert visit is not None
-    step, weights_hash, age = visit.ancestor or (record.step - 1, parent.weights_hash, 0)
-    inputs = (step + age, visit.data_position, visit.step_count)
-    base = earlier_weights[weights_hash]
+    ancestor = visit.ancestor or Ancestor(record.step - 1, parent.weights_hash, 0)
+    base, age = earlier_weights[ancestor.weights_hash], ancestor.max_age
+    inputs = (ancestor.step + age, visit.data_position, visit.step_count)
     return apply_update(parent, _replay_update(base, model, settings, notes_config, *inputs, age))
 
 

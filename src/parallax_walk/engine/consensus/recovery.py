@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
@@ -84,7 +86,7 @@ class RecoveryPlanner:
         version = Version(step, weights.weights_hash, parent.walk_time_ms)
         published, review = parent.published, parent.review
         if review.baseline is not None and review.baseline.weights_hash not in sources:
-            review = review._replace(baseline=None, reference_loss=None)
+            review = replace(review, baseline=None, reference_loss=None)
         acceptors = create_committee(context, choose_initial_acceptors(view), parent)
         entry = create_child(
             parent,

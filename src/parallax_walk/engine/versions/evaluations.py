@@ -9,6 +9,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
@@ -144,7 +146,7 @@ class Evaluations:
         if baseline is not None and not self._weights.has_snapshot(baseline.weights_hash):
             if started_at - current.started_at < self._get_timeout_s():
                 return
-            baseline, review = None, review._replace(baseline=None)
+            baseline, review = None, replace(review, baseline=None)
         expected_change = get_expected_base_change(review, current.loss_source)
         walk = decode_walk_state(self._replica.committed.entries[0].walk_state)
         position = get_data_position(walk, context.site)

@@ -1,9 +1,11 @@
 """Why a version is held, in the words that operators read."""
 
+from msgspec.structs import asdict
+
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import HeldVersion, HoldCause
 
-_TEMPLATES = {
+_TEMPLATES: dict[str, str] = {
     HoldCause.WORSE_THAN_BEST: "its loss is about {value:.2f} above that of step {baseline_step}",
     HoldCause.WORSE_THAN_BASE: "its loss is about {value:.2f} above the base model's",
     HoldCause.REFERENCE_LOSS: "its loss on general text rose by {value:.2f}",
@@ -17,7 +19,8 @@ IMPORT_PAUSE_REASON = (
 
 
 def explain_hold(held: HeldVersion) -> str:
-    return _TEMPLATES[held.cause].format(**held._asdict())
+    template = _TEMPLATES.get(held.cause, "a later release held it for {cause}")
+    return template.format(**asdict(held))
 
 
 def explain_damage_pause(record: Record) -> str:

@@ -6,6 +6,8 @@ carries the verdict, so most sites already have a version when readers may first
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
@@ -103,8 +105,8 @@ class Publisher:
 
     def choose_rollback_versions(self, parent: Record, current: Version) -> VersionFields:
         """Later versions are compared with the restored one, not with those that it replaces."""
-        review = parent.review._replace(
-            baseline=None, reference_loss=None, consecutive_held_count=0
+        review = replace(
+            parent.review, baseline=None, reference_loss=None, consecutive_held_count=0
         )
         if current.weights_hash == self._context.manifest.genesis.weights_hash:
             source = review.initial or self._context.manifest.genesis.published
@@ -115,9 +117,9 @@ class Publisher:
             if known is None:
                 return VersionFields(current, parent.published, review)
             source = known
-        published = source._replace(step=current.step, walk_time_ms=current.walk_time_ms)
+        published = replace(source, step=current.step, walk_time_ms=current.walk_time_ms)
         if source.step:
-            review = review._replace(baseline=published)
+            review = replace(review, baseline=published)
         return VersionFields(current, published, review)
 
     def greet_neighbor(self, neighbor: int) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.pooling import (
@@ -86,7 +87,7 @@ def judge_version(
         r.measurement for r in reports if r.measurement and r.baseline_step == baseline_step
     ]
     if baseline_step == 0:
-        review = review._replace(baseline=None)
+        review = replace(review, baseline=None)
     comparisons = [item.comparison for item in measurements if item.comparison]
     # All sites have the same pinned texts, so their reports are no sample.
     member_count = 1 if manifest.evaluation_texts else sum(not s.removed for s in manifest.sites)
@@ -102,7 +103,8 @@ def judge_version(
     changes = pool_changes(winsorize_comparisons(comparisons)) if comparisons else (None, None)
     if damage := _find_damage(manifest, review, measurements, *changes):
         held = HeldVersion(version.step, damage[0], round(damage[1], 3), baseline_step)
-        review = review._replace(
+        review = replace(
+            review,
             held=(*review.held, held)[-MAX_LISTED_HELD_COUNT:],
             consecutive_held_count=review.consecutive_held_count + 1,
         )
@@ -116,10 +118,10 @@ def judge_version(
             baseline = _set_loss(baseline, Estimate(loss - change.value, change.error), source)
         baseline = _select_best(source, baseline, version)
         best = _select_best(source, review.best, review.initial, baseline)
-        review = review._replace(baseline=baseline, best=best)
+        review = replace(review, baseline=baseline, best=best)
     reference_loss = statistics.median(item.reference_loss for item in measurements)
     return Verdict(
-        review._replace(reference_loss=reference_loss, consecutive_held_count=0), version
+        replace(review, reference_loss=reference_loss, consecutive_held_count=0), version
     )
 
 
@@ -166,7 +168,7 @@ def _set_initial_loss(
         return review
     loss = pool_estimates(winsorize_estimates(losses), member_count)._replace(error=0.0)
     initial = _set_loss(manifest.genesis.published, loss, get_loss_source(manifest))
-    return review._replace(initial=initial)
+    return replace(review, initial=initial)
 
 
 def _combine_estimates(
@@ -192,8 +194,11 @@ def _get_lower_bound(estimate: Estimate) -> float:
 
 
 def _set_loss(version: Version, loss: Estimate, source: str) -> Version:
-    return version._replace(
-        held_out_loss=round(loss.value, 4), loss_error=round(loss.error, 4), loss_source=source
+    return replace(
+        version,
+        held_out_loss=round(loss.value, 4),
+        loss_error=round(loss.error, 4),
+        loss_source=source,
     )
 
 

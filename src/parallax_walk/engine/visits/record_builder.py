@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable
 from typing import Any
 
+from msgspec.structs import replace
+
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
@@ -44,8 +46,8 @@ class RecordBuilder:
         walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
-            current = current._replace(
-                step=parent.step + 1, weights_hash=update.weights.weights_hash
+            current = replace(
+                current, step=parent.step + 1, weights_hash=update.weights.weights_hash
             )
             changes["diff_size"] = len(update.diff)
         if kind is Kind.ROLLBACK:

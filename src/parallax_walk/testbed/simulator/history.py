@@ -72,7 +72,7 @@ class Lineage:
                 f"P2: replaying the ledger gives other weights in slot {record.slot}"
             )
         self._versions.add((record.step, record.weights_hash))
-        if record.published[:2] not in self._versions:
+        if (record.published.step, record.published.weights_hash) not in self._versions:
             raise ViolationError(f"P3: slot {record.slot} publishes weights outside the ledger")
         self.published.add(record.published)
         self.records.append(record)
