@@ -30,5 +30,7 @@ class ApiConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_concurrent_completions: PositiveInt = 256
     # The share of one core that requests may take from the node's event loop, over all keys.
     max_cpu_share: Annotated[float, msgspec.Meta(ge=0.01, le=1)] = 0.25
+    # Completions are refused while a 16-token query would take longer than this.
+    target_latency_s: PositiveFloat = 4.0
     # Longest wait for the next token. It includes loading the base model.
     inference_timeout_s: PositiveFloat = 600.0

@@ -1,22 +1,35 @@
 """Liveness and readiness probes. Their replies need no key, so they name no path or site."""
 
 import asyncio
+import math
 import time
 
 from aiohttp import web
 
 from parallax_walk.errors import ReadRefusedError
+from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.reads import Reader, RunningAnswer
 from parallax_walk.serving.responses import ApiError, build_json_response
 
 READ_TIMEOUT_S = 2.0
 # Probes share one read for this long, so that their rate does not reach the acceptors.
 RESULT_LIFETIME_S = 1.0
+# A probe generates a token if no query has for this long.
+TOKEN_LIFETIME_S = 5.0
+# The node is not ready while running completions have had no token for this long.
+MAX_STALL_S = 10.0
+# The worker's scheduler treats probes as one more client.
+PROBE_REQUEST = GenerationRequest(prompt="The", max_tokens=1, client_id=-2)
 
 
 class ProbeRoutes:
-    def __init__(self, backend: NodeBackend) -> None:
+    def __init__(self, backend: NodeBackend, reader: Reader) -> None:
         self._backend = backend
+        self._reader = reader
+        self._generation: asyncio.Task[None] | None = None
+        self._generation_time = -math.inf
         self._check: asyncio.Task[str | None] | None = None
         self._expires_at = 0.0
 
@@ -41,7 +54,31 @@ class ProbeRoutes:
         if not status.is_caught_up:
             return "the node is catching up"
         try:
-            await asyncio.wait_for(self._backend.resolve_version(None), READ_TIMEOUT_S)
+            version = await asyncio.wait_for(self._backend.resolve_version(None), READ_TIMEOUT_S)
         except (ReadRefusedError, TimeoutError):
             return "the node cannot serve the published version; `parallax status` shows why"
+        return await self._find_inference_obstacle(version)
+
+    async def _find_inference_obstacle(self, version: Version) -> str | None:
+        reader = self._reader
+        is_due = time.monotonic() >= TOKEN_LIFETIME_S + max(
+            reader.last_token_time, self._generation_time
+        )
+        if is_due and (self._generation is None or self._generation.done()):
+            self._generation_time = time.monotonic()
+            self._generation = asyncio.create_task(self._generate_token(version))
+            await asyncio.wait([self._generation], timeout=READ_TIMEOUT_S)
+        if reader.admission.get_stall_s() > MAX_STALL_S:
+            return f"the inference worker has generated no token for {MAX_STALL_S:g} s"
+        if reader.last_token_time == -math.inf:
+            return "the inference worker is loading the model or has failed; a query shows why"
         return None
+
+    async def _generate_token(self, version: Version) -> None:
+        answer = RunningAnswer(self._reader, version, [PROBE_REQUEST])
+        try:
+            await anext(answer.iterate_chunks())
+        except Exception:
+            self._reader.last_token_time = -math.inf
+        finally:
+            answer.cancel_tasks()

@@ -1,13 +1,17 @@
 """Selects the version for a read, and generates the whole answer from that version."""
 
 import asyncio
+import math
+import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import aclosing, asynccontextmanager
 
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.errors import WorkerError
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.admission import AdmissionControl
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.completion_request import CompletionRequest
 from parallax_walk.serving.responses import ApiError
@@ -27,8 +31,7 @@ class RunningAnswer:
         self._reader = reader
         self._queue: asyncio.Queue[tuple[int, GenerationChunk] | Exception] = asyncio.Queue()
         self._tasks = [
-            asyncio.create_task(self._generate_choice(index, generation))
-            for index, generation in enumerate(generations)
+            self._start_choice(index, generation) for index, generation in enumerate(generations)
         ]
 
     @property
@@ -55,22 +58,34 @@ class RunningAnswer:
         for task in self._tasks:
             task.cancel()
 
+    def _start_choice(self, index: int, generation: GenerationRequest) -> asyncio.Task[None]:
+        admission = self._reader.admission
+        admission.add_completion(generation.client_id)
+        task = asyncio.create_task(self._generate_choice(index, generation))
+        task.add_done_callback(lambda _: admission.remove_completion(generation.client_id))
+        return task
+
     async def _generate_choice(self, index: int, generation: GenerationRequest) -> None:
         try:
             weights = await self._reader.load_weights(self.version)
             async with aclosing(self._reader.inference.generate(weights, generation)) as chunks:
                 async for chunk in chunks:
+                    self._reader.admission.record_chunk(chunk)
+                    self._reader.last_token_time = time.monotonic()
                     self._queue.put_nowait((index, chunk))
         except Exception as error:
+            if isinstance(error, WorkerError):
+                self._reader.last_token_time = -math.inf
             self._queue.put_nowait(error)
 
 
 class Reader:
-    def __init__(
-        self, backend: NodeBackend, inference: InferenceClient, inference_timeout_s: float
-    ) -> None:
+    def __init__(self, backend: NodeBackend, inference: InferenceClient, config: ApiConfig) -> None:
         self.inference = inference
-        self.inference_timeout_s = inference_timeout_s
+        self.inference_timeout_s = config.inference_timeout_s
+        self.admission = AdmissionControl(config.target_latency_s)
+        # Minus infinity if the worker has generated no token since it started or failed.
+        self.last_token_time = -math.inf
         self._backend = backend
         self._load_lock = asyncio.Lock()
         self._weights = SharedLoads(self._read_weights, WEIGHTS_CACHE_S)
@@ -95,13 +110,17 @@ class Reader:
         local version meanwhile, and starts again if another version is confirmed.
         """
         answer = None
+        client_id = request.generations[0].client_id
         try:
             needs_quorum = request.min_step is None and request.pinned_step is None
             if needs_quorum and (local_version := self._backend.get_version()):
+                self.admission.check_capacity(client_id)
                 answer = RunningAnswer(self, local_version, request.generations)
             version = await self.resolve_version(request.min_step, request.pinned_step)
             if answer is None or answer.version != version:
-                if answer is not None:
+                if answer is None:
+                    self.admission.check_capacity(client_id)
+                else:
                     answer.cancel_tasks()
                 answer = RunningAnswer(self, version, request.generations)
             yield answer

@@ -93,11 +93,11 @@ class ApiServer:
         await self.inference.close()
 
     def _build_application(self) -> web.Application:
-        reader = Reader(self._backend, self.inference, self._config.inference_timeout_s)
+        reader = Reader(self._backend, self.inference, self._config)
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend, self._ledger)
-        probes = ProbeRoutes(self._backend)
+        probes = ProbeRoutes(self._backend, reader)
         dashboard = DashboardRoutes(self._backend, self._authenticator, self._summarizer)
         routes: list[tuple[str, str, Access, Handler]] = [
             ("GET", "/healthz", "public", probes.check_health),

@@ -1,0 +1,72 @@
+"""Limits the running completions to what the inference worker can finish in time.
+
+By Little's law, that is the measured throughput times the target latency. Work is counted in
+queries of `QUERY_TOKEN_COUNT` tokens, and a shorter completion counts as one query. See
+journal/overload.md.
+"""
+
+import math
+import time
+from collections import Counter
+
+from parallax_walk.inference.types import GenerationChunk
+from parallax_walk.serving.responses import ApiError
+
+QUERY_TOKEN_COUNT = 16
+# The limit before any throughput has been measured.
+INITIAL_LIMIT = 64
+# Leaves room for batching, without which the throughput of a slow worker could never rise.
+MIN_LIMIT = 4
+
+
+class AdmissionControl:
+    def __init__(self, target_latency_s: float) -> None:
+        self._target_latency_s = target_latency_s
+        self._running_counts: Counter[int] = Counter()
+        self._running_count = 0
+        # Sums over the time in which completions ran, with a time constant of the target latency.
+        self._query_count = self._busy_s = 0.0
+        self._limit: float = INITIAL_LIMIT
+        self._has_generated = False
+        # The time of the last token, or of the end of the last idle period.
+        self._progress_time = 0.0
+
+    def get_stall_s(self) -> float:
+        """Return how long the running completions have all been waiting for a token."""
+        return time.monotonic() - self._progress_time if self._running_count else 0.0
+
+    def check_capacity(self, client_id: int) -> None:
+        """Raise ApiError if the limit is reached and `client_id` has its equal share of it."""
+        client_count = len(self._running_counts) + (client_id not in self._running_counts)
+        is_below_share = self._running_counts[client_id] + 1 <= self._limit / client_count
+        if self._running_count >= self._limit and not is_below_share:
+            message = (
+                f"this site is overloaded: {self._running_count} running completions fill "
+                f"api.target_latency_s = {self._target_latency_s:g}; retry, or use another site"
+            )
+            raise ApiError(503, "overloaded", message)
+
+    def add_completion(self, client_id: int) -> None:
+        if not self._running_count:
+            self._progress_time = time.monotonic()
+        self._running_count += 1
+        self._running_counts[client_id] += 1
+
+    def remove_completion(self, client_id: int) -> None:
+        self._running_count -= 1
+        self._running_counts[client_id] -= 1
+        if not self._running_counts[client_id]:
+            del self._running_counts[client_id]
+
+    def record_chunk(self, chunk: GenerationChunk) -> None:
+        # The wait for the first token of this process includes loading the model.
+        elapsed_s = self.get_stall_s() if self._has_generated else 0.0
+        self._progress_time, self._has_generated = time.monotonic(), True
+        token_count = 1
+        if chunk.finish_reason is not None:
+            token_count += max(0, QUERY_TOKEN_COUNT - max(1, chunk.completion_token_count))
+        decay = math.exp(-elapsed_s / self._target_latency_s)
+        self._query_count = decay * self._query_count + token_count / QUERY_TOKEN_COUNT
+        self._busy_s = decay * self._busy_s + (1 - decay) * self._target_latency_s
+        if self._busy_s > 0:
+            self._limit = max(MIN_LIMIT, self._target_latency_s * self._query_count / self._busy_s)

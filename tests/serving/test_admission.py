@@ -1,0 +1,90 @@
+"""Refusals under overload, and readiness when the inference worker cannot answer."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+
+from parallax_walk.errors import WorkerError
+from parallax_walk.inference.types import GenerationChunk
+from parallax_walk.serving import admission, readiness
+from parallax_walk.serving.admission import AdmissionControl
+from parallax_walk.serving.responses import ApiError
+from tests.serving.fakes import API_KEYS, wait_until
+
+
+def try_admission(control, client_id):
+    try:
+        control.check_capacity(client_id)
+    except ApiError:
+        return False
+    control.add_completion(client_id)
+    return True
+
+
+@pytest.mark.parametrize("client_count", [1, 500])
+@pytest.mark.parametrize("token_count", [0, 16])
+def test_backlog_follows_the_capacity(monkeypatch, client_count, token_count):
+    """A simulated worker finishes one completion at a time, and ten arrive meanwhile."""
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    control, queue, arrival_count = AdmissionControl(4.0), [], 0
+    for completions_per_s in (10, 2, 20):
+        for _ in range(60 * completions_per_s):
+            for _ in range(10):
+                arrival_count += 1
+                if try_admission(control, arrival_count % client_count):
+                    queue.append(arrival_count % client_count)
+            backlog_s = len(queue) / completions_per_s
+            for count in range(1, token_count):
+                control.record_chunk(GenerationChunk("a", None, 5, count))
+            clock.now += 1 / completions_per_s
+            control.record_chunk(GenerationChunk("a", "length", 5, token_count))
+            control.remove_completion(queue.pop(0))
+        assert 3.5 <= backlog_s <= 5
+
+
+@pytest.mark.parametrize("min_step", [None, 10])
+def test_overloaded_node_refuses_one_key_and_answers_another(start_server, monkeypatch, min_step):
+    monkeypatch.setattr(admission.AdmissionControl, "record_chunk", lambda *_: None)
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 8)
+    server = start_server(keys=API_KEYS)
+
+    def post_completion(key, **fields):
+        headers = {"Authorization": f"Bearer {key}"}
+        return server.post_completion(headers, min_step=min_step, **fields)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(post_completion, "analyst-key", prompt="hang", n=8)
+        wait_until(lambda: server.inference.running_count == 8)
+        refusal, other = post_completion("analyst-key"), post_completion("operator-key")
+        server.close()
+    assert (refusal.status, refusal.json()["error"]["code"]) == (503, "overloaded")
+    assert (refusal.headers["Retry-After"], other.status) == ("1", 200)
+
+
+@pytest.mark.parametrize("fault", ["failure", "hang"])
+def test_readiness_follows_the_inference_worker(start_server, monkeypatch, fault):
+    for name in ("RESULT_LIFETIME_S", "TOKEN_LIFETIME_S", "MAX_STALL_S"):
+        monkeypatch.setattr(readiness, name, 0.05)
+    monkeypatch.setattr(readiness, "READ_TIMEOUT_S", 0.2)
+    server = start_server()
+    generate, state = server.inference.generate, SimpleNamespace(is_broken=False)
+
+    async def generate_with_fault(weights, request):
+        if state.is_broken and fault == "failure":
+            raise WorkerError("cannot load model from /secret/path")
+        while state.is_broken:
+            await asyncio.sleep(0.01)
+        async for chunk in generate(weights, request):
+            yield chunk
+
+    def has_status(expected_status):
+        response = server.send_request("GET", "/readyz")
+        assert b"/secret" not in response.data
+        return response.status == expected_status
+
+    server.inference.generate = generate_with_fault
+    for state.is_broken, expected_status in ((False, 200), (True, 503), (False, 200)):
+        wait_until(lambda expected_status=expected_status: has_status(expected_status))
