@@ -13,8 +13,8 @@ from pathlib import Path
 
 import uvloop
 
+from parallax_walk.testbed.link_network import Endpoint, Network
 from parallax_walk.waiting import wait_until
-from tests.overlay.link_network import Endpoint, Network
 
 CHUNK = bytes(64_000)
 IDLE_NEIGHBOR_COUNT = 12

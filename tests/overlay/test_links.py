@@ -20,8 +20,8 @@ from parallax_walk.overlay.framing import (
 from parallax_walk.overlay.liveness import BASE_TIMEOUT_S
 from parallax_walk.overlay.probe import probe_neighbor
 from parallax_walk.overlay.tls import Credentials
+from parallax_walk.testbed.link_network import Network
 from parallax_walk.waiting import wait_until
-from tests.overlay.link_network import Network
 
 
 @pytest.fixture

@@ -1,6 +1,8 @@
-"""The analyst's commands with only the dependencies of client/pyproject.toml."""
+"""The analyst's commands with only the modules and dependencies of client/pyproject.toml."""
 
 import json
+import runpy
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -25,8 +27,11 @@ def link_distribution(requirement, directory):
 def test_analyst_commands_work_and_others_name_the_distribution(start_server, tmp_path):
     project = tomllib.loads((ROOT / "client" / "pyproject.toml").read_text())["project"]
     library_directory = tmp_path / "lib"
-    library_directory.mkdir()
-    (library_directory / "parallax_walk").symlink_to(ROOT / "src" / "parallax_walk")
+    files = runpy.run_path(ROOT / "client" / "modules.py")["list_client_files"]()
+    assert len(files) < 40
+    for source, name in files.items():
+        (library_directory / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(source, library_directory / name)
     for requirement in project["dependencies"]:
         link_distribution(Requirement(requirement), library_directory)
     module, function = project["scripts"]["parallax"].split(":")

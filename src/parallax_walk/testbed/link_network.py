@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import socket
+from collections.abc import Awaitable, Callable
 from datetime import timedelta
 from pathlib import Path
+from typing import Any
 
 import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -22,9 +24,9 @@ from parallax_walk.waiting import wait_until
 
 
 class Endpoint:
-    def __init__(self, config, manifest, site):
-        self.frames = []
-        self.changes = []
+    def __init__(self, config: NodeConfig, manifest: Manifest, site: int) -> None:
+        self.frames: list[tuple[int, bytes]] = []
+        self.changes: list[Any] = []
         self.layer = LinkLayer(
             config,
             manifest,
@@ -33,34 +35,36 @@ class Endpoint:
             lambda *event: self.changes.append(event),
         )
 
-    def receive_frame(self, neighbor, frame):
+    def receive_frame(self, neighbor: int, frame: bytes) -> None:
         self.frames.append((neighbor, frame))
 
-    def is_up(self, neighbor):
+    def is_up(self, neighbor: int) -> bool:
         return dict(self.changes).get(neighbor, False)
 
-    def get_counter(self, name):
+    def get_counter(self, name: str) -> int:
         return self.layer.get_counters()[name]
 
 
 class SilentProxy:
     """Forwards to a port. A cut discards bytes and closes nothing."""
 
-    def __init__(self, target_port):
+    def __init__(self, target_port: int) -> None:
         self.is_cut = False
         self._target_port = target_port
-        self._writers = []
+        self._writers: list[asyncio.StreamWriter] = []
 
-    async def start(self):
+    async def start(self) -> str:
         self._server = await asyncio.start_server(self._serve_connection, "127.0.0.1", 0)
         return f"127.0.0.1:{self._server.sockets[0].getsockname()[1]}"
 
-    async def close(self):
+    async def close(self) -> None:
         self._server.close()
         for writer in self._writers:
             writer.close()
 
-    async def _serve_connection(self, reader, writer):
+    async def _serve_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         with contextlib.suppress(OSError, asyncio.CancelledError):
             self._writers.append(writer)
             target = await asyncio.open_connection("127.0.0.1", self._target_port)
@@ -69,7 +73,9 @@ class SilentProxy:
                 self._copy_stream(reader, target[1]), self._copy_stream(target[0], writer)
             )
 
-    async def _copy_stream(self, reader, writer):
+    async def _copy_stream(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         while data := await reader.read(65536):
             if not self.is_cut and not writer.is_closing():
                 writer.write(data)
@@ -80,11 +86,13 @@ class SilentProxy:
 class Network:
     """Site 0 is linked to every other site."""
 
-    def __init__(self, directory: Path, site_count=2):
+    def __init__(self, directory: Path, site_count: int = 2) -> None:
         self.directory = directory
-        self.ports, self.keys, self.serials = [], {}, {}
-        self._resources = []
-        self._port_reservations = []
+        self.ports: list[int] = []
+        self.keys: dict[int, Ed25519PrivateKey] = {}
+        self.serials: dict[int, str] = {}
+        self._resources: list[LinkLayer | SilentProxy] = []
+        self._port_reservations: list[socket.socket] = []
         self._ca_key = Ed25519PrivateKey.generate()
         self._ca_certificate = certificates.create_ca_certificate(self._ca_key)
         (directory / "ca.crt").write_bytes(certificates.encode_certificate(self._ca_certificate))
@@ -104,7 +112,13 @@ class Network:
             walk=WalkSettings(),
         )
 
-    def create_certificate(self, site, validity=timedelta(days=1), key=None, has_foreign_ca=False):
+    def create_certificate(
+        self,
+        site: int,
+        validity: timedelta = timedelta(days=1),
+        key: Ed25519PrivateKey | None = None,
+        has_foreign_ca: bool = False,
+    ) -> bytes:
         key = self.keys[site] = key or Ed25519PrivateKey.generate()
         ca_key = Ed25519PrivateKey.generate() if has_foreign_ca else self._ca_key
         certificate = certificates.create_site_certificate(
@@ -115,12 +129,12 @@ class Network:
         self.serials[site] = get_certificate_serial(certificate)
         return key.public_key().public_bytes_raw()
 
-    def edit_site(self, site, **changes):
+    def edit_site(self, site: int, **changes: Any) -> None:
         sites = list(self.manifest.sites)
         sites[site] = replace(sites[site], **changes)
         self.manifest = replace(self.manifest, sites=tuple(sites))
 
-    def create_config(self, site, **changes):
+    def create_config(self, site: int, **changes: Any) -> NodeConfig:
         config = NodeConfig(
             f"s{site}",
             NotesConfig(),
@@ -131,30 +145,32 @@ class Network:
         )
         return replace(config, **changes)
 
-    async def start_site(self, site, manifest=None, **changes):
+    async def start_site(
+        self, site: int, manifest: Manifest | None = None, **changes: Any
+    ) -> Endpoint:
         endpoint = Endpoint(self.create_config(site, **changes), manifest or self.manifest, site)
         self._resources.append(endpoint.layer)
         await endpoint.layer.start()
         return endpoint
 
-    async def start_pair(self, **changes):
+    async def start_pair(self, **changes: Any) -> tuple[Endpoint, Endpoint]:
         """Start sites 0 and 1, with `changes` to the configuration of 1, and wait for the link."""
         first, second = await self.start_site(0), await self.start_site(1, **changes)
         await wait_until(lambda: first.is_up(1) and second.is_up(0))
         return first, second
 
-    async def start_proxied_pair(self):
+    async def start_proxied_pair(self) -> tuple[Endpoint, Endpoint, SilentProxy]:
         self.edit_site(1, address=None)
         proxy = SilentProxy(self.ports[0])
         self._resources.append(proxy)
         addresses = {"s0": await proxy.start()}
         return *await self.start_pair(listen_address=None, neighbor_addresses=addresses), proxy
 
-    def run_scenario(self, scenario):
+    def run_scenario(self, scenario: Callable[[], Awaitable[None]]) -> None:
         """Run the coroutine function on uvloop; fail if the loop saw an unhandled exception."""
         loop_errors = []
 
-        async def run_and_close():
+        async def run_and_close() -> None:
             asyncio.get_running_loop().set_exception_handler(
                 lambda _, context: loop_errors.append(context)
             )
@@ -168,7 +184,7 @@ class Network:
         uvloop.run(run_and_close())
         assert not loop_errors
 
-    def _reserve_port(self):
+    def _reserve_port(self) -> int:
         # A bound socket keeps other tests off the port, and still lets a listener bind it.
         reservation = socket.socket()
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
