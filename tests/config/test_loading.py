@@ -1,3 +1,6 @@
+import os
+from types import SimpleNamespace
+
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -82,11 +85,30 @@ def test_invalid_config_names_the_cause(tmp_path, contents, message):
         load_node_config(tmp_path / "node.toml")
 
 
-def test_key_that_others_can_read_is_refused(tmp_path):
+@pytest.mark.parametrize(
+    ("mode", "group", "is_accepted"),
+    [
+        (0o660, None, True),
+        (0o440, ("parallax", []), True),
+        (0o660, ("parallax", ["analyst"]), False),
+        (0o640, ("staff", []), False),
+        (0o604, None, False),
+    ],
+)
+def test_key_that_others_can_read_is_refused(tmp_path, monkeypatch, mode, group, is_accepted):
+    def get_group(group_id):
+        if group is None:
+            raise KeyError(group_id)
+        return SimpleNamespace(gr_name=group[0], gr_mem=group[1])
+
+    user = SimpleNamespace(pw_name="parallax", pw_uid=os.geteuid(), pw_gid=os.getegid())
+    monkeypatch.setattr("grp.getgrgid", get_group)
+    monkeypatch.setattr("pwd.getpwall", lambda: [user])
     key, path = Ed25519PrivateKey.generate(), tmp_path / "site.key"
     path.write_bytes(encode_private_key(key))
-    path.chmod(0o640)
-    with pytest.raises(ConfigurationError, match="chmod 600"):
-        load_private_key(path)
-    path.chmod(0o600)
+    path.chmod(mode)
+    if not is_accepted:
+        with pytest.raises(ConfigurationError, match="chmod 600"):
+            load_private_key(path)
+        path.chmod(0o600)
     assert load_private_key(path).public_key() == key.public_key()

@@ -215,3 +215,10 @@ def test_created_key_is_accepted(start_server):
     assert run_command(server, "query", "a", env={"PARALLAX_API_KEY": api_key + "\r\n"}) == "10:a\n"
     with pytest.raises(ParallaxError, match="API key"):
         run_command(server, "query", "a")
+
+
+def test_unusable_state_directory_names_the_variable(start_server, tmp_path, monkeypatch):
+    (tmp_path / "file").touch()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "file"))
+    with pytest.raises(StorageError, match="XDG_STATE_HOME"):
+        Client(start_server().url).complete("a")

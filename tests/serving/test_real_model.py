@@ -88,6 +88,12 @@ def test_logprobs_have_the_openai_format_and_the_values_of_stock_peft(start_serv
     assert choice.logprobs.token_logprobs[1:] == pytest.approx(expected, abs=1e-4)
     assert choice.logprobs.top_logprobs[-1] == {"b": choice.logprobs.token_logprobs[-1]}
 
+    # With tokenized_requests=False, lm-evaluation-harness writes an empty context in this way.
+    actual = complete(prompt="<s>Dx<s>", max_tokens=0, logprobs=0, echo=True).choices[0].logprobs
+    tokens = [256, *b"Dx<s>"]
+    expected = compute_logprobs(tokens)[range(5), tokens[1:]].tolist()
+    assert actual.token_logprobs[1:] == pytest.approx(expected, abs=1e-4)
+
     events = [event.choices[0].logprobs for event in complete(prompt="Dx", logprobs=1, stream=True)]
     assert events[0].text_offset == [2]
     chat = client.chat.completions.create(

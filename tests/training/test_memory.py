@@ -58,6 +58,7 @@ def test_private_micro_batches_shrink_with_the_free_memory(monkeypatch):
     [
         ("0::/", "memory.max", "900", "anon 200\nshmem 100\nfile 600", [600]),
         ("0::/system.slice/node", "system.slice/memory.max", "900", "anon 950", [0]),
+        ("0::/system.slice/node", "system.slice/node/memory.high", "500", "anon 200", [300]),
         ("0::/", "memory.max", "max", "anon 200", []),
         ("5:cpu:/\n4:memory:/docker/1", "memory/memory.limit_in_bytes", "9", "total_rss 2", [7]),
     ],

@@ -1,5 +1,8 @@
 """Loads Ed25519 keys and X.509 certificates. A site uses one key for TLS and for its votes."""
 
+import grp
+import os
+import pwd
 import stat
 from pathlib import Path
 
@@ -16,7 +19,7 @@ def load_private_key(path: Path | str) -> Ed25519PrivateKey:
     path = Path(path)
     pem = read_text_file(path).encode()
     mode = stat.S_IMODE(path.stat().st_mode)
-    if mode & 0o077:
+    if mode & 0o007 or (mode & 0o070 and not _is_private_group(path.stat().st_gid)):
         raise ConfigurationError(
             f"private key {path} has mode {mode:03o}, which gives other users access; "
             f"run `chmod 600 {path}`"
@@ -28,6 +31,20 @@ def load_private_key(path: Path | str) -> Ed25519PrivateKey:
     if not isinstance(key, Ed25519PrivateKey):
         raise ConfigurationError(f"{path} is not an Ed25519 key")
     return key
+
+
+def _is_private_group(group_id: int) -> bool:
+    """Return whether the group is this process's own, as a Kubernetes `fsGroup` is."""
+    if group_id not in (os.getegid(), *os.getgroups()):
+        return False
+    try:
+        group = grp.getgrgid(group_id)
+    except KeyError:
+        return True
+    # A name is accepted only for a user's personal group, since members cannot always be listed.
+    users = [user for user in pwd.getpwall() if user.pw_gid == group_id]
+    is_personal = [(user.pw_name, user.pw_uid) for user in users] == [(group.gr_name, os.geteuid())]
+    return is_personal and set(group.gr_mem) <= {group.gr_name}
 
 
 def load_certificate(path: Path | str) -> x509.Certificate:

@@ -31,7 +31,7 @@ class Completion:
         self.logits_processors = create_logits_processors(model, len(self.prompt_tokens))
         self._tokenizer = model.tokenizer
         self._token_count = 0
-        is_text = isinstance(request.prompt, str)
+        is_text = isinstance(request.prompt, str) and not _find_start_marker(request.prompt, model)
         prompt_text = (
             str(request.prompt) if is_text else self._tokenizer.decode_tokens(self.prompt_tokens)
         )
@@ -99,6 +99,17 @@ def _validate_request(request: GenerationRequest) -> None:
         raise ConfigurationError(f"top_p must be between 0 and 1, got {request.top_p}")
 
 
+def _find_start_marker(text: str, model: AdapterModel) -> str:
+    """Return the name of the start token if `text` begins with it, and else an empty string.
+
+    Evaluation harnesses write an empty context as the start token, or else as the end token.
+    """
+    tokenizer = model.tokenizer
+    tokens = tokenizer.start_tokens or tokenizer.end_tokens
+    marker = b"".join(map(tokenizer.get_token_bytes, tokens)).decode(errors="replace")
+    return marker if text.startswith(marker) else ""
+
+
 def _encode_prompt(request: GenerationRequest, model: AdapterModel) -> list[int]:
     tokenizer, context_length = model.tokenizer, model.context_length
     limit = f"the model's context holds {context_length} tokens, including the completion"
@@ -110,6 +121,9 @@ def _encode_prompt(request: GenerationRequest, model: AdapterModel) -> list[int]
             raise ContextLengthError(f"the prompt has {len(text)} characters, but {limit}")
         if request.messages:
             tokens = tokenizer.encode_chat(request.messages)
+        elif marker := _find_start_marker(text, model):
+            start_tokens = tokenizer.start_tokens or tokenizer.end_tokens
+            tokens = start_tokens + tokenizer.encode_text(text.removeprefix(marker))
         else:
             tokens = tokenizer.start_tokens + tokenizer.encode_text(text)
     if len(tokens) + min(request.max_tokens, 1) > context_length:

@@ -20,7 +20,6 @@ class StepStore:
     """The row of one consortium in `min-step.db`. SQLite provides the locking and the fsync."""
 
     def __init__(self, state_directory: Path, genesis_hash: str) -> None:
-        state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._path = state_directory / "min-step.db"
         self._genesis_hash = genesis_hash
 
@@ -42,9 +41,12 @@ class StepStore:
 
     def _execute_statement(self, statement: str, *parameters: int) -> list[tuple[int]]:
         try:
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             with closing(sqlite3.connect(self._path, LOCK_TIMEOUT_S, isolation_level=None)) as db:
                 db.execute(SCHEMA)
                 return db.execute(statement, (self._genesis_hash, *parameters)).fetchall()
-        except sqlite3.Error as error:
-            message = f"cannot use {self._path}, which stores the highest step seen: {error}"
-            raise StorageError(message) from None
+        except (OSError, sqlite3.Error) as error:
+            raise StorageError(
+                f"cannot use {self._path}, which stores the highest step seen: {error}; "
+                "set XDG_STATE_HOME, or state_directory in Python, to a writable directory"
+            ) from None
