@@ -66,7 +66,10 @@ def main():
     parameters = [item for item in module.parameters() if item.requires_grad]
     topics, generator = load_topics(arguments.corpus_directory), random.Random(0)
     tests = [
-        [encode_row(tokenizer, arguments.task, text, label) for text in topic.test_texts[:TEST_COUNT]]
+        [
+            encode_row(tokenizer, arguments.task, text, label)
+            for text in topic.test_texts[:TEST_COUNT]
+        ]
         for topic, label in zip(topics, LABELS, strict=True)
     ]
     public_rows = [encode_row(tokenizer, "text", text, "") for text in REFERENCE_TEXTS]
@@ -124,13 +127,16 @@ def main():
             **{f"clipped_{radius}": changes.clamp(-radius, radius).mean() for radius in (1, 2, 3)},
         }
         row = {name: round(float(value), 4) for name, value in row.items()}
-        print(json.dumps({"damage": damage, "old": old["step"], "new": new["step"], **row}), flush=True)
+        print(
+            json.dumps({"damage": damage, "old": old["step"], "new": new["step"], **row}),
+            flush=True,
+        )
 
     weights = torch.nn.utils.parameters_to_vector(parameters).detach()
     checkpoints = [create_checkpoint(weights, 0)]
     for step in range(1, arguments.visits + 1):
         weights = take_step(weights, step, None)
-        if step in (3, 10) or step % (arguments.visits // 16) in (0, 3) and step > 10:
+        if step in (3, 10) or (step % (arguments.visits // 16) in (0, 3) and step > 10):
             checkpoints.append(create_checkpoint(weights, step))
             print_pair(None, *checkpoints[-2:])
     for damage in ("one_label", "absent_label", "rate", "noise"):
