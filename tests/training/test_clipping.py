@@ -9,9 +9,10 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.training import memory
-from parallax_walk.training.batches import create_batch
+from parallax_walk.training.batches import create_batch, encode_note
 from parallax_walk.training.privacy import loss
-from parallax_walk.training.privacy.clipping import CLIPPING_NORM, RowClipper
+from parallax_walk.training.privacy.clipping import ROW_NORM, RowClipper
+from parallax_walk.training.privacy.packing import pack_rows
 from parallax_walk.training.visit import compute_loss_sum
 from tests.model.checkpoints import ARCHITECTURES, save_model
 from tests.workers.worker_setup import MODEL
@@ -19,6 +20,11 @@ from tests.workers.worker_setup import MODEL
 TEXTS = ["cough", "the patient presents with pain", "fever for 3 days", "no acute findings", "ok"]
 # OPT flattens rows and tokens, Phi's output layer has a bias, and Granite scales its logits.
 OPTIONS = {"opt": {"ffn_dim": 32, "word_embed_proj_dim": 32}, "granite": {"logits_scaling": 4.0}}
+
+
+EXPERT_ARCHITECTURES = {"qwen2_moe", "qwen3_next", "deepseek_v3", "glm4_moe", "phimoe", "llama4"}
+# These carry state from one note of a row to the next.
+STATEFUL_ARCHITECTURES = {"bloom", "mamba", "qwen3_next", "qwen3_5"}
 
 
 def create_model(spec=MODEL):
@@ -43,15 +49,19 @@ def compute_clipped_sum(clipper, model, texts=TEXTS, block_indices=None):
     return clipper.compute_clipped_sum([encode_texts(model, texts)], block_indices)
 
 
+def compute_gradient(model, batch):
+    loss_sum = compute_loss_sum(model, batch)
+    parts = torch.autograd.grad(loss_sum, model.factors, materialize_grads=True)
+    return torch.cat([part.flatten() for part in parts])
+
+
 def compute_expected_sum(model, block_indices=None):
     expected = 0
     for text in TEXTS:
-        loss_sum = compute_loss_sum(model, encode_texts(model, [text]))
-        parts = torch.autograd.grad(loss_sum, model.factors, materialize_grads=True)
-        gradient = torch.cat([part.flatten() for part in parts])
+        gradient = compute_gradient(model, encode_texts(model, [text]))
         if block_indices is not None:
             gradient = torch.from_numpy(gather_blocks(gradient.numpy(), block_indices))
-        expected += gradient * min(1, CLIPPING_NORM / gradient.norm())
+        expected += gradient * min(1, ROW_NORM / gradient.norm())
     return expected
 
 
@@ -61,14 +71,28 @@ def assert_matches_peft(clipper, model, block_indices=None):
     torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)
 
 
+def assert_packed_row_matches_peft(clipper, model):
+    """The notes of one row give the sum of their separate gradients, clipped once."""
+    rows = [encode_note(model.tokenizer, text, 10, 0) for text in TEXTS[:3]]
+    batch = pack_rows({1: rows}, np.ones((2, 33), np.int64), 10)
+    gradient = sum(
+        compute_gradient(model, create_batch(model, [text], 10, 0)) for text in TEXTS[:3]
+    )
+    expected = gradient * min(1, ROW_NORM / gradient.norm())
+    torch.testing.assert_close(clipper.compute_clipped_sum([batch]), expected, atol=1e-5, rtol=1e-3)
+
+
 @pytest.mark.parametrize("architecture", [*ARCHITECTURES, "opt", "phi", "granite"])
 def test_gradients_are_clipped_per_note(tmp_path, monkeypatch, architecture):
     monkeypatch.setitem(loss._VOCABULARY_SLICE_LENGTHS, False, 100)
     model = create_model(create_spec(tmp_path, architecture))
     clipper = RowClipper(model)
-    assert clipper.is_vectorized
+    assert clipper.is_vectorized == (architecture not in EXPERT_ARCHITECTURES)
     assert clipper.backpropagator.is_closed_form == (architecture != "granite")
     assert_matches_peft(clipper, model)
+    assert clipper.isolates_notes == (architecture not in STATEFUL_ARCHITECTURES)
+    if clipper.isolates_notes:
+        assert_packed_row_matches_peft(clipper, model)
     monkeypatch.setattr(memory, "get_free_size", lambda _: 0)
     assert_matches_peft(clipper, model)
 
@@ -139,7 +163,7 @@ def test_one_note_changes_the_sum_by_the_clipping_norm():
     clipped_sum = compute_clipped_sum(clipper, model)
     for index in range(len(TEXTS)):
         neighbor = compute_clipped_sum(clipper, model, TEXTS[:index] + TEXTS[index + 1 :])
-        assert (clipped_sum - neighbor).norm() == pytest.approx(CLIPPING_NORM, rel=1e-4)
+        assert (clipped_sum - neighbor).norm() == pytest.approx(ROW_NORM, rel=1e-4)
 
 
 def test_note_without_labels_contributes_nothing(tmp_path):

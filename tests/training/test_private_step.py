@@ -22,6 +22,7 @@ from parallax_walk.training.privacy.layout import (
     LengthHistogram,
     Shape,
     StepPlan,
+    UnitSize,
     compute_overflow_ratio,
     list_widths,
     plan_layout,
@@ -246,16 +247,9 @@ def test_overflow_gives_no_gradient(monkeypatch):
 
 
 def test_one_unit_raises_the_overflow_probability_by_at_most_the_ratio():
-    layout = Layout((Shape(1, 32), Shape(2, 16), Shape(2, 8)), overflow_ratio=3.0)
-    widths, lengths = [32, 16, 16, 8, 8], (32, 17, 16, 9, 8, 0)
-    for count in range(7):
-        for sample in itertools.combinations_with_replacement(lengths, count):
-            probability = layout.compute_overflow_probability(sample)
-            is_fitting = count <= 5 and all(map(int.__le__, sample, widths))
-            assert (probability < 1) == is_fitting
-            for length in lengths:
-                ratio = layout.compute_overflow_probability([*sample, length]) / probability
-                assert 1 <= ratio <= 3 + 1e-9
+    layout = Layout((Shape(3, 8),), overflow_ratio=3.0)
+    probabilities = [layout.compute_overflow_probability(Shape(3, 8), count) for count in range(6)]
+    assert probabilities == pytest.approx([1 / 81, 1 / 27, 1 / 9, 1 / 3, 1, 1])
 
 
 @pytest.mark.parametrize(
@@ -280,20 +274,33 @@ def test_overflow_adds_no_renyi_divergence(rate, noise, order):
             assert math.log(moment) / (order - 1) <= limit * (1 + 1e-5)
 
 
-@pytest.mark.parametrize("distribution", ["short", "uniform", "long"])
-def test_most_of_the_compute_goes_to_notes(distribution):
-    generator, plan = np.random.default_rng(0), StepPlan(256 / 20_000, 0.8, 256)
+@pytest.mark.parametrize(
+    ("distribution", "max_note_count", "note_count", "min_share"),
+    [("short", 1, 1, 0.5), ("uniform", 1, 4, 0.6), ("long", 1, 1, 0.8), ("short", 8, 4, 0.6)],
+)
+def test_most_of_the_compute_goes_to_notes(distribution, max_note_count, note_count, min_share):
+    generator, plan = np.random.default_rng(0), StepPlan(256 / 20_000, 0.8, 256, note_count)
     lengths = {
         "short": generator.lognormal(3.75, 0.5, 20_000).clip(1, 256).astype(int),
         "uniform": generator.integers(10, 257, 20_000),
         "long": np.full(20_000, 256),
     }[distribution]
+    totals = lengths * generator.integers(1, max_note_count + 1, 20_000)
     widths = list_widths(256)
-    shares = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths)) / len(lengths)
-    rate, noise = survey.plan_survey(plan)
-    layout = plan_layout(plan, 20_000, LengthHistogram(shares, noise / 2048, rate), 64)
-    samples = [lengths[generator.random(20_000) < plan.sample_rate] for _ in range(300)]
-    useful = [
-        sample.sum() * (1 - layout.compute_overflow_probability(sample)) for sample in samples
+    shares = [
+        np.bincount(np.searchsorted(widths, values.clip(max=1024)), minlength=len(widths)) / 20_000
+        for values in (lengths, totals)
     ]
-    assert np.mean(useful) > 0.6 * layout.token_count
+    rate, noise = survey.plan_survey(plan)
+    histogram = LengthHistogram(*shares, 2**0.5 * noise / 2048, rate)
+    layout = plan_layout(plan, 20_000, histogram, 64, 2048)
+    assert (layout.packed_length is None) == (max_note_count == 1)
+    indices = np.array(list(map(layout.get_shape_index, map(UnitSize, lengths, totals))))
+    useful_count = 0
+    for _ in range(300):
+        is_sampled = generator.random(20_000) < plan.sample_rate
+        for index, shape in enumerate(layout.shapes):
+            members = totals[is_sampled & (indices == index)].clip(max=shape.width)
+            probability = layout.compute_overflow_probability(shape, len(members))
+            useful_count += members.sum() * (1 - probability) / 300
+    assert useful_count > min_share * layout.token_count

@@ -103,10 +103,10 @@ def test_sparse_visit_changes_only_its_blocks_by_the_learning_rate(trainer, step
 
 def test_slow_site_takes_a_smaller_batch_and_step(trainer, monkeypatch):
     monkeypatch.setattr(PrivateSteps, "measure_token_s", lambda _, length, count: 100 / length)
-    update, _, contribution = run_visit(trainer, limit_s=1500)
+    update, _, contribution = run_visit(trainer, limit_s=3000)
     assert contribution.is_limited_by_speed and "too slow" in contribution.describe_steps()
-    assert 8 < contribution.expected_batch_size <= 9
-    assert contribution.step_scale < 0.2
+    assert 9 < contribution.expected_batch_size <= 18
+    assert contribution.step_scale < 0.3
     expected = contribution.step_scale * SETTINGS.learning_rate
     assert get_change_size(update) == pytest.approx(expected, rel=0.2)
 
@@ -120,10 +120,12 @@ def test_released_settings_take_smaller_steps_with_their_own_noise(trainer):
 
 def test_every_step_is_charged_before_the_visit_returns(trainer, budget):
     settings = replace(SETTINGS, steps_per_visit=3)
+    trainer.prepare_visit(settings, 0, math.inf)
+    survey_cost = budget.get_spent_cost("training", settings.privacy)
     contribution = run_visit(trainer, settings).contribution
     accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
     sample_rate = contribution.expected_batch_size / NOTES.synthetic.note_count
-    expected = 3 * accountant.compute_cost(sample_rate, contribution.noise_multiplier)
+    expected = survey_cost + 3 * accountant.compute_cost(sample_rate, contribution.noise_multiplier)
     assert budget.get_spent_cost("training", settings.privacy) == pytest.approx(expected)
     assert contribution.spent_share == pytest.approx(expected / accountant.limit)
 

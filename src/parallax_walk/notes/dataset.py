@@ -55,6 +55,17 @@ class NoteDataset:
             return [self._corpus.read_note(split, index) for index in sample]
         return [self._corpus.read_note(split, index) for index in indices]
 
+    def count_unit_notes(self, split: Split, unit_index: int) -> int:
+        return len(self._corpus.get_note_indices(split, unit_index))
+
+    def iterate_unit_notes(
+        self, split: Split, unit_index: int, max_note_count: int, generator: random.Random
+    ) -> Iterator[Note]:
+        """Read up to `max_note_count` of the unit's notes on demand, in random order."""
+        indices = self._corpus.get_note_indices(split, unit_index)
+        for index in generator.sample(indices, min(len(indices), max_note_count)):
+            yield self._corpus.read_note(split, index)
+
     def get_training_note(self, position: int) -> Note:
         return self._read_shuffled_note("training", position, self.training_note_count)
 

@@ -1,7 +1,7 @@
 """Turns notes into padded batches. A batch is a function of the notes and their positions."""
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -30,9 +30,24 @@ class Batch(NamedTuple):
     input_ids: torch.Tensor
     labels: torch.Tensor
     token_count: int
+    # Given if a row has several notes. Each starts at position 0 and attends to no other.
+    position_ids: torch.Tensor | None = None
+
+    @property
+    def model_inputs(self) -> dict[str, Any]:
+        positions = {} if self.position_ids is None else {"position_ids": self.position_ids}
+        return {"input_ids": self.input_ids, "use_cache": False, **positions}
 
     def move_to(self, device: torch.device) -> "Batch":
-        return Batch(self.input_ids.to(device), self.labels.to(device), self.token_count)
+        return self._map_tensors(lambda tensor: tensor.to(device))
+
+    def select_rows(self, rows: slice | torch.Tensor) -> "Batch":
+        """The result keeps the `token_count` of the whole batch."""
+        return self._map_tensors(lambda tensor: tensor[rows])
+
+    def _map_tensors(self, function: Callable[[torch.Tensor], torch.Tensor]) -> "Batch":
+        positions = None if self.position_ids is None else function(self.position_ids)
+        return Batch(function(self.input_ids), function(self.labels), self.token_count, positions)
 
 
 class Row(NamedTuple):

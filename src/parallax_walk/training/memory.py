@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 from collections.abc import Callable, Iterator, Sequence
 
 import psutil
@@ -48,8 +49,8 @@ class MemoryFit:
     @contextlib.contextmanager
     def split_batches(
         self, batches: Sequence[Batch], max_token_count: int, is_replayed: bool = False
-    ) -> Iterator[list[tuple[torch.Tensor, torch.Tensor]]]:
-        """Yield the tokens and labels of micro-batches, to be processed within the block.
+    ) -> Iterator[list[Batch]]:
+        """Yield micro-batches, to be processed within the block.
 
         If `is_replayed`, the split depends on `max_token_count` alone, because it changes the
         order of sums. Checkpointing changes no result.
@@ -61,14 +62,15 @@ class MemoryFit:
             min(rows, max(1, min_token_count // width)) * self._get_row_size(width, False) > size
             for rows, width in shapes
         )
-        parts: list[tuple[torch.Tensor, torch.Tensor]] = []
+        parts: list[Batch] = []
         for batch, (rows, width) in zip(batches, shapes, strict=True):
             max_rows = max_token_count // width
             if not is_replayed:
                 max_rows = min(max_rows, int(size // self._get_row_size(width, is_checkpointed)))
             count = -(-rows // max(1, max_rows))
-            tokens, labels = batch.input_ids.tensor_split(count), batch.labels.tensor_split(count)
-            parts += zip(tokens, labels, strict=True)
+            length, remainder = divmod(rows, count)
+            starts = [index * length + min(index, remainder) for index in range(count + 1)]
+            parts += [batch.select_rows(slice(*pair)) for pair in itertools.pairwise(starts)]
         with self._checkpoint_layers() if is_checkpointed else contextlib.nullcontext():
             yield parts
 

@@ -23,7 +23,7 @@ _MAX_TOKEN_COUNT = 4096
 
 
 def compute_loss_sum(model: AdapterModel, batch: Batch) -> torch.Tensor:
-    logits = model.module(input_ids=batch.input_ids, use_cache=False).logits
+    logits = model.module(**batch.model_inputs).logits
     return torch.nn.functional.cross_entropy(
         logits.flatten(0, 1).float(),
         batch.labels.flatten(),
@@ -40,8 +40,8 @@ def compute_gradients(model: AdapterModel, batches: Sequence[Batch]) -> float:
     # Only a visit on a CPU replays.
     is_replayed = model.device.type == "cpu"
     with _create_memory_fit(model).split_batches(batches, _MAX_TOKEN_COUNT, is_replayed) as parts:
-        for tokens, labels in parts:
-            loss = compute_loss_sum(model, Batch(tokens, labels, 0)) / token_count
+        for part in parts:
+            loss = compute_loss_sum(model, part) / token_count
             loss.backward()
             total += loss.detach()
     return total.item()

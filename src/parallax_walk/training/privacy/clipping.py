@@ -11,6 +11,7 @@ from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.memory import MemoryFit
+from parallax_walk.training.privacy.isolation import has_routed_experts, probe_note_isolation
 from parallax_walk.training.privacy.layers import (
     RowShapeError,
     list_adapted_layers,
@@ -22,6 +23,8 @@ from parallax_walk.training.privacy.products import select_attention
 # A row's loss is summed over its tokens, so nearly every gradient is longer than this. The
 # optimizer is invariant to the gradient's scale, so the value needs no tuning.
 CLIPPING_NORM = 1.0
+# Rows are clipped slightly below it, which covers the rounding of their norms and of their sum.
+ROW_NORM = 0.999 * CLIPPING_NORM
 _PROBE_SHAPE = (3, 7)
 # Larger micro-batches are no faster. By `Tensor.is_cuda`.
 _MAX_TOKEN_COUNTS = {False: 1536, True: 16384}
@@ -40,7 +43,9 @@ class RowClipper:
         self._block_count = count_blocks(model.spec.parameter_count)
         tokens = torch.arange(math.prod(_PROBE_SHAPE), device=model.device).view(_PROBE_SHAPE)
         self.backpropagator = LossBackpropagator(model, tokens)
-        self.is_vectorized = self._probe_row_isolation(tokens)
+        self.is_routed = has_routed_experts(model)
+        self.is_vectorized = not self.is_routed and self._probe_row_isolation(tokens)
+        self.isolates_notes = probe_note_isolation(model)
         # A limit of 1 gives micro-batches of one row.
         self.max_token_count = _MAX_TOKEN_COUNTS[tokens.is_cuda] if self.is_vectorized else 1
         with replace_forward(self._layers):
@@ -73,10 +78,10 @@ class RowClipper:
             self._memory_fit.split_batches(batches, self.max_token_count) as micro_batches,
         ):
             self._load_factors(self._model.flat_weights)
-            for tokens, labels in micro_batches:
-                gradients = self._create_row_gradients(len(tokens), is_selected)
-                with select_attention(tokens, self._dtype):
-                    self.backpropagator.backpropagate_loss(tokens, labels)
+            for batch in micro_batches:
+                gradients = self._create_row_gradients(len(batch.labels), is_selected)
+                with select_attention(batch.input_ids, self._dtype):
+                    self.backpropagator.backpropagate_loss(batch)
                 if blocks is not None:
                     gradients = gradients.index_select(1, blocks)
                 _add_clipped_rows(clipped_sum, gradients)
@@ -121,7 +126,7 @@ class RowClipper:
                 labels = tokens.where(is_labelled[:, None], IGNORED_LABEL)
                 gradients = self._create_row_gradients(len(tokens), [True] * len(self._sizes))
                 try:
-                    self.backpropagator.backpropagate_loss(tokens, labels)
+                    self.backpropagator.backpropagate_loss(Batch(tokens, labels, 0))
                 except RowShapeError:
                     return False
                 if gradients[~is_labelled].any():
@@ -134,7 +139,7 @@ def _add_clipped_rows(clipped_sum: torch.Tensor, gradients: torch.Tensor) -> Non
     gradients.nan_to_num_(0.0, 0.0, 0.0)
     # A norm of block norms keeps its float32 precision over millions of terms.
     block_norms = torch.linalg.vector_norm(gradients, dim=2, dtype=torch.float32)
-    scales = CLIPPING_NORM / block_norms.square_().sum(1).sqrt_().clamp_(min=CLIPPING_NORM)
+    scales = ROW_NORM / block_norms.square_().sum(1).sqrt_().clamp_(min=ROW_NORM)
     length = max(1, _SUM_SLICE_SIZE // len(gradients))
     slices = gradients.flatten(1).split(length, 1)
     for total, rows in zip(clipped_sum.split(length), slices, strict=True):

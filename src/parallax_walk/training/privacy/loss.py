@@ -36,16 +36,16 @@ class LossBackpropagator:
             self.logit_size = 4 * _VOCABULARY_SLICE_LENGTHS[probe_tokens.is_cuda]
 
     def run_forward(self, tokens: torch.Tensor) -> None:
-        self._run_model(tokens, logit_position_count=0)
+        self._run_model(Batch(tokens, tokens, 0), logit_position_count=0)
 
-    def backpropagate_loss(self, tokens: torch.Tensor, labels: torch.Tensor) -> None:
+    def backpropagate_loss(self, batch: Batch) -> None:
         """Do the same work for every position, whether or not it has a label."""
         if not self.is_closed_form:
-            compute_loss_sum(self._model, Batch(tokens, labels, 0)).backward()
+            compute_loss_sum(self._model, batch).backward()
             return
-        [hidden], _ = self._run_model(tokens, logit_position_count=0)
+        [hidden], _ = self._run_model(batch, logit_position_count=0)
         with torch.no_grad():
-            gradient = self._compute_hidden_gradient(hidden.flatten(0, 1), labels.flatten())
+            gradient = self._compute_hidden_gradient(hidden.flatten(0, 1), batch.labels.flatten())
         hidden.backward(gradient.view(hidden.shape))
 
     def _compute_hidden_gradient(self, hidden: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
@@ -83,13 +83,13 @@ class LossBackpropagator:
     @torch.no_grad()
     def _probe_head(self, tokens: torch.Tensor) -> bool:
         """Return whether the model's logits are the unmodified output of its output layer."""
-        head_inputs, logits = self._run_model(tokens, logit_position_count=None)
+        head_inputs, logits = self._run_model(Batch(tokens, tokens, 0), logit_position_count=None)
         if [hidden.shape[:-1] for hidden in head_inputs] != [tokens.shape]:
             return False
         return torch.equal(self._head(head_inputs[0]).float(), logits.float())
 
     def _run_model(
-        self, tokens: torch.Tensor, logit_position_count: int | None
+        self, batch: Batch, logit_position_count: int | None
     ) -> tuple[list[torch.Tensor], torch.Tensor]:
         """Return the output layer's inputs, and the logits of each row's first positions."""
         head_inputs = []
@@ -99,5 +99,5 @@ class LossBackpropagator:
             return inputs[0][:, :logit_position_count]
 
         with self._head.register_forward_pre_hook(capture_input):
-            logits = self._model.module(input_ids=tokens, use_cache=False).logits
+            logits = self._model.module(**batch.model_inputs).logits
         return head_inputs, logits

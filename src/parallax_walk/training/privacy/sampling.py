@@ -1,6 +1,7 @@
 """Reads and tokenizes a secret sample of privacy units, in a time that is fixed beforehand."""
 
 import contextlib
+import itertools
 import math
 import random
 import string
@@ -12,26 +13,23 @@ import numpy as np
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.note import PromptCompletion
+from parallax_walk.notes.note import Note, PromptCompletion, get_note_text
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
-from parallax_walk.training.privacy.layout import (
-    Layout,
-    Shape,
-)
-from parallax_walk.training.privacy.randomness import (
-    SECRET_RANDOM,
-    sample_poisson_indices,
-)
+from parallax_walk.training.privacy.layout import MAX_ROW_NOTE_COUNT, Layout, Shape, UnitSize
+from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
+from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_poisson_indices
 
-# Bounds the text that is tokenized for one unit. English has 4 to 5 characters per token.
+# Bounds the text that is tokenized for one note. English has 4 to 5 characters per token.
 _CHARACTERS_PER_TOKEN = 6
-# The time that is reserved per unit and per sample, besides tokenizing and the longest read.
-_UNIT_READ_S = 1e-4
+# The time that is reserved per note and per sample, besides tokenizing and the longest reads.
+_NOTE_READ_S = 1e-4
 _SAMPLE_READ_S = 0.02
+# Time is reserved for a sample that is this many standard deviations above its mean size.
+_SAMPLE_DEVIATIONS = 8
 
 
 class UnitSampler:
-    """A sampled unit gives one row: a random window of one of its notes, chosen at random."""
+    """A sampled unit gives one row, with a random window of each of some of its notes."""
 
     def __init__(
         self,
@@ -46,77 +44,138 @@ class UnitSampler:
         self._split = split
         self._sequence_length = sequence_length
         self._wait_until = wait_until
-        # No row tokenizes more than this one.
-        # Random letters miss the tokenizer's cache, and a prompt is tokenized twice.
-        generator, durations = random.Random(), []
-        for _ in range(3):
-            length = sequence_length * _CHARACTERS_PER_TOKEN
-            text = "".join(generator.choices(string.ascii_lowercase + "    ", k=length))
-            start = time.monotonic()
-            encode_note(tokenizer, PromptCompletion(text, "a"), sequence_length, 0)
-            durations.append(time.monotonic() - start)
-        self._padding_tokens = np.array(tokenizer.encode_text(text), np.int64)
-        self._unit_s = min(durations) + _UNIT_READ_S
+        # No note tokenizes more than this much text.
+        self._max_character_count = sequence_length * _CHARACTERS_PER_TOKEN
+        self._long_note_s = self._measure_note_s(self._max_character_count)
+        self._short_note_s = self._measure_note_s(1)
+        padding_text = _create_random_text(self._max_character_count)
+        self._padding_tokens = np.array(tokenizer.encode_text(padding_text), np.int64)
         self._time_factor = 1
 
     def create_padded_batch(self, rows: list[Row], shape: Shape) -> Batch:
         return stack_rows(rows, np.resize(self._padding_tokens, shape))
 
     def sample_batches(self, sample_rate: float, layout: Layout) -> list[Batch]:
-        """Return one batch per shape of `layout`. After an overflow, they have no labels."""
-        with self.reserve_time(layout.row_count):
-            indices = sample_poisson_indices(self._notes.training_unit_count, sample_rate)
-            # One unit beyond `row_count` already makes the overflow certain.
-            rows = self.read_rows(indices[: layout.row_count + 1])
-            probability = layout.compute_overflow_probability([len(row.labels) for row in rows])
-            if SECRET_RANDOM.random() < probability:
-                rows = []
-            return self.fill_shapes(rows, layout.shapes)
+        """Return one batch per shape of `layout`. A batch that overflows has no labels.
 
-    def fill_shapes(self, rows: list[Row], shapes: tuple[Shape, ...]) -> list[Batch]:
-        rows = sorted(rows, key=lambda row: -len(row.labels))
-        ends = np.cumsum([shape.row_count for shape in shapes])
-        return [
-            self.create_padded_batch(rows[end - shape.row_count : end], shape)
-            for shape, end in zip(shapes, ends, strict=True)
-        ]
+        A kernel may round a row by its index, so the indices are a uniform draw. Adding a unit
+        then leaves the distribution of all other units' indices unchanged.
+        """
+        shapes, is_packed = layout.shapes, layout.packed_length is not None
+        row_indices = [SECRET_RANDOM.sample(range(count), count) for count, _ in shapes]
+        overflow_draws = [SECRET_RANDOM.random() for _ in shapes]
+        units: list[list[list[Row]]] = [[] for _ in shapes]
+        row_length = shapes[-1].width if is_packed else 0
+        with self.reserve_time(self._get_max_sample_size(sample_rate), row_length):
+            for unit_index in sample_poisson_indices(self._notes.training_unit_count, sample_rate):
+                shape_index, rows = self._read_unit(unit_index, layout)
+                if rows:
+                    units[shape_index].append(rows)
+            batches = []
+            for shape, indices, draw, members in zip(
+                shapes, row_indices, overflow_draws, units, strict=True
+            ):
+                is_overflow = draw < layout.compute_overflow_probability(shape, len(members))
+                kept = {} if is_overflow else dict(zip(indices, members, strict=False))
+                width = shape.width + is_packed * PACKED_PADDING_LENGTH
+                padding = np.resize(self._padding_tokens, (shape.row_count, width))
+                batches.append(
+                    pack_rows(kept, padding, self._sequence_length if is_packed else None)
+                )
+            return batches
 
-    def sample_lengths(self, sample_rate: float) -> list[int]:
-        unit_count = self._notes.training_unit_count
-        expected_count = sample_rate * unit_count
+    def sample_lengths(self, sample_rate: float) -> list[UnitSize]:
         self._time_factor = 1
-        with self.reserve_time(min(unit_count, expected_count + 8 * math.sqrt(expected_count))):
-            indices = sample_poisson_indices(unit_count, sample_rate)
-            return [len(self._read_row(index).labels) for index in indices]
+        with self.reserve_time(self._get_max_sample_size(sample_rate)):
+            indices = sample_poisson_indices(self._notes.training_unit_count, sample_rate)
+            rows = self.read_rows(indices)
+            return [self._get_size(*pair) for pair in zip(indices, rows, strict=True)]
 
     def read_rows(self, unit_indices: list[int]) -> list[Row]:
-        return [self._read_row(index) for index in unit_indices]
-
-    def _read_row(self, unit_index: int) -> Row:
-        try:
-            [note] = self._notes.read_unit_notes(self._split, unit_index, 1, SECRET_RANDOM)
-            position = SECRET_RANDOM.getrandbits(62)
-            return encode_note(
-                self._tokenizer,
-                note,
-                self._sequence_length,
-                position,
-                _CHARACTERS_PER_TOKEN,
-                is_single_answer=True,
-            )
-        except Exception:
-            # An error would reveal that the unit was sampled. The survey reports a broken store.
-            return Row([], [])
+        """Return one note of each unit. The row of an unreadable note is empty."""
+        return [next(self._read_notes(index, 1))[1] for index in unit_indices]
 
     @contextlib.contextmanager
-    def reserve_time(self, unit_count: float) -> Iterator[None]:
+    def reserve_time(self, unit_count: float, packed_length: int = 0) -> Iterator[None]:
         """End the block at a time that covers `unit_count` units of the greatest length.
 
         If the machine is slower than that, the time doubles until the next survey.
         """
         start = time.monotonic()
-        duration_s = _SAMPLE_READ_S + self._notes.max_read_s + unit_count * self._unit_s
+        # The last note of a packed row may add a whole window to the characters that fill it.
+        window_count = 1 + packed_length / self._sequence_length
+        unit_s = window_count * self._long_note_s
+        if packed_length:
+            unit_s += MAX_ROW_NOTE_COUNT * self._short_note_s
+        read_s = math.floor(window_count) * self._notes.max_read_s
+        duration_s = _SAMPLE_READ_S + read_s + unit_count * unit_s
         yield
         while time.monotonic() > start + self._time_factor * duration_s:
             self._time_factor *= 2
         self._wait_until(start + self._time_factor * duration_s)
+
+    def _read_unit(self, unit_index: int, layout: Layout) -> tuple[int, list[Row]]:
+        """Return the index of the unit's shape, and as many of its notes as fit that shape."""
+        max_note_count = 1 if layout.packed_length is None else MAX_ROW_NOTE_COUNT
+        notes = self._read_notes(unit_index, max_note_count)
+        first_note, first_row = next(notes)
+        shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
+        free_length = layout.shapes[shape_index].width
+        free_character_count, rows = free_length * _CHARACTERS_PER_TOKEN, []
+        for note, row in itertools.chain([(first_note, first_row)], notes):
+            # A text may be cut anywhere, but an example needs its whole answer.
+            if not row.labels or (len(row.labels) > free_length and not isinstance(note, str)):
+                break
+            rows.append(Row(row.tokens[: free_length + 1], row.labels[:free_length]))
+            free_length -= len(rows[-1].labels)
+            free_character_count -= min(len(get_note_text(note)), self._max_character_count)
+            if min(free_length, free_character_count) <= 0:
+                break
+        return shape_index, rows
+
+    def _read_notes(self, unit_index: int, max_note_count: int) -> Iterator[tuple[Note, Row]]:
+        """Yield notes in random order, and then an empty one."""
+        # An error would reveal that the unit was sampled. The survey reports a broken store.
+        with contextlib.suppress(Exception):
+            for note in self._notes.iterate_unit_notes(
+                self._split, unit_index, max_note_count, SECRET_RANDOM
+            ):
+                yield note, self._encode_note(note)
+        yield "", Row([], [])
+
+    def _encode_note(self, note: Note) -> Row:
+        position = SECRET_RANDOM.getrandbits(62)
+        return encode_note(
+            self._tokenizer,
+            note,
+            self._sequence_length,
+            position,
+            _CHARACTERS_PER_TOKEN,
+            is_single_answer=True,
+        )
+
+    def _get_size(self, unit_index: int, first_row: Row) -> UnitSize:
+        if not (length := len(first_row.labels)):
+            return UnitSize(0, 0)
+        note_count = self._notes.count_unit_notes(self._split, unit_index)
+        return UnitSize(length, length * min(note_count, MAX_ROW_NOTE_COUNT))
+
+    def _get_max_sample_size(self, sample_rate: float) -> float:
+        unit_count = self._notes.training_unit_count
+        mean = sample_rate * unit_count
+        return min(unit_count, mean + _SAMPLE_DEVIATIONS * math.sqrt(mean))
+
+    def _measure_note_s(self, character_count: int) -> float:
+        """Time the slowest kind of note: an example, whose prompt is tokenized twice."""
+        durations = []
+        for _ in range(3):
+            note = PromptCompletion(_create_random_text(character_count), "a")
+            start = time.monotonic()
+            encode_note(self._tokenizer, note, self._sequence_length, 0)
+            durations.append(time.monotonic() - start)
+        return min(durations) + _NOTE_READ_S
+
+
+def _create_random_text(character_count: int) -> str:
+    """Random letters miss the tokenizer's cache."""
+    return "".join(random.Random().choices(string.ascii_lowercase + "    ", k=character_count))

@@ -9,17 +9,12 @@ import torch
 
 from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.training.batches import Batch, check_sequence_length
+from parallax_walk.training.batches import IGNORED_LABEL, Batch, check_sequence_length
 from parallax_walk.training.padding import PassTimer, sleep_until
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, BlockIndices, RowClipper
-from parallax_walk.training.privacy.layout import (
-    Layout,
-    Shape,
-    StepPlan,
-    group_rows,
-    plan_layout,
-)
-from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
+from parallax_walk.training.privacy.layout import Layout, Shape, StepPlan, plan_layout
+from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH
+from parallax_walk.training.privacy.randomness import sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 from parallax_walk.training.privacy.survey import LengthSurveys
 
@@ -33,8 +28,9 @@ _PASS_COSTS = {"cpu": 64, "cuda": 1024}
 class PrivateSteps:
     """One site's steps. Call its methods within `notes.hold_snapshot()`.
 
-    Without `surveys`, the same sum is computed with no waits, padding or overflow. It is faster,
+    Without `hides_timing`, the same sum is computed with no waits and no empty rows. It is faster,
     but its time reveals the sample, so it is only for experiments: see journal/fixed-shapes.md.
+    Without `surveys`, which only experiments omit, the survey is not charged either.
     """
 
     def __init__(
@@ -43,16 +39,14 @@ class PrivateSteps:
         notes: NoteDataset,
         surveys: LengthSurveys | None,
         wait_until: Callable[[float], None] = sleep_until,
+        hides_timing: bool = True,
     ) -> None:
         self._model = model
         self._notes = notes
-        self._surveys = surveys
-        self._wait_until = wait_until
+        self._surveys = surveys or LengthSurveys(lambda *_: None)
+        self._hides_timing = hides_timing and surveys is not None
+        self._wait_until = wait_until if self._hides_timing else lambda _: None
         self._clipper = create_clipper(model)
-        self._is_routed = any(
-            "expert" in f"{name} {type(module).__name__}".lower()
-            for name, module in model.module.named_modules()
-        )
         self._pass_cost = _PASS_COSTS[model.device.type]
         self._sequence_length = 0
         self._sample_key: tuple[object, ...] | None = None
@@ -68,15 +62,24 @@ class PrivateSteps:
         start = time.monotonic()
         # Reading a value waits for the device.
         self._clipper.compute_clipped_sum([batch])[0].item()
-        margin = _ROUTED_TIME_MARGIN if self._is_routed else 1
+        margin = _ROUTED_TIME_MARGIN if self._clipper.is_routed else 1
         return margin * (time.monotonic() - start) / batch.labels.numel()
 
     def count_tokens(self, plan: StepPlan) -> float:
         """Return the tokens that a step computes, padding included. This may charge a survey."""
+        layout = self.plan_layout(plan)
+        padding_length = 0 if layout.packed_length is None else PACKED_PADDING_LENGTH
+        return sum(row_count * (width + padding_length) for row_count, width in layout.shapes)
+
+    def plan_layout(self, plan: StepPlan) -> Layout:
+        """Return the shapes of a step. This may charge a survey."""
         self._set_sequence_length(plan.sequence_length)
-        if self._surveys is None:
-            return plan.sample_rate * self._notes.training_unit_count * self._sequence_length
-        return self._plan_layout(plan, self._surveys).token_count
+        plan = plan._replace(sequence_length=self._sequence_length)
+        unit_count = self._notes.training_unit_count
+        histogram = self._surveys.get_histogram(plan, unit_count, self._sampler)
+        max_width = get_max_shared_length(self._model) - PACKED_PADDING_LENGTH
+        max_packed_width = max_width if self._clipper.isolates_notes else 0
+        return plan_layout(plan, unit_count, histogram, self._pass_cost, max_packed_width)
 
     def prepare_step(self, plan: StepPlan, block_indices: BlockIndices = None) -> None:
         """Do the work that needs no weights. Only the size of `block_indices` matters."""
@@ -101,11 +104,10 @@ class PrivateSteps:
         # Neither a sample nor its noise is used twice, even after a failure.
         self._sample_key, self._batches, self._noise = None, [], None
         min_duration_s = 0.0
-        if self._surveys is not None:
-            self._surveys.record_step()
-            if self._is_routed:
-                token_count = sum(batch.labels.numel() for batch in batches)
-                min_duration_s = token_count * self.measure_token_s(plan.sequence_length)
+        self._surveys.record_step()
+        if self._hides_timing and self._clipper.is_routed:
+            token_count = sum(batch.labels.numel() for batch in batches)
+            min_duration_s = token_count * self.measure_token_s(plan.sequence_length)
         release_time = time.monotonic() + min_duration_s
         with timer.measure_pass():
             clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
@@ -118,7 +120,7 @@ class PrivateSteps:
 
     def _set_sequence_length(self, sequence_length: int) -> None:
         check_sequence_length(self._model, sequence_length)
-        # In a wider shape, a unit could change other units' gradients by displacing their rows.
+        # A wider row would not get the positions that serving gives its note.
         sequence_length = min(sequence_length, get_max_shared_length(self._model))
         if sequence_length != self._sequence_length:
             self._sampler = UnitSampler(
@@ -126,20 +128,13 @@ class PrivateSteps:
             )
             self._sequence_length = sequence_length
 
-    def _plan_layout(self, plan: StepPlan, surveys: LengthSurveys) -> Layout:
-        plan = plan._replace(sequence_length=self._sequence_length)
-        unit_count = self._notes.training_unit_count
-        histogram = surveys.get_histogram(plan, unit_count, self._sampler)
-        return plan_layout(plan, unit_count, histogram, self._pass_cost)
-
     def _sample_batches(self, plan: StepPlan) -> list[Batch]:
-        if self._surveys is not None:
-            layout = self._plan_layout(plan, self._surveys)
-            return self._sampler.sample_batches(plan.sample_rate, layout)
-        indices = sample_poisson_indices(self._notes.training_unit_count, plan.sample_rate)
-        rows = self._sampler.read_rows(indices)
-        widths = [max(1, len(row.labels)) for row in rows]
-        return self._sampler.fill_shapes(rows, group_rows(widths, self._pass_cost))
+        batches = self._sampler.sample_batches(plan.sample_rate, self.plan_layout(plan))
+        if self._hides_timing:
+            return batches
+        used_rows = [(batch.labels != IGNORED_LABEL).any(1) for batch in batches]
+        pairs = zip(batches, used_rows, strict=True)
+        return [batch.select_rows(is_used) for batch, is_used in pairs if is_used.any()]
 
 
 @functools.lru_cache(maxsize=1)

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.training.privacy.layout import LengthHistogram, StepPlan, list_widths
+from parallax_walk.training.privacy.layout import LengthHistogram, StepPlan, UnitSize, list_widths
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 
@@ -56,8 +56,7 @@ class LengthSurveys:
             or abs(unit_count - survey.unit_count) > _MAX_UNIT_CHANGE * survey.unit_count
         ):
             self._charge_survey(sample_rate, noise_multiplier)
-            lengths = sampler.sample_lengths(sample_rate)
-            histogram = _release_histogram(lengths, plan, unit_count)
+            histogram = _release_histogram(sampler.sample_lengths(sample_rate), plan, unit_count)
             survey = _Survey(histogram, unit_count, plan.sequence_length)
             self._store_survey(survey)
         return survey.histogram
@@ -80,14 +79,24 @@ def plan_survey(plan: StepPlan) -> tuple[float, float]:
     return sample_rate, math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5
 
 
-def _release_histogram(lengths: list[int], plan: StepPlan, unit_count: int) -> LengthHistogram:
-    """Each sampled unit adds 1 to one count. The first count is of the units without a row."""
+def _release_histogram(sizes: list[UnitSize], plan: StepPlan, unit_count: int) -> LengthHistogram:
+    """Each sampled unit adds 1 to one count of each field of UnitSize: a vector of norm sqrt(2).
+
+    The first count is of the units without a row.
+    """
     sample_rate, noise_multiplier = plan_survey(plan)
     expected_count, widths = sample_rate * unit_count, [0, *list_widths(plan.sequence_length)]
-    counts = np.bincount(np.searchsorted(widths, lengths), minlength=len(widths))
-    noise = sample_gaussian_noise(len(widths), torch.device("cpu")).numpy()
-    shares = np.rint(counts + noise_multiplier * noise) / expected_count
-    deviation = noise_multiplier / expected_count
-    if shares[0] > 0.5 + 6 * (deviation + expected_count**-0.5):
+    deviation = math.sqrt(len(UnitSize._fields)) * noise_multiplier
+
+    def release_shares(lengths: list[int], max_width: int) -> list[float]:
+        bin_count = widths.index(max_width) + 1
+        bins = np.searchsorted(widths, lengths).clip(max=bin_count - 1)
+        noise = sample_gaussian_noise(bin_count, torch.device("cpu")).numpy()
+        counts = np.rint(np.bincount(bins, minlength=bin_count) + deviation * noise)
+        return np.pad(counts / expected_count, (0, len(widths) - bin_count)).tolist()
+
+    first = release_shares([size.first_length for size in sizes], plan.sequence_length)
+    total = release_shares([size.total_length for size in sizes], widths[-1])
+    if first[0] > 0.5 + 6 * (deviation / expected_count + expected_count**-0.5):
         raise ConfigurationError("most training notes cannot be read; run `parallax doctor`")
-    return LengthHistogram(shares[1:].tolist(), deviation, sample_rate)
+    return LengthHistogram(first[1:], total[1:], deviation / expected_count, sample_rate)

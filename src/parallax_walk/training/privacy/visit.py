@@ -68,12 +68,12 @@ class PrivateTrainer:
         budget: PrivacyBudget,
         hides_timing: bool = True,
     ) -> None:
-        """Only experiments turn `hides_timing` off, which omits the surveys of PrivateSteps."""
+        """Only experiments turn `hides_timing` off, as PrivateSteps describes."""
         self._model = model
         self._notes = notes
         self._budget = budget
         surveys = LengthSurveys(self._charge_survey, budget.path.with_suffix(_SURVEY_SUFFIX))
-        self._steps = PrivateSteps(model, notes, surveys if hides_timing else None)
+        self._steps = PrivateSteps(model, notes, surveys, hides_timing=hides_timing)
         self._settings = TrainingSettings()
         self._plan: VisitPlan | None = None
         self._executor = ThreadPoolExecutor(1, "charge")
