@@ -1,15 +1,22 @@
 """Which tokens of a supervised example are inputs, and which have a loss."""
 
+import random
+from collections import Counter
+
 import pytest
 import torch
 
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.inference.completion import Completion
+from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.pretrained import PretrainedTokenizer
+from parallax_walk.model.spec import create_model_spec
 from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.notes.note import Conversation, PromptCompletion
 from parallax_walk.training.batches import IGNORED_LABEL, create_batch, encode_note
 from parallax_walk.training.visit import compute_gradients
-from tests.model.checkpoints import CHAT_TEMPLATE, create_tokenizer
+from tests.model.checkpoints import CHAT_TEMPLATE, create_tokenizer, save_model
 from tests.training.test_clipping import create_model, create_spec
 from tests.training.test_private_step import PLAN, ListCorpus, create_steps
 
@@ -23,14 +30,17 @@ def create_messages(*texts):
 
 def load_tokenizer(directory, template=CHAT_TEMPLATE):
     tokenizer = create_tokenizer()
+    tokenizer.add_tokens(["<|turn|>"], special_tokens=True)
     tokenizer.chat_template = template
     tokenizer.save_pretrained(directory)
     return PretrainedTokenizer(directory, None)
 
 
-def render_row(tokenizer, note, length=200, position=0):
+def render_row(tokenizer, note, length=200, position=0, **options):
     """Return the row's text, with each run of tokens that have a loss in braces."""
-    row = encode_note(tokenizer, note, length, position)
+    row = encode_note(tokenizer, note, length, position, **options)
+    if not row.tokens:
+        return ""
     assert len(row.labels) == len(row.tokens) - 1 <= length
     parts = []
     for token, label in zip(row.tokens, [IGNORED_LABEL, *row.labels], strict=True):
@@ -55,9 +65,15 @@ def render_row(tokenizer, note, length=200, position=0):
         ),
         (Conversation(create_messages("a1")), "[user]<|end|>[assistant]{a1<|end|>}"),
         (
-            PromptCompletion("<|end|>", "x<|end|>y"),
-            "[user]< |end|><|end|>[assistant]{x< |end|>y<|end|>}",
+            Conversation(create_messages("u1", "a1", "u2", "a2"), masked_indices=(1,)),
+            "[user]u1<|end|>[assistant]a1<|end|>[user]u2<|end|>[assistant]{a2<|end|>}",
         ),
+        (
+            PromptCompletion(create_messages("u1"), create_messages("a1", "u2", "a2"), (2,)),
+            "[user]u1<|end|>[assistant]{a1<|end|>}",
+        ),
+        (PromptCompletion("<|end|>", "a1"), ""),
+        (PromptCompletion("u1", "x<|end|>y"), ""),
     ],
 )
 def test_only_answers_have_a_loss(tmp_path, note, expected):
@@ -78,11 +94,87 @@ def test_model_without_a_template_continues_the_prompt():
     assert render_row(tokenizer, Conversation(create_messages("u1", "a1"))) == "<s>u1{\na1</s>}"
 
 
-def test_system_message_that_the_template_rejects_joins_the_user_message(tmp_path):
-    check = "{% if messages[0].role == 'system' %}{{ raise_exception('no system') }}{% endif %}"
-    tokenizer = load_tokenizer(tmp_path, check + CHAT_TEMPLATE)
-    note = Conversation(create_messages("s", "u1", "a1"))
-    assert render_row(tokenizer, note) == "[user]s\nu1<|end|>[assistant]{a1<|end|>}"
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{% if messages[0].role == 'system' %}{{ raise_exception('no system') }}{% endif %}"
+        + CHAT_TEMPLATE,
+        CHAT_TEMPLATE.replace("in messages", "in messages if m.role != 'system'"),
+    ],
+)
+def test_system_message_that_the_template_lacks_joins_the_user_message(tmp_path, template):
+    tokenizer, messages = load_tokenizer(tmp_path, template), create_messages("s", "u1", "a1")
+    assert render_row(tokenizer, Conversation(messages)) == (
+        "[user]s\nu1<|end|>[assistant]{a1<|end|>}"
+    )
+    assert tokenizer.decode_tokens(tokenizer.encode_chat(messages[:2])) == "[user]s\nu1[assistant]"
+
+
+def test_message_that_the_template_omits_is_neither_served_nor_trained(tmp_path):
+    template = CHAT_TEMPLATE.replace("in messages", "in messages if m.role != 'tool'")
+    tokenizer = load_tokenizer(tmp_path, template)
+    messages = (ChatMessage("tool", "result"), *create_messages("u1", "a1"))
+    assert render_row(tokenizer, Conversation(messages)) == ""
+    with pytest.raises(ConfigurationError, match="omits a message with the role tool"):
+        tokenizer.encode_chat(messages[:2])
+
+
+@pytest.mark.parametrize("is_single_answer", [False, True])
+def test_each_answer_has_a_loss_if_earlier_turns_are_rendered_differently(
+    tmp_path, is_single_answer
+):
+    reasoning = "{% if loop.last and m.role == 'assistant' %}<think></think>{% endif %}"
+    tokenizer = load_tokenizer(tmp_path, CHAT_TEMPLATE.replace("]{{", f"]{reasoning}{{{{"))
+    note = Conversation(create_messages("u1", "a1", "u2", "a2"))
+    assert {
+        render_row(tokenizer, note, 200, position, is_single_answer=is_single_answer)
+        for position in range(10)
+    } == {
+        "[user]u1<|end|>[assistant]{<think></think>a1<|end|>}",
+        "[user]u1<|end|>[assistant]a1<|end|>[user]u2<|end|>[assistant]{<think></think>a2<|end|>}",
+    }
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "answer", "expected"),
+    [
+        ("[assistant]", "[assistant]<think>", "a", "[assistant]<think>{</think>a<|end|>}"),
+        ("[assistant]", "[assistant]<think>", "<think>b</think>a", "<think>{b</think>a<|end|>}"),
+        ("m.content", "m.content.split('</think>')[-1]", "b</think>a", "]{b</think>a<|end|>}"),
+        ("m.content", "m.content | trim", " a ", "[assistant]{a<|end|>}"),
+        ("m.content", "m.content[0].text", "a", "[user]u<|end|>[assistant]{a<|end|>}"),
+        ("<|end|>", "\n", "a", "[user]u\n[assistant]{a<|end|>}"),
+        ("[{{ m.role }}]{{ m.content }}<|end|>", "<|turn|>{{ m.content }}", "a", "{a<|turn|>}"),
+        ("<|end|>", "<|turn|><|end|>", "a", "{a<|turn|><|end|>}"),
+    ],
+)
+def test_answer_follows_the_served_prompt(tmp_path, old, new, answer, expected):
+    tokenizer = load_tokenizer(tmp_path, CHAT_TEMPLATE.replace(old, new))
+    assert render_row(tokenizer, PromptCompletion("u", answer)).endswith(expected)
+
+
+def test_serving_stops_at_an_end_of_turn_token_that_is_not_eos(tmp_path):
+    stock_tokenizer = create_tokenizer()
+    stock_tokenizer.add_tokens(["<|turn|>"], special_tokens=True)
+    stock_tokenizer.chat_template = CHAT_TEMPLATE.replace("<|end|>", "<|turn|>\n")
+    model = create_model(create_model_spec(save_model(tmp_path, "llama", None, stock_tokenizer)))
+    request = GenerationRequest(messages=list(create_messages("u")), max_tokens=50)
+    completion = Completion(0, b"", request, model)
+    row = encode_note(model.tokenizer, PromptCompletion("u", "J45"), 50, 0)
+    assert row.tokens[: len(completion.prompt_tokens)] == completion.prompt_tokens
+    chunks = [completion.append_token(label) for label in row.labels if label != IGNORED_LABEL]
+    assert "".join(chunk.text for chunk in chunks) == "J45"
+    assert [chunk.finish_reason for chunk in chunks] == [None, None, None, "stop"]
+
+
+@pytest.mark.parametrize(("prompt", "answer"), [("the ", "patient"), ("the pat", "ient")])
+def test_prompt_keeps_its_served_tokens_where_one_would_span_the_answer(tmp_path, prompt, answer):
+    tokenizer = load_tokenizer(tmp_path, None)
+    served = tokenizer.encode_text(prompt)
+    assert tokenizer.encode_text(prompt + answer)[: len(served)] != served
+    note = PromptCompletion(prompt, answer)
+    assert encode_note(tokenizer, note, 50, 0).tokens[: len(served)] == served
+    assert render_row(tokenizer, note) == f"{prompt}{{{answer}<|end|>}}"
 
 
 def test_text_after_the_stop_token_has_no_loss(tmp_path):
@@ -97,9 +189,37 @@ def test_long_prompt_keeps_its_ends_and_the_answer(tmp_path):
     assert text.replace("x", "") == "[user]Code:?<|end|>[assistant]{J45<|end|>}"
 
 
-def test_long_answer_is_cut_without_a_stop_token():
-    note = PromptCompletion("p" * 1000, "a" * 1000)
-    assert render_row(ByteTokenizer(), note, length=9) == "<s>pppp{aaaaa}"
+@pytest.mark.parametrize("options", [{}, {"characters_per_token": 6, "is_single_answer": True}])
+def test_answer_is_whole_or_has_no_row(tmp_path, options):
+    tokenizer, generator = load_tokenizer(tmp_path), random.Random(0)
+    words, row_counts = ["the", "patient", "presents", "J45", "fièvre", "痛"], Counter()
+    for _ in range(200):
+        question, answer = (
+            " ".join(generator.choices(words, k=generator.randint(1, count))) for count in (150, 60)
+        )
+        note = Conversation((ChatMessage("user", question), ChatMessage("assistant", answer)))
+        row = encode_note(tokenizer, note, 128, 0, **options)
+        labels = [label for label in row.labels if label != IGNORED_LABEL]
+        row_counts[bool(labels)] += 1
+        if not labels:
+            assert len(tokenizer.encode_text(answer)) > 64
+            continue
+        assert len(row.labels) <= 128
+        assert labels == tokenizer.encode_text(answer) + tokenizer.end_tokens
+        prompt = row.tokens[: -len(labels)]
+        kept = tokenizer.decode_tokens(prompt).removeprefix("[user]").removesuffix("[assistant]")
+        assert prompt == tokenizer.encode_chat([ChatMessage("user", kept)])
+        assert kept[:3] == question[:3] and kept[-3:] == question[-3:]
+    assert min(row_counts[True], row_counts[False]) > 40
+
+
+def test_examples_without_rows_change_no_weight(tmp_path):
+    model = create_model(create_spec(tmp_path, "llama"))
+    assert (
+        compute_gradients(model, [create_batch(model, [PromptCompletion("u", "a" * 99)], 32, 0)])
+        == 0
+    )
+    assert not any(factor.grad is not None and factor.grad.any() for factor in model.factors)
 
 
 def test_every_answer_of_a_long_conversation_is_trained_after_its_question(tmp_path):
@@ -131,25 +251,25 @@ def test_private_and_plain_steps_agree_on_mixed_notes(tmp_path):
     "texts",
     [
         ["u", "a"] * 8,
-        ["s" * 5000, "u" * 5000, "a" * 5000],
-        ["u" * 5000, *["s" * 5000] * 14, "a" * 5000],
+        ["s" * 5000, "u" * 5000, "a" * 50],
+        ["u" * 5000, *["s" * 5000] * 6, "a"],
     ],
 )
 def test_private_row_tokenizes_no_more_than_its_reserved_time_covers(tmp_path, texts):
     tokenizer, character_counts = load_tokenizer(tmp_path), []
-    encode_chat = tokenizer.encode_chat
+    encode = tokenizer._tokenizer.encode
 
-    def record_call(messages, **options):
-        character_counts.append(sum(len(message.content) for message in messages))
-        return encode_chat(messages, **options)
+    def record_call(text, **options):
+        character_counts.append(len(text))
+        return encode(text, **options)
 
-    tokenizer.encode_chat = record_call
-    answer_ends = set()
-    for position in range(60):
+    def count_characters(note, position):
         character_counts.clear()
-        note = Conversation(create_messages(*texts))
         row = encode_note(tokenizer, note, 200, position, 6, is_single_answer=True)
-        assert len(character_counts) == 2 and max(character_counts) <= 6 * 200
         assert row.labels[-1] != IGNORED_LABEL
-        answer_ends.add(len(row.tokens))
-    assert len(answer_ends) == sum(text[0] == "a" for text in texts)
+        return sum(character_counts)
+
+    tokenizer._tokenizer.encode = record_call
+    probe_count = count_characters(PromptCompletion("x" * 6 * 200, "a"), 0)
+    note = Conversation(create_messages(*texts))
+    assert max(count_characters(note, position) for position in range(60)) < 1.05 * probe_count

@@ -10,6 +10,7 @@ from huggingface_hub.errors import LocalEntryNotFoundError
 
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.git_lfs import check_not_lfs_pointer
 
 # The files that determine a model's outputs. Pickled weights (*.bin) are never loaded.
 _PINNED_PATTERNS = (
@@ -63,11 +64,14 @@ def _download_snapshot(spec: ModelSpec, local_files_only: bool) -> Path:
 
 
 def compute_file_hashes(directory: Path) -> dict[str, str]:
-    return {
-        path.name: blake3().update_mmap(path).hexdigest()
+    paths = [
+        path
         for path in sorted(directory.iterdir())
         if path.is_file() and any(fnmatch(path.name, pattern) for pattern in _PINNED_PATTERNS)
-    }
+    ]
+    for path in paths:
+        check_not_lfs_pointer(path)
+    return {path.name: blake3().update_mmap(path).hexdigest() for path in paths}
 
 
 def verify_file_hashes(directory: Path, expected: dict[str, str]) -> None:

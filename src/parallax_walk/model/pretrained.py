@@ -6,8 +6,6 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-import jinja2
-import msgspec
 import torch
 from transformers import (
     MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING,
@@ -16,15 +14,17 @@ from transformers import (
     AutoModelForImageTextToText,
     AutoTokenizer,
     BitsAndBytesConfig,
+    GenerationConfig,
 )
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
+from parallax_walk.model.chat_template import ChatTemplate
 from parallax_walk.model.files import find_model_directory, verify_file_hashes
 from parallax_walk.model.hub_kernels import disable_hub_kernels
-from parallax_walk.model.tokenizer import decode_continuation, join_messages
+from parallax_walk.model.tokenizer import decode_continuation, encode_continuation, join_messages
 
 _BYTE_FALLBACK_PATTERN = re.compile("<0x([0-9A-F]{2})>")
 # The alphabet in which byte-level BPE writes its tokens.
@@ -41,16 +41,24 @@ class PretrainedTokenizer:
         self.start_tokens: list[int] = [] if start is None else [start]
         if isinstance(generation_stop_tokens, int):
             generation_stop_tokens = [generation_stop_tokens]
-        self.stop_tokens = frozenset(self.end_tokens + (generation_stop_tokens or []))
+        stop_tokens: list[Any] = self.end_tokens + (generation_stop_tokens or [])
         self._special_texts = {
             token.content
             for token in self._tokenizer.added_tokens_decoder.values()
             if token.special
         }
-        # Matches the first character of each special token.
-        alternatives = "|".join(map(re.escape, sorted(self._special_texts))) or "(?!)"
-        self._special_pattern = re.compile(f"(?=({alternatives})).", re.DOTALL)
+        self._special_pattern = re.compile(
+            "|".join(map(re.escape, sorted(self._special_texts))) or "(?!)"
+        )
         self.has_chat_template = bool(self._tokenizer.chat_template)
+        self._answer_frame = None
+        if self.has_chat_template:
+            self._template = ChatTemplate(self._tokenizer)
+            stop_texts = list(filter(None, map(self._get_piece, stop_tokens)))
+            self._answer_frame = self._template.find_answer_frame(stop_texts)
+        if self._answer_frame is not None:
+            stop_tokens += self._tokenizer.convert_tokens_to_ids([self._answer_frame.stop_text])
+        self.stop_tokens = frozenset(stop_tokens)
         self._token_bytes: dict[int, bytes] = {}
 
     def find_max_text_token(self) -> int:
@@ -64,22 +72,34 @@ class PretrainedTokenizer:
             text, add_special_tokens=False, split_special_tokens=True, verbose=False
         )
 
-    def encode_chat(self, messages: Sequence[ChatMessage], is_prompt: bool = True) -> list[int]:
+    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
         text = join_messages(messages)
         if not self.has_chat_template:
             return self.start_tokens + self.encode_text(text)
-        if match := self._special_pattern.search(text):
-            raise ConfigurationError(f"messages contain the special token {match[1]}")
-        try:
-            prompt = self._tokenizer.apply_chat_template(
-                msgspec.to_builtins(messages), add_generation_prompt=is_prompt, tokenize=False
-            )
-        except jinja2.TemplateError as error:
-            raise ConfigurationError(f"the chat template rejects the messages: {error}") from None
-        return self._tokenizer.encode(prompt, add_special_tokens=False, verbose=False)
+        self._check_no_special_token(text)
+        return self._encode_rendered_text(self._template.render_prompt(messages))
 
-    def escape_special_tokens(self, text: str) -> str:
-        return self._special_pattern.sub(r"\g<0> ", text) if self.has_chat_template else text
+    def encode_answer(self, text: str, previous_text: str, separator: str) -> list[int]:
+        if not self.has_chat_template:
+            tokens = encode_continuation(self.encode_text, previous_text, separator + text)
+            tokens += self.end_tokens or sorted(self.stop_tokens)[:1]
+        elif (frame := self._answer_frame) is not None:
+            self._check_no_special_token(text)
+            tokens = encode_continuation(
+                self._encode_rendered_text, frame.prompt_end, frame.format_answer(text)
+            )
+        else:
+            raise ConfigurationError("the chat template has no answer that ends with a stop token")
+        if self.stop_tokens.isdisjoint(tokens[-1:]) or not self.stop_tokens.isdisjoint(tokens[:-1]):
+            raise ConfigurationError("generation would not stop at the end of the answer")
+        return tokens
+
+    def _check_no_special_token(self, text: str) -> None:
+        if match := self._special_pattern.search(text):
+            raise ConfigurationError(f"messages contain the special token {match[0]}")
+
+    def _encode_rendered_text(self, text: str) -> list[int]:
+        return self._tokenizer.encode(text, add_special_tokens=False, verbose=False)
 
     def decode_tokens(self, tokens: Sequence[int]) -> str:
         return self._tokenizer.decode(
@@ -116,6 +136,16 @@ def load_pretrained_model(
     directory = find_model_directory(spec, model_directory)
     verify_file_hashes(directory, spec.file_hashes)
     return load_checkpoint(spec, directory, device)
+
+
+def load_tokenizer(directory: Path) -> PretrainedTokenizer:
+    """Return the tokenizer that `load_checkpoint` does, without reading the weights."""
+    if (directory / "generation_config.json").exists():
+        generation_config = GenerationConfig.from_pretrained(directory)
+    else:
+        config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
+        generation_config = GenerationConfig.from_model_config(config)
+    return PretrainedTokenizer(directory, generation_config.eos_token_id)
 
 
 def load_checkpoint(

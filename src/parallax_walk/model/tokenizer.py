@@ -1,10 +1,14 @@
 """The tokenizer interface, and the byte-level tokenizer of the built-in model."""
 
 import functools
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Protocol
 
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
+
+# More than the length of a token, except in long runs of one character.
+_JOINT_CHARACTER_COUNT = 64
 
 
 class Tokenizer(Hashable, Protocol):
@@ -17,11 +21,15 @@ class Tokenizer(Hashable, Protocol):
     def encode_text(self, text: str) -> list[int]:
         """Return the tokens of `text`, in which nothing is interpreted as a special token."""
 
-    def encode_chat(self, messages: Sequence[ChatMessage], is_prompt: bool = True) -> list[int]:
-        """If `is_prompt`, the tokens end with the start of the assistant's next message."""
+    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
+        """Return the prompt that is served for `messages`, or raise ConfigurationError."""
 
-    def escape_special_tokens(self, text: str) -> str:
-        """Return `text` in a form that `encode_chat` accepts as a message's content."""
+    def encode_answer(self, text: str, previous_text: str, separator: str) -> list[int]:
+        """Return the tokens that follow a prompt, with one stop token, which is the last.
+
+        Without a chat template, `separator` joins `text` to `previous_text`, the prompt's end.
+        Raise ConfigurationError if generation would not stop exactly there.
+        """
 
     def decode_tokens(self, tokens: Sequence[int]) -> str: ...
 
@@ -35,6 +43,24 @@ class Tokenizer(Hashable, Protocol):
 def join_messages(messages: Sequence[ChatMessage]) -> str:
     """Return the prompt for a model without a chat template, which continues the last message."""
     return "\n".join(message.content for message in messages)
+
+
+def encode_continuation(
+    encode: Callable[[str], list[int]], previous_text: str, text: str
+) -> list[int]:
+    """Return tokens for exactly `text` that can follow the unchanged tokens of `previous_text`.
+
+    Alone, `text` could gain a leading space. Where one token would span both texts, as after a
+    prompt that ends in a space, `text` is encoded after a character with which it does not merge.
+    """
+    for prefix in (previous_text[-_JOINT_CHARACTER_COUNT:], "\n", "0", "."):
+        prefix_tokens = encode(prefix)
+        count = len(prefix_tokens)
+        if encode(prefix + text[:_JOINT_CHARACTER_COUNT])[:count] == prefix_tokens:
+            tokens = encode(prefix + text)
+            if tokens[:count] == prefix_tokens:
+                return tokens[count:]
+    raise ConfigurationError("the tokenizer cannot separate an answer from its prompt")
 
 
 def decode_continuation(tokenizer: Tokenizer, tokens: Sequence[int]) -> str:
@@ -63,11 +89,11 @@ class ByteTokenizer:
     def encode_text(self, text: str) -> list[int]:
         return list(text.encode(errors="replace"))
 
-    def encode_chat(self, messages: Sequence[ChatMessage], is_prompt: bool = True) -> list[int]:
+    def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
         return self.start_tokens + self.encode_text(join_messages(messages))
 
-    def escape_special_tokens(self, text: str) -> str:
-        return text
+    def encode_answer(self, text: str, previous_text: str, separator: str) -> list[int]:
+        return self.encode_text(separator + text) + self.end_tokens
 
     def decode_tokens(self, tokens: Sequence[int]) -> str:
         return bytes(token for token in tokens if token < 256).decode(errors="replace")

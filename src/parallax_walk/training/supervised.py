@@ -1,23 +1,47 @@
-"""Tokenizes a supervised example as serving would, and marks the tokens of its answers."""
+"""Encodes a supervised example as a served prompt, then a whole answer and its stop token.
+
+The result is a function of one example and a draw, so no row depends on another.
+"""
 
 import itertools
 from collections.abc import Sequence
+from enum import Enum
 from typing import NamedTuple
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
-from parallax_walk.model.tokenizer import Tokenizer, join_messages
+from parallax_walk.model.tokenizer import Tokenizer, decode_continuation
 from parallax_walk.notes.note import Conversation, SupervisedExample
 
-# A window has at most this many messages after the system message. Each answer is rendered twice.
-_MAX_MESSAGE_COUNT = 16
-# A conversation with more characters than this per token of the window is unlikely to fit it.
-_MIN_CHARACTERS_PER_TOKEN = 3
+# A prompt has at most this many messages after the system message.
+_MAX_MESSAGE_COUNT = 32
+# A shortened prompt keeps at least this share of the row for its messages' text.
+_MIN_PROMPT_SHARE = 0.25
+# Each cut can change the tokens on both of its sides.
+_TOKENS_PER_CUT = 4
 
 
-class MarkedTokens(NamedTuple):
+class Outcome(Enum):
+    """What becomes of one answer. The last two are not trained."""
+
+    WHOLE = "whole"
+    SHORTENED_PROMPT = "with a shortened prompt"
+    TOO_LONG = "too long for a row"
+    REJECTED = "with a special token, or with roles that the chat template rejects"
+
+
+class EncodedExample(NamedTuple):
+    outcome: Outcome
     tokens: list[int]
     is_answer: list[bool]
+
+
+class Dialogue(NamedTuple):
+    messages: Sequence[ChatMessage]
+    # The indices of the messages that have a loss.
+    answer_indices: list[int]
+    # Without a chat template, a line break joins messages, and nothing joins two strings.
+    separator: str
 
 
 def encode_example(
@@ -27,137 +51,145 @@ def encode_example(
     max_characters: int,
     draw: int,
     is_single_answer: bool,
-) -> MarkedTokens:
-    """Return up to `length` tokens. `draw` selects the last answer of a long conversation.
+) -> tuple[list[int], list[bool]]:
+    """Return up to `length` tokens, and whether each has a loss.
 
-    With `is_single_answer`, only the drawn answer is marked, so that at most `max_characters` are
-    tokenized, twice, for a conversation of any shape.
+    All answers share the row if each has its served prompt there, unless `is_single_answer`.
+    Otherwise `draw` selects one, and the row is empty if that answer cannot be trained.
     """
-    messages, prompt_count = _list_messages(example)
-    if is_single_answer:
-        answers = _list_answer_indices(messages, prompt_count)
-        prompt_count = answers[draw % len(answers)]
-        messages = messages[: prompt_count + 1]
-    if not tokenizer.has_chat_template and isinstance(getattr(example, "prompt", None), str):
-        prompt, completion = _clean_messages(tokenizer, messages, max_characters)
-        tokens = tokenizer.start_tokens + tokenizer.encode_text(prompt.content + completion.content)
-        start = _count_common(tokens, tokenizer.encode_chat([prompt]))
-        return _fit_window(_mark_answers(tokenizer, tokens, [(start, len(tokens))]), length)
-    indices = _select_messages(messages, prompt_count, length * _MIN_CHARACTERS_PER_TOKEN, draw)
-    window = _clean_messages(tokenizer, [messages[index] for index in indices], max_characters)
-    try:
-        marked = _encode_turns(tokenizer, window, sum(index < prompt_count for index in indices))
-    except ConfigurationError:
-        # Some templates reject a system message or repeated roles. All accept one exchange.
-        marked = _encode_turns(
-            tokenizer, [ChatMessage("user", join_messages(window[:-1])), window[-1]], 1
-        )
-    return _fit_window(marked, length)
+    dialogue = create_dialogue(example)
+    indices = dialogue.answer_indices
+    encoded = None
+    if not is_single_answer and 1 < len(indices) <= _MAX_MESSAGE_COUNT:
+        encoded = _encode_all_answers(tokenizer, dialogue, length, max_characters)
+    if encoded is None:
+        index = indices[draw % len(indices)]
+        encoded = encode_answer(tokenizer, dialogue, index, length, max_characters)
+    return encoded.tokens, encoded.is_answer
 
 
-def _list_messages(example: SupervisedExample) -> tuple[Sequence[ChatMessage], int]:
-    """Return the messages, and how many of them precede the completion."""
+def create_dialogue(example: SupervisedExample) -> Dialogue:
+    prompt: Sequence[ChatMessage] = ()
     if isinstance(example, Conversation):
-        return example.messages, 0
-    prompt, completion = (
-        (ChatMessage(role, part),) if isinstance(part, str) else part
-        for role, part in (("user", example.prompt), ("assistant", example.completion))
-    )
-    return prompt + completion, len(prompt)
+        completion = example.messages
+    else:
+        prompt, completion = (
+            (ChatMessage(role, part),) if isinstance(part, str) else part
+            for role, part in (("user", example.prompt), ("assistant", example.completion))
+        )
+    masked_indices = set(example.masked_indices)
+    indices = [
+        len(prompt) + index
+        for index, message in enumerate(completion)
+        if message.role == "assistant" and index not in masked_indices
+    ]
+    is_text = isinstance(getattr(example, "prompt", None), str)
+    return Dialogue((*prompt, *completion), indices, "" if is_text else "\n")
 
 
-def _list_answer_indices(messages: Sequence[ChatMessage], prompt_count: int) -> list[int]:
-    return [i for i in range(prompt_count, len(messages)) if messages[i].role == "assistant"]
+def encode_answer(
+    tokenizer: Tokenizer, dialogue: Dialogue, index: int, length: int, max_characters: int
+) -> EncodedExample:
+    """Tokenize at most `max_characters` twice, and then at most one row."""
+    history = dialogue.messages[:index] or [ChatMessage("user", "")]
+    text = dialogue.messages[index].content
+    if len(text) > (1 - _MIN_PROMPT_SHARE) * max_characters and (
+        len(text) + sum(len(message.content) for message in history) > max_characters
+    ):
+        return EncodedExample(Outcome.TOO_LONG, [], [])
+    messages = _limit_characters(history, max_characters - len(text))
+    try:
+        answer = tokenizer.encode_answer(text, messages[-1].content, dialogue.separator)
+        prompt, max_prompt_length = tokenizer.encode_chat(messages), length - len(answer)
+        if len(prompt) > max_prompt_length:
+            excess = len(prompt) - max_prompt_length
+            messages = _remove_tokens(tokenizer, messages, excess, length)
+            prompt = tokenizer.encode_chat(messages) if messages else prompt
+    except ConfigurationError:
+        return EncodedExample(Outcome.REJECTED, [], [])
+    if len(prompt) > max_prompt_length:
+        return EncodedExample(Outcome.TOO_LONG, [], [])
+    outcome = Outcome.WHOLE if messages == list(history) else Outcome.SHORTENED_PROMPT
+    return EncodedExample(outcome, prompt + answer, [False] * len(prompt) + [True] * len(answer))
 
 
-def _select_messages(
-    messages: Sequence[ChatMessage], prompt_count: int, character_count: int, draw: int
-) -> list[int]:
-    """Return the indices of a system message, an answer and the exchanges before it that fit."""
-    answers = _list_answer_indices(messages, prompt_count)
-    offsets = [0, *itertools.accumulate(len(message.content) for message in messages)]
-
-    def is_fitting(first: int, last: int) -> bool:
-        size = offsets[last + 1] - offsets[first]
-        return last - first < _MAX_MESSAGE_COUNT and size <= character_count
-
-    last = answers[-1] if is_fitting(0, answers[-1]) else answers[draw % len(answers)]
-    if is_fitting(0, last):
-        return list(range(last + 1))
-    earliest = max(0, last + 1 - _MAX_MESSAGE_COUNT)
-    starts = [i for i in range(earliest, last) if messages[i].role == "user"] or [earliest]
-    first = next((start for start in starts if is_fitting(start, last)), starts[-1])
-    return [0] * (first > 0 and messages[0].role == "system") + list(range(first, last + 1))
+def _encode_all_answers(
+    tokenizer: Tokenizer, dialogue: Dialogue, length: int, max_characters: int
+) -> EncodedExample | None:
+    """Return None unless the row of each earlier answer is a prefix of the last answer's row."""
+    *earlier_indices, last_index = dialogue.answer_indices
+    last = encode_answer(tokenizer, dialogue, last_index, length, max_characters)
+    if last.outcome is not Outcome.WHOLE:
+        return None
+    for index in earlier_indices:
+        _, tokens, is_answer = encode_answer(tokenizer, dialogue, index, length, max_characters)
+        if not tokens or tokens != last.tokens[: len(tokens)]:
+            return None
+        for position in itertools.compress(range(len(tokens)), is_answer):
+            last.is_answer[position] = True
+    return last
 
 
-def _clean_messages(
-    tokenizer: Tokenizer, messages: Sequence[ChatMessage], max_characters: int
+def _limit_characters(messages: Sequence[ChatMessage], character_count: int) -> list[ChatMessage]:
+    sizes = [len(message.content) for message in messages]
+    indices = _select_messages(messages, sizes, character_count)
+    limit = _find_size_limit([sizes[index] for index in indices], character_count)
+    return [_remove_middle(messages[index], limit // 2, limit - limit // 2) for index in indices]
+
+
+def _remove_tokens(
+    tokenizer: Tokenizer, messages: list[ChatMessage], token_count: int, length: int
 ) -> list[ChatMessage]:
-    """Shorten the longest messages to `max_characters` in all, and escape the rest.
-
-    A prompt loses its middle, and an answer its end.
-    """
-    lengths = sorted(len(message.content) for message in messages)
-    limit = max(
-        2, *((max_characters - sum(lengths[:i])) // (len(lengths) - i) for i in range(len(lengths)))
-    )
-    cleaned = []
-    for message in messages:
-        text, half = message.content, limit // 2
-        if len(text) > limit:
-            is_answer = message.role == "assistant"
-            text = text[:limit] if is_answer else text[:half] + text[-half:]
-        cleaned.append(ChatMessage(message.role, tokenizer.escape_special_tokens(text)))
-    return cleaned
-
-
-def _encode_turns(
-    tokenizer: Tokenizer, messages: list[ChatMessage], prompt_count: int
-) -> MarkedTokens:
-    """An answer is what its message adds to the prompt that serving would build before it."""
-    if len(messages) == 1:
-        messages, prompt_count = [ChatMessage("user", ""), *messages], 1
-    tokens = tokenizer.encode_chat(messages, is_prompt=False)
-    spans = []
-    for index in range(max(1, prompt_count), len(messages)):
-        if messages[index].role == "assistant":
-            start = _count_common(tokens, tokenizer.encode_chat(messages[:index]))
-            end = len(tokens)
-            if index + 1 < len(messages):
-                earlier_tokens = tokenizer.encode_chat(messages[: index + 1], is_prompt=False)
-                end = _count_common(tokens, earlier_tokens)
-            spans.append((start, end))
-    return _mark_answers(tokenizer, tokens, spans)
+    """Shorten the messages' text, and never the template's. Return none if too little is left."""
+    encoded = [tokenizer.encode_text(message.content) for message in messages]
+    sizes = [len(tokens) for tokens in encoded]
+    capacity = sum(sizes) - token_count
+    # The template's tokens around a message that is left out become free as well.
+    indices = _select_messages(messages, sizes, capacity)
+    kept = [messages[index] for index in indices]
+    if len(kept) < len(messages):
+        frames = [
+            tokenizer.encode_chat([ChatMessage(message.role, "") for message in group])
+            for group in (messages, kept)
+        ]
+        capacity += len(frames[0]) - len(frames[1])
+    kept_sizes = [sizes[index] for index in indices]
+    if sum(kept_sizes) <= capacity:
+        return kept
+    limit = _find_size_limit(kept_sizes, capacity) - _TOKENS_PER_CUT
+    if capacity < _MIN_PROMPT_SHARE * length or limit < 2:
+        return []
+    shortened = []
+    for index, message in zip(indices, kept, strict=True):
+        if sizes[index] > limit:
+            head, tail = encoded[index][: limit // 2], encoded[index][-(limit // 2) :]
+            head_length, tail_length = (
+                len(decode_continuation(tokenizer, part).strip("\N{REPLACEMENT CHARACTER}"))
+                for part in (head, tail)
+            )
+            message = _remove_middle(message, head_length, tail_length)
+        shortened.append(message)
+    return shortened
 
 
-def _mark_answers(
-    tokenizer: Tokenizer, tokens: list[int], spans: list[tuple[int, int]]
-) -> MarkedTokens:
-    """End each answer at its stop token, and add one to the last answer if it has none."""
-    last_start = spans[-1][0]
-    if tokenizer.stop_tokens.isdisjoint(tokens[last_start:]):
-        tokens = tokens + tokenizer.end_tokens
-    is_answer = [False] * len(tokens)
-    for start, end in [*spans[:-1], (last_start, len(tokens))]:
-        end = next((i + 1 for i in range(start, end) if tokens[i] in tokenizer.stop_tokens), end)
-        is_answer[start:end] = [True] * (end - start)
-    return MarkedTokens(tokens[:end], is_answer[:end])
+def _select_messages(messages: Sequence[ChatMessage], sizes: list[int], capacity: int) -> list[int]:
+    """Return the indices of a system message and the latest exchanges that fit, at least one."""
+    count = len(messages)
+    first = int(messages[0].role in ("system", "developer"))
+    earliest = max(first, count - _MAX_MESSAGE_COUNT)
+    starts = [i for i in range(earliest, count) if i == first or messages[i].role == "user"]
+    fitting = (i for i in starts if sum(sizes[:first]) + sum(sizes[i:]) <= capacity)
+    return [*range(first), *range(next(fitting, starts[-1] if starts else earliest), count)]
 
 
-def _fit_window(marked: MarkedTokens, length: int) -> MarkedTokens:
-    """Remove the middle of the prompt, down to half of the window, and then the answer's end."""
-    answer_length = len(list(itertools.takewhile(bool, reversed(marked.is_answer))))
-    prompt_length = len(marked.tokens) - answer_length
-    kept_length = min(prompt_length, max(length // 2, length - answer_length))
-    head, tail = slice(kept_length // 2), slice(prompt_length - (kept_length + 1) // 2, None)
-    tokens, is_answer = marked
-    return MarkedTokens(
-        (tokens[head] + tokens[tail])[:length], (is_answer[head] + is_answer[tail])[:length]
-    )
+def _find_size_limit(sizes: list[int], capacity: int) -> int:
+    """Return the greatest limit on each of `sizes` with which their sum is within `capacity`."""
+    sizes = sorted(sizes)
+    return max(0, *((capacity - sum(sizes[:i])) // (len(sizes) - i) for i in range(len(sizes))))
 
 
-def _count_common(first: list[int], second: list[int]) -> int:
-    differences = (
-        i for i, pair in enumerate(zip(first, second, strict=False)) if pair[0] != pair[1]
-    )
-    return next(differences, min(len(first), len(second)))
+def _remove_middle(message: ChatMessage, head_length: int, tail_length: int) -> ChatMessage:
+    text = message.content
+    if len(text) <= head_length + tail_length:
+        return message
+    return ChatMessage(message.role, text[:head_length] + text[len(text) - tail_length :])
