@@ -51,7 +51,7 @@ def test_other_adapter_is_rounded_to_16_bits(tmp_path, dtype):
     ("config_changes", "edit_tensors", "message"),
     [
         ({"r": 99}, None, "has r = 99"),
-        ({"lora_alpha": 1}, None, "lora_alpha = 1"),
+        ({"lora_alpha": 0}, None, "lora_alpha must be positive"),
         ({"use_dora": True}, None, "plain LoRA"),
         ({"r": "eight"}, None, "not a PEFT configuration"),
         ({}, lambda tensors: tensors.popitem(), "has shape None"),

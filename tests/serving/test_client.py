@@ -207,6 +207,16 @@ def test_versions_and_export_commands(start_server, tmp_path):
     assert edited_path.read_text() == "edited"
 
 
+@pytest.mark.parametrize("dtype", ["float32", "nf4"])
+def test_export_says_that_the_base_model_is_quantized(start_server, tmp_path, dtype):
+    backend = FakeBackend([10])
+    model = msgspec.structs.replace(backend.manifest.model, dtype=dtype)
+    backend.manifest = msgspec.structs.replace(backend.manifest, model=model)
+    command = ["export", "-o", str(tmp_path), "--url", start_server(backend).url]
+    result = CliRunner().invoke(app, command, catch_exceptions=False)
+    assert ("4-bit (nf4) base model" in result.stderr) == (dtype == "nf4")
+
+
 def test_created_key_is_accepted(start_server):
     output = CliRunner().invoke(app, ["api-key", 'team "a"']).stdout
     api_key = next(line for line in output.splitlines() if line.startswith("pw-"))

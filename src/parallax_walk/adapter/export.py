@@ -3,14 +3,26 @@
 import json
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from safetensors.numpy import save_file
 
 from parallax_walk.adapter.weights import Weights, split_tensors
 from parallax_walk.config.model import ModelSpec
+from parallax_walk.model.quantization import NF4_OPTIONS
 
 CONFIG_FILE_NAME = "adapter_config.json"
 WEIGHTS_FILE_NAME = "adapter_model.safetensors"
+BASE_MODEL_FILE_NAME = "base_model.json"
+
+
+class BaseModelFile(msgspec.Struct, frozen=True):
+    """What PEFT's configuration cannot say about the base model that the adapter was trained on."""
+
+    dtype: str
+    file_hashes: dict[str, str]
+    # The arguments of transformers' BitsAndBytesConfig.
+    quantization_config: dict[str, bool | str] | None
 
 
 def write_peft_adapter(directory: str | Path, weights: Weights, model: ModelSpec) -> None:
@@ -36,3 +48,6 @@ def write_peft_adapter(directory: str | Path, weights: Weights, model: ModelSpec
     directory.mkdir(parents=True, exist_ok=True)
     save_file(tensors, directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
     (directory / CONFIG_FILE_NAME).write_text(json.dumps(config, indent=2) + "\n")
+    quantization = NF4_OPTIONS if model.dtype == "nf4" else None
+    base_model = msgspec.json.encode(BaseModelFile(model.dtype, model.file_hashes, quantization))
+    (directory / BASE_MODEL_FILE_NAME).write_bytes(msgspec.json.format(base_model) + b"\n")

@@ -3,54 +3,33 @@
 import math
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from safetensors import SafetensorError, deserialize
 
-from parallax_walk.adapter.export import CONFIG_FILE_NAME, WEIGHTS_FILE_NAME
+from parallax_walk.adapter.export import WEIGHTS_FILE_NAME
+from parallax_walk.adapter.peft_config import check_base_model, read_adapter_config
 from parallax_walk.adapter.weights import Weights, split_tensors
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.git_lfs import check_not_lfs_pointer
 
-_GRID_BIT_COUNT = 15
-
-
-class AdapterConfig(msgspec.Struct, frozen=True):
-    """The fields of PEFT's configuration that determine what the tensors mean."""
-
-    peft_type: str
-    r: int
-    lora_alpha: float
-    base_model_name_or_path: str | None = None
-    target_modules: list[str] | str | None = None
-    use_rslora: bool = False
-    use_dora: bool = False
-    alpha_pattern: dict[str, float] | None = None
-
-
-def read_adapter_config(directory: Path) -> AdapterConfig:
-    path = directory / CONFIG_FILE_NAME
-    try:
-        config = msgspec.json.decode(path.read_text("utf-8-sig"), type=AdapterConfig)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ConfigurationError(f"{path} is not a PEFT configuration: {error}") from None
-    if config.peft_type != "LORA" or config.use_rslora or config.use_dora or config.alpha_pattern:
-        raise ConfigurationError(
-            f"{path} must describe a plain LoRA adapter, without use_rslora, use_dora or "
-            "alpha_pattern"
-        )
-    return config
+_MAX_INT16_VALUE = 2**15 - 1
+# Up to this, float32 holds each integer.
+_MAX_GRID_VALUE = 2**24
+# A typical weight of each factor is at least this many grid steps, so rounding moves it under 1%.
+_MIN_MEDIAN_VALUE = 64
 
 
 def read_peft_adapter(directory: Path, model: ModelSpec) -> Weights:
-    """Return the same weights for the same files: an export exactly, others on a 16-bit grid."""
+    """Return the same weights for the same files: an export exactly, others on a fine grid."""
     config, path = read_adapter_config(directory), directory / WEIGHTS_FILE_NAME
-    if (config.r, config.lora_alpha) != (model.rank, model.alpha):
+    check_base_model(directory, config, model)
+    if config.r != model.rank:
         raise ConfigurationError(
-            f"{directory} has r = {config.r} and lora_alpha = {config.lora_alpha:g}, but the "
-            f"consortium's adapter has rank {model.rank} and alpha {model.alpha:g}"
+            f"{directory} has r = {config.r}, but the consortium's adapter has rank {model.rank}"
         )
+    check_not_lfs_pointer(path)
     try:
         tensors = dict(deserialize(path.read_bytes()))
     except SafetensorError as error:
@@ -67,17 +46,41 @@ def read_peft_adapter(directory: Path, model: ModelSpec) -> Weights:
     for tensor, view in split_tensors(values, model):
         stored = tensors.pop(tensor.name)
         view[...] = _convert_to_float32(stored["data"], stored["dtype"], path).reshape(view.shape)
+        if not tensor.is_down_projection:
+            view *= config.scale / (model.alpha / model.rank)
+    return _round_to_grid(values, model, path)
+
+
+def _round_to_grid(values: NDArray[np.float32], model: ModelSpec, path: Path) -> Weights:
     magnitude = float(np.abs(values).max())
     if not 0 < magnitude < math.inf:
         raise ConfigurationError(f"the largest weight in {path} is {magnitude}")
     # In an export, the smallest magnitude is the grid step.
     grid_step = np.abs(values).min(initial=magnitude, where=values != 0)
-    if magnitude < float(grid_step) * 2**24:
+    if magnitude < float(grid_step) * _MAX_GRID_VALUE:
         integers = np.rint(values / grid_step)
         if np.array_equal(integers * grid_step, values):
             return Weights(integers.astype(np.int32), float(grid_step))
-    step = magnitude / (2**_GRID_BIT_COUNT - 1)
-    return Weights(np.rint(values / np.float64(step)).astype(np.int16), step)
+    median = _compute_median_magnitude(values, model)
+    step = min(magnitude / _MAX_INT16_VALUE, median / _MIN_MEDIAN_VALUE)
+    if magnitude > step * _MAX_GRID_VALUE:
+        name = max(split_tensors(values, model), key=lambda item: np.abs(item[1]).max())[0].name
+        raise ConfigurationError(
+            f"tensor {name} in {path} has a weight of {magnitude:.3g}, but a typical weight is "
+            f"{median:.3g}; one grid cannot hold both"
+        )
+    dtype = np.int16 if round(magnitude / step) <= _MAX_INT16_VALUE else np.int32
+    return Weights(np.rint(values / np.float64(step)).astype(dtype), step)
+
+
+def _compute_median_magnitude(values: NDArray[np.float32], model: ModelSpec) -> float:
+    """Return the typical nonzero magnitude of factor A or of factor B, whichever is smaller."""
+    medians: dict[bool, list[float]] = {}
+    for tensor, view in split_tensors(values, model):
+        if view.any():
+            median = float(np.median(np.abs(view[view != 0])))
+            medians.setdefault(tensor.is_down_projection, []).append(median)
+    return min(float(np.median(factor_medians)) for factor_medians in medians.values())
 
 
 def _convert_to_float32(data: bytes, dtype: str, path: Path) -> NDArray[np.float32]:

@@ -102,7 +102,7 @@ def initialize_consortium(
     as_json: JsonOption = False,
 ) -> None:
     """Create the CA, the sites' certificates and the first manifest. Never replaces a root."""
-    from parallax_walk.adapter.peft_import import read_adapter_config
+    from parallax_walk.adapter.peft_config import read_adapter_config
     from parallax_walk.admin import inventory, topology, training_plan
     from parallax_walk.admin.authority import Authority
     from parallax_walk.admin.certificates import load_signing_requests

@@ -44,6 +44,13 @@ def export_version(
         limit = next((limit for limit in _VLLM_MAX_RANKS if limit >= rank), None)
         advice = f"start vLLM with --max-lora-rank {limit}" if limit else "vLLM cannot load it"
         typer.echo(f"note: the adapter has rank {rank}; {advice}", err=True)
+    base_model_path = directory / "base_model.json"
+    if base_model_path.exists() and json.loads(base_model_path.read_text())["dtype"] == "nf4":
+        typer.echo(
+            "note: the adapter was trained on a 4-bit (nf4) base model; load the base model with "
+            f"the quantization_config in {base_model_path}",
+            err=True,
+        )
     if as_json:
         exported_step = int(directory.name.rpartition("-")[2])
         options.print_json({"directory": str(directory), "step": exported_step})

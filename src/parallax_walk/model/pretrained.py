@@ -24,6 +24,7 @@ from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.chat_template import ChatTemplate
 from parallax_walk.model.files import find_model_directory, verify_file_hashes
 from parallax_walk.model.hub_kernels import disable_hub_kernels
+from parallax_walk.model.quantization import NF4_OPTIONS
 from parallax_walk.model.tokenizer import decode_continuation, encode_continuation, join_messages
 
 _BYTE_FALLBACK_PATTERN = re.compile("<0x([0-9A-F]{2})>")
@@ -41,7 +42,7 @@ class PretrainedTokenizer:
         self.start_tokens: list[int] = [] if start is None else [start]
         if isinstance(generation_stop_tokens, int):
             generation_stop_tokens = [generation_stop_tokens]
-        stop_tokens: list[Any] = self.end_tokens + (generation_stop_tokens or [])
+        stop_tokens = self.end_tokens + (generation_stop_tokens or [])
         self._special_texts = {
             token.content
             for token in self._tokenizer.added_tokens_decoder.values()
@@ -57,7 +58,7 @@ class PretrainedTokenizer:
             stop_texts = list(filter(None, map(self._get_piece, stop_tokens)))
             self._answer_frame = self._template.find_answer_frame(stop_texts)
         if self._answer_frame is not None:
-            stop_tokens += self._tokenizer.convert_tokens_to_ids([self._answer_frame.stop_text])
+            stop_tokens.append(self._tokenizer.get_vocab()[self._answer_frame.stop_text])
         self.stop_tokens = frozenset(stop_tokens)
         self._token_bytes: dict[int, bytes] = {}
 
@@ -197,11 +198,6 @@ def _create_dtype_options(spec: ModelSpec, device: torch.device) -> dict[str, An
         raise ConfigurationError(
             "dtype nf4 needs the package bitsandbytes; install parallax-walk[nf4]"
         )
-    quantization = BitsAndBytesConfig(
-        load_in_4bit=True,
-        bnb_4bit_quant_type="nf4",
-        bnb_4bit_use_double_quant=True,
-        bnb_4bit_compute_dtype=torch.bfloat16,
-    )
+    quantization = BitsAndBytesConfig.from_dict(dict(NF4_OPTIONS))
     # Each tensor is quantized as it reaches the device, which never holds the 16-bit model.
     return {"dtype": "bfloat16", "quantization_config": quantization, "device_map": {"": device}}
