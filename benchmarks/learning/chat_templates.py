@@ -97,8 +97,9 @@ def find_failures(stock, tokenizer):
                         yield "generation stops elsewhere"
             if len(trained_indices) < 2:
                 yield "an answer has no loss"
-    note = Conversation((ChatMessage("user", NOTE * 200), ChatMessage("assistant", NOTE * 40)))
-    spans = list_spans(encode_note(tokenizer, note, 1024, 0, 6, True))
+    # The default system message of some templates has over 400 tokens.
+    note = Conversation((ChatMessage("user", NOTE * 400), ChatMessage("assistant", NOTE * 40)))
+    spans = list_spans(encode_note(tokenizer, note, 2048, 0, 6, True))
     if not any((NOTE * 40).strip() in stock.decode(answer) for _, answer in spans):
         yield "an answer after a long prompt is not whole"
 
@@ -106,8 +107,8 @@ def find_failures(stock, tokenizer):
 def is_stock_rendering(stock, tokenizer):
     """Whether the row is the start of what the template gives for the finished exchange."""
     row = encode_note(tokenizer, Conversation(MESSAGES[1:3]), 1024, 0)
-    reference = stock.encode(render_stock(stock, MESSAGES[1:3], False), add_special_tokens=False)
-    return bool(row.tokens) and row.tokens[: len(reference)] == reference[: len(row.tokens)]
+    text, reference = stock.decode(row.tokens), render_stock(stock, MESSAGES[1:3], False)
+    return bool(text) and text[: len(reference)] == reference[: len(text)]
 
 
 def main():

@@ -117,6 +117,24 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
     assert "chmod 700" in problems["disk"]["fix"]
 
 
+def test_doctor_counts_the_answers_that_cannot_be_trained(enrolled_site):
+    def add_examples(count, prompt, completion):
+        rows = "".join(f"{prompt}{index},{completion}\n" for index in range(count))
+        (enrolled_site / "notes.csv").write_text(f"prompt,completion\n{rows}")
+        run_command("data", "prepare", "a/notes.csv", "-o", "a/notes", "--held-out-fraction=0")
+
+    add_examples(3, "Code", "a" * 300)
+    assert get_problems(enrolled_site, 1)["examples"]["status"] == "failed"
+    add_examples(2, "p" * 300, "J45")
+    add_examples(4, "Code", "J45")
+    check = get_problems(enrolled_site, 0)["examples"]
+    assert check["detail"] == (
+        "of 9 answers checked: 4 trained whole; 2 trained with a shortened prompt; "
+        "3 not trained, as too long"
+    )
+    assert "training.sequence_length" in check["fix"]
+
+
 def test_doctor_reports_the_privacy_budget(enrolled_site):
     def get_privacy_check(exit_code=0):
         checks = run_command("doctor", "a/node.toml", exit_code=exit_code)["checks"]

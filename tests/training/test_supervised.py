@@ -15,6 +15,7 @@ from parallax_walk.model.spec import create_model_spec
 from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.notes.note import Conversation, PromptCompletion
 from parallax_walk.training.batches import IGNORED_LABEL, create_batch, encode_note
+from parallax_walk.training.supervised import list_slowest_examples
 from parallax_walk.training.visit import compute_gradients
 from tests.model.checkpoints import CHAT_TEMPLATE, create_tokenizer, save_model
 from tests.training.test_clipping import create_model, create_spec
@@ -251,6 +252,7 @@ def test_private_and_plain_steps_agree_on_mixed_notes(tmp_path):
     "texts",
     [
         ["u", "a"] * 8,
+        ["u" * 30, "a" * 30] * 20,
         ["s" * 5000, "u" * 5000, "a" * 50],
         ["u" * 5000, *["s" * 5000] * 6, "a"],
     ],
@@ -270,6 +272,6 @@ def test_private_row_tokenizes_no_more_than_its_reserved_time_covers(tmp_path, t
         return sum(character_counts)
 
     tokenizer._tokenizer.encode = record_call
-    probe_count = count_characters(PromptCompletion("x" * 6 * 200, "a"), 0)
+    probe_count = max(count_characters(note, 0) for note in list_slowest_examples("x" * 6 * 200))
     note = Conversation(create_messages(*texts))
-    assert max(count_characters(note, position) for position in range(60)) < 1.05 * probe_count
+    assert max(count_characters(note, position) for position in range(60)) <= probe_count

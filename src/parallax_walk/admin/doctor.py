@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 from cryptography.exceptions import InvalidSignature
 
+from parallax_walk.admin.example_check import count_outcomes
 from parallax_walk.admin.training_check import predict_contribution, read_spent_cost
 from parallax_walk.config.keys import (
     get_certificate_serial,
@@ -37,6 +38,7 @@ from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.plan import plan_step
+from parallax_walk.training.supervised import Outcome
 
 CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 MAX_CLOCK_SKEW_S = 30.0
@@ -87,7 +89,10 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     disk_fix = "give the node's user a writable state_directory"
     yield _run_check("disk", disk_fix, _check_disk, config, manifest)
     model_fix = "copy the consortium's base model, and set worker.model_directory to it"
-    yield _run_check("model", model_fix, _check_model, config, manifest)
+    model_check = _run_check("model", model_fix, _check_model, config, manifest)
+    yield model_check
+    if config.participation.trains and "failed" not in (notes_check.status, model_check.status):
+        yield _run_check("examples", _NOTES_FIX, _check_examples, config, manifest)
     device_fix = "correct worker.device, or install the GPU driver and a CUDA build of torch"
     yield _run_check("device", device_fix, _check_device, config)
     if config.participation.trains:
@@ -186,6 +191,24 @@ def _check_model(config: NodeConfig, manifest: Manifest) -> str:
     directory = find_model_directory(manifest.model, config.worker.model_directory)
     verify_file_hashes(directory, manifest.model.file_hashes)
     return f"{directory} matches the manifest's {len(manifest.model.file_hashes)} file hashes"
+
+
+def _check_examples(config: NodeConfig, manifest: Manifest) -> Check | str:
+    counts = count_outcomes(config, manifest)
+    if not counts:
+        return "none found in the training notes"
+    parts = (f"{counts[outcome]:,} {outcome.value}" for outcome in Outcome if counts[outcome])
+    detail = f"of {counts.total():,} answers checked: {'; '.join(parts)}"
+    fixes = []
+    if counts[Outcome.TOO_LONG] or counts[Outcome.SHORTENED_PROMPT]:
+        length = manifest.training.sequence_length
+        fixes.append(f"ask the authority to raise training.sequence_length from {length}")
+    if counts[Outcome.REJECTED]:
+        fixes.append("remove special tokens, and let the roles user and assistant alternate")
+    if not fixes:
+        return detail
+    is_trained = counts[Outcome.WHOLE] or counts[Outcome.SHORTENED_PROMPT]
+    return Check("examples", "warning" if is_trained else "failed", detail, "; ".join(fixes))
 
 
 def _check_device(config: NodeConfig) -> str:

@@ -11,8 +11,12 @@ from typing import NamedTuple
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.tokenizer import Tokenizer, decode_continuation
-from parallax_walk.notes.note import Conversation, SupervisedExample
+from parallax_walk.notes.note import Conversation, PromptCompletion, SupervisedExample
 
+# The text of a row is cut to this many characters per token before it is tokenized. A private step
+# reserves the time for all of them. English has 4 to 5 characters per token.
+MAX_CHARACTERS_PER_TOKEN = 32
+PRIVATE_CHARACTERS_PER_TOKEN = 6
 # A prompt has at most this many messages after the system message.
 _MAX_MESSAGE_COUNT = 32
 # A shortened prompt keeps at least this share of the row for its messages' text.
@@ -22,12 +26,12 @@ _TOKENS_PER_CUT = 4
 
 
 class Outcome(Enum):
-    """What becomes of one answer. The last two are not trained."""
+    """What becomes of one answer."""
 
-    WHOLE = "whole"
-    SHORTENED_PROMPT = "with a shortened prompt"
-    TOO_LONG = "too long for a row"
-    REJECTED = "with a special token, or with roles that the chat template rejects"
+    WHOLE = "trained whole"
+    SHORTENED_PROMPT = "trained with a shortened prompt"
+    TOO_LONG = "not trained, as too long"
+    REJECTED = "not trained, for a special token or roles that the chat template rejects"
 
 
 class EncodedExample(NamedTuple):
@@ -111,6 +115,17 @@ def encode_answer(
         return EncodedExample(Outcome.TOO_LONG, [], [])
     outcome = Outcome.WHOLE if messages == list(history) else Outcome.SHORTENED_PROMPT
     return EncodedExample(outcome, prompt + answer, [False] * len(prompt) + [True] * len(answer))
+
+
+def list_slowest_examples(text: str) -> list[SupervisedExample]:
+    """Return the examples with `text` that take longest: one message, and the most messages."""
+    roles = ["system", *["user", "assistant"] * (_MAX_MESSAGE_COUNT // 2)][:-1]
+    size = len(text) // (len(roles) + 1)
+    prompt = tuple(
+        ChatMessage(role, text[index * size : (index + 1) * size] or "a")
+        for index, role in enumerate(roles)
+    )
+    return [PromptCompletion(text, "a"), PromptCompletion(prompt, (ChatMessage("assistant", "a"),))]
 
 
 def _encode_all_answers(
