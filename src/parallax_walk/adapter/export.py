@@ -9,7 +9,7 @@ from safetensors.numpy import save_file
 
 from parallax_walk.adapter.weights import Weights, split_tensors
 from parallax_walk.config.model import ModelSpec
-from parallax_walk.model.quantization import NF4_OPTIONS
+from parallax_walk.config.quantization import NF4_OPTIONS
 
 CONFIG_FILE_NAME = "adapter_config.json"
 WEIGHTS_FILE_NAME = "adapter_model.safetensors"

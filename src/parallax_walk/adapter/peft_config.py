@@ -9,10 +9,10 @@ from typing import TypeVar
 import msgspec
 
 from parallax_walk.adapter.export import BASE_MODEL_FILE_NAME, CONFIG_FILE_NAME, BaseModelFile
+from parallax_walk.config.git_lfs import check_not_lfs_pointer
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.model.git_lfs import check_not_lfs_pointer
 
 # These options change no output, or only select the tensors, which are compared one by one.
 _IGNORED_OPTIONS = frozenset(

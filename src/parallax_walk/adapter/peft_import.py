@@ -10,9 +10,9 @@ from safetensors import SafetensorError, deserialize
 from parallax_walk.adapter.export import WEIGHTS_FILE_NAME
 from parallax_walk.adapter.peft_config import check_base_model, read_adapter_config
 from parallax_walk.adapter.weights import Weights, split_tensors
+from parallax_walk.config.git_lfs import check_not_lfs_pointer
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.model.git_lfs import check_not_lfs_pointer
 
 _MAX_INT16_VALUE = 2**15 - 1
 # Up to this, float32 holds each integer.

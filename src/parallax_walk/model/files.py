@@ -8,9 +8,9 @@ from blake3 import blake3
 from huggingface_hub import constants, snapshot_download
 from huggingface_hub.errors import LocalEntryNotFoundError
 
+from parallax_walk.config.git_lfs import check_not_lfs_pointer
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.model.git_lfs import check_not_lfs_pointer
 
 # The files that determine a model's outputs. Pickled weights (*.bin) are never loaded.
 _PINNED_PATTERNS = (

@@ -19,12 +19,12 @@ from transformers import (
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from parallax_walk.config.model import ModelSpec
+from parallax_walk.config.quantization import NF4_OPTIONS
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.chat_template import ChatTemplate
 from parallax_walk.model.files import find_model_directory, verify_file_hashes
 from parallax_walk.model.hub_kernels import disable_hub_kernels
-from parallax_walk.model.quantization import NF4_OPTIONS
 from parallax_walk.model.tokenizer import decode_continuation, encode_continuation, join_messages
 
 _BYTE_FALLBACK_PATTERN = re.compile("<0x([0-9A-F]{2})>")
