@@ -108,6 +108,9 @@ class FakeBackend:
         )
         return msgspec.structs.replace(status, **self.status_changes)
 
+    def get_newest_record(self):
+        return self.create_record(self.newest_slot), 0.25
+
     def list_sites(self):
         return [
             SiteStatus(site.site_id, site.region, site.site_id not in self.unreachable, True, 1, [])
@@ -194,10 +197,10 @@ class FakeInference:
 class ServerThread:
     """Runs an ApiServer on a free loopback port, in an event loop of its own."""
 
-    def __init__(self, backend, **api_options):
+    def __init__(self, backend, notes=None, **api_options):
         api = ApiConfig(**{"listen_address": "127.0.0.1:0", **api_options})
         self.backend = backend
-        self.server = ApiServer(NodeConfig("s000", NotesConfig(), api=api), backend)
+        self.server = ApiServer(NodeConfig("s000", notes or NotesConfig(), api=api), backend)
         self.inference = self.server.inference
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)

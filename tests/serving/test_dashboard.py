@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from parallax_walk.protocol.records import Kind
 from parallax_walk.serving import ledger_summary
 from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
@@ -15,6 +16,10 @@ from parallax_walk.status import HeldVersionStatus
 from tests.serving.fakes import API_KEYS, FakeBackend, wait_until
 
 MARKUP = '<img src="x" id="injected">'
+LIST_CLIPPED_ELEMENTS = """[...document.querySelectorAll("html, .scroll, .card, #alerts p")]
+    .filter((e) => e.scrollWidth > e.clientWidth
+        || (e.matches("p") && e.scrollHeight > e.clientHeight))
+    .map((e) => e.textContent.slice(0, 80))"""
 
 
 @pytest.fixture
@@ -74,6 +79,26 @@ class TestSummary:
         summary = asyncio.run(create_summarizer(backend, retention_slots=100).get_summary())
         assert summary.missing_slot_count == 0
 
+    def test_membership_records_are_listed_by_what_they_changed(self):
+        backend = FakeBackend()
+        create_record = backend.create_record
+
+        def create_changed_record(slot):
+            record = create_record(slot).replace_fields(manifest_serial=1 + (slot >= 20))
+            if slot == 29:
+                return record.replace_fields(kind=Kind.RECOVER, next_holder=None)
+            is_membership = slot in (1, 10, 20, 30)
+            return record.replace_fields(kind=Kind.MEMBERSHIP) if is_membership else record
+
+        backend.create_record = create_changed_record
+        summary = asyncio.run(create_summarizer(backend).get_summary())
+        assert [(event.slot, event.kind) for event in summary.events] == [
+            (30, "start"),
+            (29, "recover"),
+            (20, "manifest"),
+            (1, "start"),
+        ]
+
     def test_empty_ledger(self):
         summary = asyncio.run(create_summarizer(FakeBackend(newest_slot=0)).get_summary())
         assert (summary.curve, summary.last_visits) == ([], {})
@@ -96,7 +121,9 @@ class TestPage:
         expect(page.locator("#events tr").first).to_contain_text("token lost at s207")
         expect(page.locator("#walk-state")).to_have_text("Running")
         page.fill("#site-filter", "s290")
-        expect(page.locator("#sites td")).to_have_text(["s290", "ready", "5.3 s ago"])
+        expect(page.locator("#sites td")).to_have_text(
+            ["s290", "ready", re.compile(r"≥ [0-9.]+ s ago")]
+        )
 
         old_style = page.locator("#map .token").get_attribute("style")
         backend.newest_slot += 1
@@ -137,12 +164,16 @@ class TestPage:
         page.fill("#api-key", "analyst-key")
         page.click("#login button")
 
+        expect(page.locator("#prompt")).to_be_focused()
         page.fill("#prompt", MARKUP)
         page.click("#complete")
         expect(page.locator("#answer")).to_have_text(f"10:{MARKUP}")
+        expect(page.locator("#cancel")).to_be_hidden()
+        expect(page.locator("#complete")).to_be_focused()
         expect(page.locator("#answer-version")).to_have_text("answered by step 10")
         expect(page.locator("#sites")).to_contain_text(MARKUP)
         expect(page.locator("#injected")).to_have_count(0)
+        expect(page.locator("#evaluation-card")).to_be_hidden()
         page.fill("#prompt", "crash")
         page.click("#complete")
         expect(page.locator("#answer-error")).to_contain_text("worker exited")
@@ -163,6 +194,24 @@ class TestPage:
             expect(page.locator("#answer")).to_have_text("10:")
             wait_until(lambda: server.inference.running_count == 0)
 
+    @pytest.mark.parametrize("width", [360, 1280])
+    def test_no_table_or_alert_is_cut_off(self, start_server, page, width):
+        backend = FakeBackend(steps=(4305, 30_000), site_count=600)
+        backend.unreachable = {f"s{index:03}" for index in range(1, 600)}
+        backend.status_changes = {
+            "live_neighbors": [],
+            "pause_reason": "the acceptors lack a quorum. " * 12 + "Run `parallax recover`.",
+            "required_sites": ["s100", "s101"],
+            "required_site_count": 2,
+            "held_versions": [HeldVersionStatus(30_100, "loss", "the loss rose " * 9)],
+        }
+        page.set_viewport_size({"width": width, "height": 800})
+        page.goto(start_server(backend).url)
+        expect(page.locator("#versions tr")).to_have_count(2)
+        expect(page.locator("#alerts p")).to_contain_text(["no link", "recover", "s100, s101"])
+        expect(page.locator("#figures div").filter(has_text="Holder")).to_contain_text("s041")
+        assert page.evaluate(LIST_CLIPPED_ELEMENTS) == []
+
     def test_names_a_rate_limit(self, start_server, page):
         page.goto(start_server(max_requests_per_s=0.0001).url)
         expect(page.locator("#walk-state")).to_have_text("Rate limited")
@@ -177,7 +226,9 @@ class TestPage:
         expect(page.locator("#sites td")).to_have_text(["s003", "ready", "unknown"])
         page.locator("#map .site").nth(3).hover()
         backend.missing_slots, backend.unreachable = range(0), {"s003"}
-        expect(page.locator("#selection")).to_have_text(re.compile("s003.*unreachable.*2.8 s ago"))
+        expect(page.locator("#selection")).to_have_text(
+            re.compile("s003.*unreachable.*[0-9] s ago")
+        )
         expect(page.locator("#history-state")).to_be_empty()
         expect(page.locator("#events")).to_contain_text("token lost at s003")
         expect(page.locator("#curve text.best")).to_have_text("best 1.500")

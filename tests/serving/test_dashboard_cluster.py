@@ -23,7 +23,7 @@ async def wait_for_round(cluster):
 
 
 async def check_running_walk(page):
-    await page.fill("#api-key", "analyst-key")
+    await page.fill("#api-key", "operator-key")
     await page.click("#login button")
     await expect(page.locator("#walk-state")).to_have_text("Running")
     await expect(page.locator("#figures")).to_contain_text(re.compile(r"% spent.*epsilon .* of 8"))
@@ -32,6 +32,10 @@ async def check_running_walk(page):
         await page.click("#versions tr[data-step='0'] button")
     with zipfile.ZipFile(await (await download.value).path()) as archive:
         assert "parallax-step-000000000/adapter_model.safetensors" in archive.namelist()
+    await page.click("#evaluate")
+    await expect(page.locator("#evaluation-scores td")).to_contain_text(["Loss", "±", "±", "±"])
+    await expect(page.locator("#evaluation-conclusion")).to_contain_text("base model")
+    await expect(page.locator("#events")).not_to_contain_text("manifest")
 
 
 async def check_restart(cluster, page):
@@ -58,7 +62,8 @@ async def check_restart(cluster, page):
 
 
 async def check_isolation(cluster, page):
-    cluster.cut_links(cluster.get_partition_links([SITE_ID]))
+    links = cluster.get_partition_links([SITE_ID])
+    cluster.cut_links(links)
     await expect(page.locator("#alerts")).to_contain_text("the walk may be running elsewhere")
     await expect(page.locator("#walk-state")).to_have_text("Cut off")
     await page.fill("#prompt", "Chief complaint:")
@@ -66,6 +71,13 @@ async def check_isolation(cluster, page):
     await page.click("#complete-locally")
     await expect(page.locator("#answer-version")).to_have_text(re.compile(r"step \d+, unconfirmed"))
     await expect(page.locator("#map .unreachable")).to_have_count(0)
+    await expect(page.locator("#alerts")).to_contain_text(re.compile("paused: .*Required sites"))
+    await page.click("#complete")
+    await expect(page.locator("#answer-error")).to_contain_text("cannot confirm")
+    cluster.heal_links(links)
+    await expect(page.locator("#walk-state")).to_have_text("Running")
+    await expect(page.locator("#answer-error")).to_be_empty()
+    await expect(page.locator("#complete-locally")).to_be_hidden()
 
 
 def test_page_follows_a_restart_and_an_isolation(tmp_path, chromium_path):

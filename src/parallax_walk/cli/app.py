@@ -10,6 +10,7 @@ from parallax_walk.cli.curve import export_curve
 from parallax_walk.cli.data import data_app
 from parallax_walk.cli.demo import run_demo_command
 from parallax_walk.cli.doctor import diagnose_site
+from parallax_walk.cli.evaluate import evaluate_version
 from parallax_walk.cli.import_adapter import import_adapter
 from parallax_walk.cli.multihost import multihost_app
 from parallax_walk.cli.node import start_node
@@ -21,6 +22,7 @@ from parallax_walk.cli.worker import run_worker
 app = create_app(SITE_DISTRIBUTION)
 app.command("node")(start_node)
 app.command("doctor")(diagnose_site)
+app.command("evaluate")(evaluate_version)
 app.command("audit")(audit_ledger)
 app.command("recover")(recover_walk)
 app.add_typer(site_app, name="site")

@@ -56,6 +56,10 @@ class SiteBackend:
             certificate_error=self._certificates.get_error(),
         )
 
+    def get_newest_record(self) -> tuple[Record, float]:
+        replica = self._site.replica
+        return replica.anchor, self._site.context.get_time() - replica.committed_at
+
     def list_sites(self) -> list[SiteStatus]:
         return reporting.list_site_statuses(self._site)
 

@@ -17,6 +17,9 @@ class NodeBackend(Protocol):
 
     def get_status(self) -> NodeStatus: ...
 
+    def get_newest_record(self) -> tuple[Record, float]:
+        """Return the newest committed record, and the seconds since this site learned of it."""
+
     def list_sites(self) -> list[SiteStatus]: ...
 
     def list_versions(self) -> list[VersionStatus]:

@@ -17,6 +17,7 @@ from typing import Annotated, Any, Generic, Self, TypeVar
 import msgspec
 
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.evaluation.local_types import DEFAULT_NOTE_COUNT, LocalEvaluation, LocalRequest
 from parallax_walk.protocol.records import Record
 from parallax_walk.serving.step_store import StepStore, get_default_state_directory
 from parallax_walk.serving.transport import SiteError, Transport, decode_json
@@ -169,6 +170,17 @@ class Client:
 
     def plan_recovery(self) -> RecoveryPlan:
         return self._get_json("/admin/recovery", RecoveryPlan)
+
+    def start_local_evaluation(
+        self, step: int | None = None, note_count: int = DEFAULT_NOTE_COUNT
+    ) -> LocalEvaluation:
+        """Start to score a version on the site's own held-out notes."""
+        body = msgspec.json.encode(LocalRequest(step, note_count))
+        return decode_json(self._request_bytes("/admin/evaluation", body), LocalEvaluation)
+
+    def get_local_evaluation(self) -> LocalEvaluation | None:
+        body_type: Any = LocalEvaluation | None
+        return self._get_json("/admin/evaluation", body_type)
 
     def _request_bytes(self, route: str, body: bytes | None = None) -> bytes:
         return self._transport.call_with_failover(

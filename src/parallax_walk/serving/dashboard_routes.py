@@ -4,10 +4,11 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from parallax_walk.serving.access import Authenticator
+from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.connections import get_connection
-from parallax_walk.serving.ledger_summary import LedgerSummarizer
+from parallax_walk.serving.ledger_summary import LastVisit, LedgerEvent, LedgerSummarizer
+from parallax_walk.serving.record_ages import RecordAges
 from parallax_walk.serving.responses import ApiError, build_json_response
 
 STATIC_DIRECTORY = files(__package__) / "static"
@@ -16,11 +17,16 @@ CONTENT_TYPES = {"css": "text/css", "js": "text/javascript", "svg": "image/svg+x
 
 class DashboardRoutes:
     def __init__(
-        self, backend: NodeBackend, authenticator: Authenticator, summarizer: LedgerSummarizer
+        self,
+        backend: NodeBackend,
+        authenticator: Authenticator,
+        summarizer: LedgerSummarizer,
+        ages: RecordAges,
     ) -> None:
         self._backend = backend
         self._authenticator = authenticator
         self._summarizer = summarizer
+        self._ages = ages
 
     async def get_page(self, request: web.Request) -> web.Response:
         """The page holds no data. It is also the body of the 401 response, and asks for a key."""
@@ -60,9 +66,15 @@ class DashboardRoutes:
         summary = await self._summarizer.get_summary()
         await get_connection(request).wait_for_slice()
         sites = self._backend.list_sites()
+        self._ages.sample_newest_record()
+        dated: list[LastVisit | LedgerEvent] = [*summary.last_visits.values(), *summary.events]
         return build_json_response(
             {
                 "ledger": summary,
+                "ages": {
+                    item.slot: self._ages.get_age(item.slot, item.walk_time_ms) for item in dated
+                },
+                "role": request[PRINCIPAL_KEY].role,
                 "versions": self._backend.list_versions(),
                 "unreachable": [site.site_id for site in sites if not site.is_reachable],
                 "untrainable": [site.site_id for site in sites if not site.is_trainable],

@@ -7,7 +7,7 @@ import asyncio
 import time
 from itertools import pairwise
 from statistics import fmean
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -30,6 +30,9 @@ REFRESH_INTERVAL_S = 1.0
 MAX_COPY_DELAY_MS = 15_000
 
 
+EventKind = Kind | Literal["manifest", "start"]
+
+
 class CurvePoint(msgspec.Struct, frozen=True):
     """Mean losses over consecutive visits that end at `step`."""
 
@@ -48,7 +51,8 @@ class LastVisit(msgspec.Struct, frozen=True):
 class LedgerEvent(msgspec.Struct, frozen=True):
     """The `site` of a regeneration is the holder that it replaced, or None while unknown."""
 
-    kind: Kind
+    kind: EventKind
+    slot: int
     step: int
     site: int | None
     walk_time_ms: int
@@ -72,6 +76,7 @@ class _Row(NamedTuple):
     step: int
     author: int
     next_site: int | None
+    manifest_serial: int
     walk_time_ms: int
     held_out_loss: float | None
 
@@ -167,11 +172,12 @@ class LedgerSummarizer:
     def _list_events(self) -> list[LedgerEvent]:
         events = []
         for slot, row in reversed(self._rows.items()):
-            if row.kind not in (Kind.UPDATE, Kind.SKIP):
+            parent = self._rows.get(slot - 1)
+            if kind := classify_event(slot, row, parent):
                 site: int | None = row.author
-                if row.kind is Kind.REGENERATE:
-                    site = self._rows[slot - 1].next_site if slot - 1 in self._rows else None
-                events.append(LedgerEvent(row.kind, row.step, site, row.walk_time_ms))
+                if kind is Kind.REGENERATE:
+                    site = parent.next_site if parent else None
+                events.append(LedgerEvent(kind, slot, row.step, site, row.walk_time_ms))
         return events[:MAX_EVENT_COUNT]
 
     async def _sample_curve(self, newest_slot: int) -> None:
@@ -191,10 +197,27 @@ class LedgerSummarizer:
         self._samples = {slots: self._samples[slots] for slots in windows if slots in self._samples}
 
 
+def classify_event(slot: int, row: _Row, parent: _Row | None) -> EventKind | None:
+    if row.kind is not Kind.MEMBERSHIP:
+        return None if row.kind in (Kind.UPDATE, Kind.SKIP) else row.kind
+    if slot == 1 or (parent and parent.next_site is None):
+        return "start"
+    # An idle walk also writes this kind to publish a version or to replace an acceptor.
+    return "manifest" if parent and row.manifest_serial > parent.manifest_serial else None
+
+
 def create_row(record: Record) -> _Row:
     next_site = record.next_holder.site if record.next_holder else None
     loss = record.visit.held_out_loss if record.visit else None
-    return _Row(record.kind, record.step, record.author, next_site, record.walk_time_ms, loss)
+    return _Row(
+        record.kind,
+        record.step,
+        record.author,
+        next_site,
+        record.manifest_serial,
+        record.walk_time_ms,
+        loss,
+    )
 
 
 def create_sample(records: list[Record], is_complete: bool) -> _Sample:

@@ -1,5 +1,6 @@
 """The node's HTTP server: routes, access control and lifecycle."""
 
+import asyncio
 import logging
 import time
 from typing import Literal
@@ -18,9 +19,11 @@ from parallax_walk.serving.dashboard_routes import DashboardRoutes
 from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.ledger_summary import LedgerSummarizer
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
+from parallax_walk.serving.local_evaluation_routes import LocalEvaluationRoutes
 from parallax_walk.serving.metrics import Metrics
 from parallax_walk.serving.readiness import ProbeRoutes
 from parallax_walk.serving.reads import Reader
+from parallax_walk.serving.record_ages import RecordAges
 from parallax_walk.serving.responses import ApiError, convert_exception
 from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.version_routes import VersionRoutes
@@ -57,6 +60,8 @@ class ApiServer:
         self._throttle = Throttle(config.api.max_cpu_share)
         self._ledger = LedgerReader(backend, self._throttle)
         self._summarizer = LedgerSummarizer(backend, self._ledger, config.ledger_retention_slots)
+        self._ages = RecordAges(backend)
+        self._age_sampler: asyncio.Task[None] | None = None
         self._acceptor: ConnectionAcceptor | None = None
         self._access_by_handler: dict[Handler, Access] = {}
         # aiohttp's own log quotes malformed requests, which can hold keys and prompts.
@@ -85,8 +90,11 @@ class ApiServer:
             address = self._config.listen_address
             message = f"cannot listen on api.listen_address {address}: {error.strerror}"
             raise ConfigurationError(message) from None
+        self._age_sampler = asyncio.create_task(self._ages.sample_periodically())
 
     async def close(self) -> None:
+        if self._age_sampler is not None:
+            self._age_sampler.cancel()
         if self._acceptor is not None:
             await self._acceptor.stop_listening()
         await self._runner.cleanup()
@@ -98,7 +106,10 @@ class ApiServer:
         versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend, self._ledger)
         probes = ProbeRoutes(self._backend, reader)
-        dashboard = DashboardRoutes(self._backend, self._authenticator, self._summarizer)
+        dashboard = DashboardRoutes(
+            self._backend, self._authenticator, self._summarizer, self._ages
+        )
+        evaluations = LocalEvaluationRoutes(self._backend, reader)
         routes: list[tuple[str, str, Access, Handler]] = [
             ("GET", "/healthz", "public", probes.check_health),
             ("GET", "/readyz", "public", probes.check_readiness),
@@ -117,6 +128,8 @@ class ApiServer:
             ("POST", "/admin/manifest", "operator", admin.install_manifest),
             ("POST", "/admin/weights/{hash}", "operator", versions.upload_weights),
             ("GET", "/admin/recovery", "operator", admin.plan_recovery),
+            ("GET", "/admin/evaluation", "operator", evaluations.get_evaluation),
+            ("POST", "/admin/evaluation", "operator", evaluations.start_evaluation),
             ("GET", "/", "public", dashboard.get_page),
             (
                 "GET",

@@ -12,6 +12,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError, ContextLengthError, ParallaxError, WorkerError
+from parallax_walk.evaluation.local_types import LocalScores
 from parallax_walk.evaluation.types import MeasurementRequest
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.versions import Measurement
@@ -26,6 +27,8 @@ from parallax_walk.workers.messages import (
     Measured,
     Message,
     Readiness,
+    ScoredLocally,
+    ScoreLocally,
     VersionLoaded,
 )
 
@@ -38,7 +41,7 @@ PROGRESS_TIMEOUT_S = 300.0
 @dataclass(slots=True)
 class _Stream:
     weights_hashes: set[bytes]
-    queue: asyncio.Queue[GenerationChunk | Measurement | ParallaxError] = field(
+    queue: asyncio.Queue[GenerationChunk | Measurement | LocalScores | ParallaxError] = field(
         default_factory=asyncio.Queue
     )
     is_finished: bool = False
@@ -103,6 +106,8 @@ class _Session:
         elif isinstance(message, Measured):
             if message.measurement is not None and message.request_id in self.streams:
                 self.streams[message.request_id].queue.put_nowait(message.measurement)
+        elif isinstance(message, ScoredLocally) and message.request_id in self.streams:
+            self.streams[message.request_id].queue.put_nowait(message.scores)
         elif isinstance(message, Failed) and message.request_id in self.streams:
             error_type = ConfigurationError if message.is_invalid_request else WorkerError
             if message.is_context_overflow:
@@ -173,6 +178,19 @@ class InferenceClient:
             measurement: Measurement = await stream.receive_item()
             stream.is_finished = True
             return measurement
+
+    async def score_local_notes(
+        self, weights: Weights, sequence_length: int, note_count: int
+    ) -> LocalScores:
+        """The result is not private, so nothing that leaves the site may depend on it."""
+        with self._open_stream([weights]) as (session, request_id, stream):
+            await session.load_version(weights)
+            session.connection.send(
+                ScoreLocally(request_id, weights.weights_hash, sequence_length, note_count)
+            )
+            scores: LocalScores = await stream.receive_item()
+            stream.is_finished = True
+            return scores
 
     @contextlib.contextmanager
     def _open_stream(self, versions: list[Weights]) -> Iterator[tuple[_Session, int, _Stream]]:

@@ -5,7 +5,10 @@ from collections import deque
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.errors import ConfigurationError, ContextLengthError
-from parallax_walk.evaluation.measurement import Steps, VersionMeasurer
+from parallax_walk.evaluation.local_scoring import score_local_notes
+from parallax_walk.evaluation.local_types import LocalScores
+from parallax_walk.evaluation.measurement import VersionMeasurer
+from parallax_walk.evaluation.scoring import Scorer, Steps
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.generation import GenerationBatch
 from parallax_walk.inference.scheduler import Scheduler
@@ -22,6 +25,8 @@ from parallax_walk.workers.messages import (
     Measure,
     Measured,
     Message,
+    ScoredLocally,
+    ScoreLocally,
     VersionLoaded,
 )
 from parallax_walk.workers.weight_buffer import WeightBuffer
@@ -45,7 +50,10 @@ class InferenceWorker:
         self._measurer = VersionMeasurer(model, hello.notes, self._activate_version)
         # Negative while completions have had less time than the last step of a measurement.
         self._generation_s = 0.0
-        self._measurements: dict[int, Steps[Measurement]] = {}
+        # A local evaluation runs only while no measurement for other sites does.
+        self._measurements: dict[int, Steps[Measurement] | Steps[LocalScores]] = {}
+        self._local_request_ids: set[int] = set()
+        self._notes_config = hello.notes
 
     def serve_requests(self) -> None:
         while True:
@@ -62,7 +70,9 @@ class InferenceWorker:
                 self._generation_s += time.monotonic() - start
             if self._measurements and (batch is None or self._generation_s >= 0):
                 start = time.monotonic()
-                self._advance_measurement(next(iter(self._measurements)))
+                self._advance_measurement(
+                    min(self._measurements, key=self._local_request_ids.__contains__)
+                )
                 self._generation_s = start - time.monotonic()
 
     def _handle_message(self, message: Message) -> None:
@@ -76,6 +86,16 @@ class InferenceWorker:
             self._untokenized.setdefault(message.request.client_id, deque()).append(message)
         elif isinstance(message, Measure):
             self._measurements[message.request_id] = self._measurer.measure_version(message.request)
+        elif isinstance(message, ScoreLocally):
+            self._local_request_ids &= self._measurements.keys()
+            self._local_request_ids.add(message.request_id)
+            self._measurements[message.request_id] = score_local_notes(
+                Scorer(self._model, self._activate_version),
+                self._notes_config,
+                message.weights_hash,
+                message.sequence_length,
+                message.note_count,
+            )
         elif isinstance(message, Cancel):
             self._measurements.pop(message.request_id, None)
             self._untokenized = {
@@ -113,7 +133,8 @@ class InferenceWorker:
             self._channel.send(Measured(request_id, None))
             return
         except StopIteration as end:
-            self._channel.send(Measured(request_id, end.value))
+            reply_type = ScoredLocally if request_id in self._local_request_ids else Measured
+            self._channel.send(reply_type(request_id, end.value))
         except Exception as error:
             self._report_failure(request_id, error)
         del self._measurements[request_id]

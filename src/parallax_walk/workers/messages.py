@@ -13,6 +13,7 @@ import msgspec
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.worker_config import WorkerConfig
+from parallax_walk.evaluation.local_types import LocalScores
 from parallax_walk.evaluation.types import MeasurementRequest
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.protocol.records import Visit
@@ -120,6 +121,18 @@ class Measured(Message, frozen=True):
     measurement: Measurement | None
 
 
+class ScoreLocally(Message, frozen=True):
+    request_id: int
+    weights_hash: bytes
+    sequence_length: int
+    note_count: int
+
+
+class ScoredLocally(Message, frozen=True):
+    request_id: int
+    scores: LocalScores
+
+
 class Cancel(Message, frozen=True):
     request_id: int = 0
 
@@ -150,6 +163,8 @@ _decoder = msgspec.msgpack.Decoder(
     | Generated
     | Measure
     | Measured
+    | ScoreLocally
+    | ScoredLocally
     | Cancel
     | Failed
 )

@@ -29,8 +29,8 @@ async function sendRequest(path, options) {
   throw new ApiError(fields, response.status);
 }
 
-export async function fetchJson(path) {
-  return (await sendRequest(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) })).json();
+export async function fetchJson(path, method = "GET") {
+  return (await sendRequest(path, { method, signal: AbortSignal.timeout(POLL_TIMEOUT_MS) })).json();
 }
 
 // A link cannot send the key, so the file passes through a blob.

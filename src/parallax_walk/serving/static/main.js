@@ -3,9 +3,10 @@
 import { describeError, fetchJson, hasApiKey, setApiKey } from "./api.js";
 import { drawCurve } from "./curve.js";
 import { formatCount, formatDuration, getElement, setText } from "./dom.js";
+import { showEvaluation, startEvaluation } from "./evaluation.js";
 import { NetworkMap } from "./map.js";
-import "./prompt.js";
-import { showStatus, showWalkState } from "./status.js";
+import { clearNodeErrors } from "./prompt.js";
+import { isCutOff, showStatus, showWalkState } from "./status.js";
 import { showSites, showTables, updateSites } from "./tables.js";
 
 // Data that is this much older than its polling interval is marked as out of date.
@@ -13,8 +14,16 @@ const MAX_DELAY_MS = 5000;
 
 const main = document.querySelector("main");
 const statusPoll = { intervalMs: 1000, fetchValue: fetchStatus };
-const historyPoll = { intervalMs: 2500, fetchValue: () => fetchJson("dashboard/history") };
+const historyPoll = { intervalMs: 2500, fetchValue: fetchHistory };
 let network = null;
+// From 0, for no connection, to 3, for a running walk.
+let lastHealth = 0;
+let needsFocus = false;
+
+async function fetchHistory() {
+  const history = await fetchJson("dashboard/history");
+  return { ...history, evaluation: history.role === "operator" ? await fetchJson("admin/evaluation") : undefined };
+}
 
 async function fetchStatus() {
   const status = await fetchJson("admin/status");
@@ -57,6 +66,11 @@ function showPage(hasNewHistory) {
   if (main.hidden) return showWalkState(needsKey ? "" : failure?.[0] ?? "", needsKey ? [] : [failure?.[1]]);
   main.classList.toggle("stale", failure !== null);
   showStatus(status, network, history?.versions ?? [], failure);
+  const health = failure ? 0 : isCutOff(status) ? 1 : status.pause_reason !== null || !status.is_caught_up ? 2 : 3;
+  if (health > lastHealth) clearNodeErrors();
+  lastHealth = health;
+  if (needsFocus) getElement("prompt").focus({ preventScroll: true });
+  needsFocus = false;
   setText(getElement("history-state"), failure ? "" : describeHistory());
   const hasNewLayout = network.map.fitToWidth();
   network.map.drawToken(status);
@@ -65,6 +79,7 @@ function showPage(hasNewHistory) {
     network.map.drawVisits();
     drawCurve(history);
     showTables(network, history, status);
+    showEvaluation(history.evaluation);
   }
 }
 
@@ -77,6 +92,7 @@ async function runPoll(poll) {
       poll.error = error.status === 401 ? null : error;
       if (error.status === 401) {
         getElement("login").hidden = false;
+        getElement("api-key").focus();
         setText(getElement("login-error"), hasApiKey() ? "The key is unknown." : "");
       }
     }
@@ -86,11 +102,12 @@ async function runPoll(poll) {
 }
 
 getElement("site-filter").addEventListener("input", () => historyPoll.value && showSites(network.sites));
+getElement("evaluate").addEventListener("click", () => startEvaluation().then(() => runPoll(historyPoll)));
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   setApiKey(getElement("api-key").value.trim());
   event.target.reset();
-  event.target.hidden = true;
+  event.target.hidden = needsFocus = true;
   [statusPoll, historyPoll].forEach(runPoll);
 });
 for (const poll of [statusPoll, historyPoll]) {

@@ -7,15 +7,33 @@ const UNCONFIRMED = "This site cannot confirm that its version is the newest. It
 
 let controller = null;
 let highestStep = 0;
+let hasNodeError = false;
+
+// Removes the messages of failures that the node's recovery has outdated.
+export function clearNodeErrors() {
+  for (const id of ["download-error", "evaluation-error"]) setText(getElement(id), "");
+  if (!hasNodeError) return;
+  hasNodeError = false;
+  setText(getElement("answer-error"), "");
+  hideButton(getElement("complete-locally"));
+}
+
+// A hidden element cannot keep the focus.
+function hideButton(button) {
+  if (document.activeElement === button) getElement("complete").focus();
+  button.hidden = true;
+}
 
 // With `isLocal`, the site answers without a quorum's confirmation.
 async function completePrompt(isLocal) {
   const [answer, version, message] = ["answer", "answer-version", "answer-error"].map(getElement);
   controller = new AbortController();
+  hasNodeError = false;
   answer.replaceChildren();
   setText(message, "");
   setText(version, "waiting for the first token");
-  getElement("complete").disabled = getElement("complete-locally").hidden = true;
+  getElement("complete").ariaDisabled = "true";
+  hideButton(getElement("complete-locally"));
   getElement("cancel").hidden = false;
   try {
     const parameters = {
@@ -34,14 +52,16 @@ async function completePrompt(isLocal) {
     const failure = `${answer.textContent ? "The answer is incomplete" : "No answer"}: ${describeError(error)}.`;
     setText(message, controller.signal.aborted ? "Cancelled." : isUnconfirmed ? UNCONFIRMED : failure);
     getElement("complete-locally").hidden = !isUnconfirmed;
+    // A partial answer keeps the message that it is incomplete.
+    hasNodeError = !answer.textContent && !controller.signal.aborted;
     if (!answer.textContent) setText(version, "");
   }
-  getElement("complete").disabled = false;
-  getElement("cancel").hidden = true;
+  getElement("complete").ariaDisabled = "false";
+  hideButton(getElement("cancel"));
 }
 
 getElement("cancel").addEventListener("click", () => controller.abort());
 getElement("prompt-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  completePrompt(event.submitter?.id === "complete-locally");
+  if (getElement("complete").ariaDisabled !== "true") completePrompt(event.submitter?.id === "complete-locally");
 });

@@ -8,7 +8,7 @@ const CERTIFICATE_WARNING_MS = 30 * 86400e3;
 export const isCutOff = (status) => 2 * status.reachable_count <= status.member_count;
 
 // A site dates a commit from when it learned of it. Unless commits keep arriving, that may be far later.
-export const isAgeLowerBound = (status) => status.pause_reason !== null || !status.is_caught_up;
+const isAgeLowerBound = (status) => status.pause_reason !== null || !status.is_caught_up;
 
 function describeRequiredSites({ required_sites: sites, required_site_count: count }) {
   const selection = count < sites.length ? `any ${count} of these ${sites.length}` : `${count > 1 ? "all " : ""}${count}`;
@@ -19,24 +19,30 @@ function describeRequiredSites({ required_sites: sites, required_site_count: cou
 function describeWalk(status) {
   const { pause_reason: reason, pause_cause: cause, reachable_count: reachableCount } = status;
   const required = status.required_sites.length > 0 && describeRequiredSites(status);
+  const subject = isCutOff(status) ? "As seen from here, the walk" : "The walk";
+  const pause = [reason && `${subject} is paused: ${reason}`, required && `Required sites, ${required}`];
   if (cause === "removed") return ["Removed", reason];
   if (status.has_fork || status.has_manifest_conflict) {
     return [status.has_fork ? "Fork" : "Manifest conflict", `This site has stopped: ${reason}`];
   }
   if (isCutOff(status) && status.live_neighbors.length === 0) {
-    return ["Cut off", "This site has no link, so the walk may be running elsewhere. Run `parallax doctor` here. "
-      + `Its neighbors are ${status.down_neighbors.join(", ")}.`];
+    return [
+      "Cut off",
+      "This site has no link, so the walk may be running elsewhere. Run `parallax doctor` here. "
+        + `Its neighbors are ${status.down_neighbors.join(", ")}.`,
+      ...pause,
+    ];
   }
   if (isCutOff(status)) {
     return [
       "Cut off",
       `This site reaches ${reachableCount} of ${status.member_count} sites, so the walk may be running among the others.`,
-      required && `If the others are down, the walk needs ${required}`,
+      ...pause,
     ];
   }
-  if (!status.is_caught_up) return ["Catching up"];
+  if (!status.is_caught_up) return ["Catching up", ...pause];
   if (reason === null) return ["Running"];
-  return ["Paused", `The walk is paused: ${reason}`, required && `Required sites, ${required}`];
+  return ["Paused", ...pause];
 }
 
 function listAlarms(status) {
@@ -77,10 +83,8 @@ export function showStatus(status, network, versions, failure) {
     "Step": [formatCount(status.step), `epoch ${formatCount(status.epoch)}`],
     "Published step": [formatCount(status.published_step), evaluation],
     "Best step": best ? [formatCount(best.step), `loss ${formatLoss(best.held_out_loss)}`] : ["-"],
-    "Last commit": [
-      `${isAgeLowerBound(status) ? "≥ " : ""}${formatDuration(status.commit_age_s)} ago`,
-      status.holder && `to ${status.holder}`,
-    ],
+    "Holder": [status.holder ?? "none", "as of the last commit"],
+    "Last commit": [`${isAgeLowerBound(status) ? "≥ " : ""}${formatDuration(status.commit_age_s)} ago`],
     "Reachable sites": [`${status.reachable_count} / ${status.member_count}`],
     "Budget of this site": describeBudget(status, network.epsilon),
   };

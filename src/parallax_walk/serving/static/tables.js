@@ -2,27 +2,27 @@
 
 import { describeError, downloadFile } from "./api.js";
 import { createElement, fillTable, formatCount, formatDuration, formatLoss, getElement, setText, syncChildren } from "./dom.js";
-import { isAgeLowerBound, isCutOff } from "./status.js";
+import { isCutOff } from "./status.js";
 
 const WORST_SITE_COUNT = 50;
-const EVENT_NAMES = { regenerate: "token lost at", membership: "membership by", rollback: "rollback by", recover: "recovery by" };
+const EVENT_NAMES = { regenerate: "token lost at", start: "walk started by", manifest: "new manifest applied by", rollback: "rollback by", recover: "recovery by" };
 
-const computeAgeS = (item, status) => Math.max(0, status.walk_time_ms - item.walk_time_ms) / 1000 + status.commit_age_s;
+const formatAge = ([seconds, isLowerBound]) => `${isLowerBound ? "≥ " : ""}${formatDuration(seconds)}`;
 
 // Sets `state`, `visit`, `waitS` and `waitText` of each site.
-export function updateSites(sites, { ledger, unreachable, untrainable }, status) {
+export function updateSites(sites, { ledger, ages, unreachable, untrainable }, status) {
   const states = new Map([
     ...untrainable.map((id) => [id, "not ready"]),
     ...unreachable.map((id) => [id, isCutOff(status) ? "unknown" : "unreachable"]),
   ]);
   for (const site of sites) {
     site.visit = ledger.last_visits[site.index];
-    site.waitS = site.visit ? computeAgeS(site.visit, status) : Infinity;
+    site.waitS = site.visit ? ages[site.visit.slot][0] : Infinity;
     site.state = states.get(site.id) ?? "ready";
     // A newer visit can be in a slot that this site lacks.
     if (isCutOff(status) || ledger.newest_missing_slot > (site.visit?.slot ?? 0)) site.waitText = "unknown";
     else if (!site.visit) site.waitText = "none recent";
-    else site.waitText = `${isAgeLowerBound(status) ? "≥ " : ""}${formatDuration(site.waitS)} ago`;
+    else site.waitText = `${formatAge(ages[site.visit.slot])} ago`;
   }
 }
 
@@ -34,7 +34,7 @@ export function showSites(sites) {
     .map((site) => [site.id, site.state, site.waitText]));
 }
 
-export function showTables(network, { ledger, versions }, status) {
+export function showTables(network, { ledger, ages, versions }, status) {
   showSites(network.sites);
   const sitesWithLoss = network.sites.filter((site) => site.visit?.held_out_loss != null);
   getElement("worst-sites").closest(".card").hidden = sitesWithLoss.length === 0;
@@ -56,7 +56,7 @@ export function showTables(network, { ledger, versions }, status) {
   fillTable("events", ledger.events.map((event) => [
     formatCount(event.step),
     `${EVENT_NAMES[event.kind]} ${network.sitesByIndex[event.site]?.id ?? "an unknown site"}`,
-    `${isAgeLowerBound(status) ? "≥ " : ""}${formatDuration(computeAgeS(event, status))}`,
+    formatAge(ages[event.slot]),
   ]));
 }
 
@@ -67,12 +67,13 @@ function insertVersionRow(step) {
   syncChildren(row, "td", ["", "", "", ""]);
   const button = row.lastChild.appendChild(createElement("button", "Download"));
   button.addEventListener("click", async () => {
-    button.disabled = true;
+    if (button.ariaDisabled === "true") return;
+    button.ariaDisabled = "true";
     setText(getElement("download-error"), "");
     await downloadFile(`v1/versions/${step}/adapter.zip`).catch((error) => {
       setText(getElement("download-error"), `The download failed: ${describeError(error)}.`);
     });
-    button.disabled = false;
+    button.ariaDisabled = "false";
   });
   return row;
 }
