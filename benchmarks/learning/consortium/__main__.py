@@ -10,7 +10,7 @@ an earlier release, the same runs use its visits and its route planner.
 
 The visits, the budget and the route planner are the shipped ones, and stock PEFT scores the
 exports. These differ from the defaults, so that a run fits one core: rows have 32 tokens, the
-vocabulary has 6,144, distilgpt2 is in bfloat16, and a step reads 8 or 16 patients of its batch and
+vocabulary has 6,144, distilgpt2 is in bfloat16, and a step reads 8 or 16 of every 256 patients and
 scales their sum to the whole. Time is modeled: a visit takes 500 ms per 256 full rows that the
 whole batch would compute, padding included, and a handoff takes the links' time plus 23 ms.
 """

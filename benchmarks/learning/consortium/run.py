@@ -24,7 +24,7 @@ class Run(NamedTuple):
     visits: int = 3000
     rank: int = 8
     tokens: int = 32
-    # The patients that a step reads on average. 0 selects the model's default.
+    # The patients that a step reads for every 256 of its batch. 0 selects the model's default.
     patients: int = 0
     # Assignments as for `parallax consortium init --set`.
     settings: tuple[str, ...] = ()

@@ -4,6 +4,7 @@ import functools
 import math
 from unittest.mock import patch
 
+from benchmarks.learning.consortium.network import VISIT_ROW_COUNT
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.privacy import visit
@@ -22,7 +23,7 @@ class ReducedSteps(PrivateSteps):
     def __init__(self, model, notes, surveys, patient_count, token_s):
         super().__init__(model, notes, surveys, wait_until=lambda _: None)
         self._reduced_steps = PrivateSteps(model, notes, None)
-        self._full_rate = patient_count / notes.training_unit_count
+        self._share = min(1.0, patient_count / VISIT_ROW_COUNT)
         self._token_s = token_s
         self.token_count = 0
 
@@ -34,7 +35,7 @@ class ReducedSteps(PrivateSteps):
 
     def compute_noisy_sum(self, plan, *arguments):
         self.token_count += self.count_tokens(plan)
-        share = min(1.0, self._full_rate / plan.sample_rate)
+        share = self._share
         reduced = plan._replace(
             sample_rate=share * plan.sample_rate, noise_multiplier=share * plan.noise_multiplier
         )
