@@ -5,7 +5,11 @@ from collections import Counter
 
 import pytest
 import torch
+from tokenizers import SentencePieceBPETokenizer
+from transformers import PreTrainedTokenizerFast
 
+from parallax_walk.adapter.weights import create_initial_weights
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.types import GenerationRequest
@@ -16,7 +20,7 @@ from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.notes.note import Conversation, PromptCompletion
 from parallax_walk.training.batches import IGNORED_LABEL, create_batch, encode_note
 from parallax_walk.training.supervised import list_slowest_examples
-from parallax_walk.training.visit import compute_gradients
+from parallax_walk.training.visit import VisitState, compute_gradients
 from tests.model.checkpoints import CHAT_TEMPLATE, create_tokenizer, save_model
 from tests.training.test_clipping import create_model, create_spec
 from tests.training.test_private_step import PLAN, ListCorpus, create_steps
@@ -214,13 +218,31 @@ def test_answer_is_whole_or_has_no_row(tmp_path, options):
     assert min(row_counts[True], row_counts[False]) > 40
 
 
-def test_examples_without_rows_change_no_weight(tmp_path):
-    model = create_model(create_spec(tmp_path, "llama"))
-    assert (
-        compute_gradients(model, [create_batch(model, [PromptCompletion("u", "a" * 99)], 32, 0)])
-        == 0
+def test_step_of_untrainable_examples_has_no_update_and_no_loss(tmp_path):
+    model, settings = create_model(create_spec(tmp_path, "llama")), TrainingSettings()
+    weights = create_initial_weights(model.spec, settings)
+    state = VisitState(model, weights.values, weights.grid_step, settings, 0)
+    expected = model.flat_weights.clone()
+    state.run_step([create_batch(model, [PromptCompletion("u", "a" * 99)], 32, 0)])
+    assert state.mean_loss is None and torch.equal(model.flat_weights, expected)
+
+
+@pytest.mark.parametrize("template", [None, "{{ messages | map(attribute='content') | join }}"])
+@pytest.mark.parametrize(("prompt", "answer"), [("the", " pain"), ("the ", "pain"), ("pa", "in")])
+def test_answer_gains_no_space_from_sentencepiece(tmp_path, template, prompt, answer):
+    trained = SentencePieceBPETokenizer()
+    trained.train_from_iterator(
+        ["the pain 0.\nplaceholder12x"] * 9, special_tokens=["</s>"], show_progress=False
     )
-    assert not any(factor.grad is not None and factor.grad.any() for factor in model.factors)
+    stock = PreTrainedTokenizerFast(
+        tokenizer_object=trained._tokenizer, eos_token="</s>", chat_template=template
+    )
+    stock.save_pretrained(tmp_path)
+    tokenizer = PretrainedTokenizer(tmp_path, None)
+    row = encode_note(tokenizer, PromptCompletion(prompt, answer), 50, 0)
+    served = tokenizer.encode_text(prompt)
+    assert row.tokens[: len(served)] == served
+    assert stock.decode(row.tokens) == f"{prompt}{answer}</s>"
 
 
 def test_every_answer_of_a_long_conversation_is_trained_after_its_question(tmp_path):

@@ -86,8 +86,9 @@ class PretrainedTokenizer:
             tokens += self.end_tokens or sorted(self.stop_tokens)[:1]
         elif (frame := self._answer_frame) is not None:
             self._check_no_special_token(text)
+            prompt_end = frame.prompt_end or previous_text
             tokens = encode_continuation(
-                self._encode_rendered_text, frame.prompt_end, frame.format_answer(text)
+                self._encode_rendered_text, prompt_end, frame.format_answer(text)
             )
         else:
             raise ConfigurationError("the chat template has no answer that ends with a stop token")

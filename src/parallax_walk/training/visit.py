@@ -103,7 +103,9 @@ class VisitState:
         loss = compute_gradients(self._model, batches)
         if not math.isfinite(loss):
             raise WorkerError(f"the loss of step {self.step_count + 1} is {loss}")
-        self._losses.append(loss)
+        # A step has no token if none of its examples can be trained.
+        if any(batch.token_count for batch in batches):
+            self._losses.append(loss)
         self.step_count += 1
         self._optimizer.apply_gradients()
 
