@@ -43,14 +43,34 @@ def build_document(text, content_type="text/plain", charset="utf-8", **fields):
 
 
 def run_prepare(tmp_path, name, content, *arguments, output="out"):
+    """Answers the question about columns without a role, which `run_unanswered` does not."""
+    return run_unanswered(
+        tmp_path, name, content, "--ignore-other-columns", *arguments, output=output
+    )
+
+
+def run_unanswered(tmp_path, name, content, *arguments, output="out"):
     if content is not None:
         (tmp_path / name).write_bytes(content)
-    command = ["prepare", str(tmp_path / name), "--output", str(tmp_path / output), "--json"]
-    result = CliRunner().invoke(data_app, [*command, *arguments], catch_exceptions=False)
-    assert SECRET not in result.output + (tmp_path / output / "problems.jsonl").read_text()
-    report = json.loads(result.stdout)
-    assert result.exit_code == (1 if report["error"] else 0)
+    report = run_data_command("prepare", tmp_path / name, "--output", tmp_path / output, *arguments)
+    assert SECRET not in (tmp_path / output / "problems.jsonl").read_text()
     return report
+
+
+def run_data_command(*arguments):
+    result = CliRunner().invoke(data_app, [*map(str, arguments), "--json"], catch_exceptions=False)
+    assert SECRET not in result.output
+    report = json.loads(result.stdout)
+    assert result.exit_code == (1 if report.get("error") else 0)
+    return report
+
+
+def run_remove(tmp_path, *arguments):
+    return run_data_command("remove", tmp_path / "out", *arguments)
+
+
+def read_directory_bytes(directory):
+    return b"".join(path.read_bytes() for path in directory.iterdir())
 
 
 def open_prepared(tmp_path, output="out"):
@@ -88,6 +108,10 @@ def read_units(tmp_path, output="out"):
             ]
             for split, count in counts.items()
         }
+
+
+def list_units(tmp_path):
+    return sorted(sorted(unit) for units in read_units(tmp_path).values() for unit in units)
 
 
 def read_splits(tmp_path, output="out"):

@@ -69,7 +69,6 @@ AMBIGUOUS_SOURCES = {
     ),
     "completion.csv": ("text,completion\na,b\n", "--text-column=text", ["a"]),
     "two-patients.csv": ("mrn,patient_id,text\n1,2,a\n", "--patient-column=mrn", ["a"]),
-    "patient-name.csv": (f"patient_name,text\n{SECRET},a\n", "--patient-column=", ["a"]),
     "merged-cells.csv": ("mrn,text\n1,a\n,b\n", "--patient-column=", ["a", "b"]),
     "rounded.csv": ("mrn,text\n1.23457E+11,a\n", "--patient-column=", ["a"]),
     "line-only.csv": ("line,text\n1,a\n2,b\n", "--line-column=", ["a", "b"]),
@@ -198,7 +197,7 @@ def test_missing_values_and_report_decorations_are_reported(tmp_path):
 
 
 def test_lines_of_a_note_are_joined_in_order_across_files(tmp_path):
-    (tmp_path / "a.csv").write_text("NOTE_ID,LINE,text\n7,10,d\n8,1,other\n7,2,b\n7,3,NULL\n")
+    (tmp_path / "a.csv").write_text("NOTE_ID,LINE,text\n7,4,d\n8,1,other\n7,2,b\n7,3,NULL\n")
     (tmp_path / "b.csv").write_text("NOTE_ID,LINE,text\n7,1,a\n7,2,b\n")
     assert run_prepare(tmp_path, ".", None)["joined_row_count"] == 6
     assert read_all_notes(tmp_path) == ["a\nb\n\nd", "other"]
@@ -216,7 +215,7 @@ def test_fhir_documents_that_are_not_final_or_are_restricted_are_reported(tmp_pa
         build_document("g", status="current", securityLabel=[{"coding": [{"code": "N"}]}]),
     ]
     report = run_prepare(tmp_path, "a.ndjson", encode_json_lines(documents))
-    assert get_positions(report) == [f"line {number}" for number in range(1, 7)]
+    assert (get_positions(report), report["retraction_count"]) == (["line 2"], 5)
     assert read_all_notes(tmp_path) == ["g"]
     run_prepare(tmp_path, "a.ndjson", None, "--allow-security-label=R")
     assert read_all_notes(tmp_path) == ["d", "g"]

@@ -80,7 +80,9 @@ def test_options_select_the_format_column_separator_and_encoding(tmp_path):
 
 
 def test_single_column_keeps_unquoted_separators(tmp_path):
-    run_prepare(tmp_path, "a.csv", b'text\ncough, fever; rash\n"two\nlines"\n')
+    run_prepare(
+        tmp_path, "a.csv", b'text\ncough, fever; rash\n"two\nlines"\n', "--quoting=standard"
+    )
     assert read_all_notes(tmp_path) == ["cough, fever; rash", "two\nlines"]
 
 
@@ -103,7 +105,7 @@ def test_bad_json_rows_are_reported_by_position(tmp_path):
         [SECRET],
         {"resourceType": SECRET},
         {"resourceType": "DocumentReference", "content": SECRET},
-        build_document(SECRET, status="entered-in-error"),
+        build_document(SECRET, docStatus="preliminary"),
         build_document(SECRET, "application/pdf"),
         build_document(SECRET, f"text/plain; charset={SECRET}"),
     ]
@@ -187,19 +189,17 @@ def test_append_is_visible_to_an_open_dataset_and_skips_duplicates(tmp_path):
 
 KILL_DURING_IMPORT = """
 import os, pathlib, signal, sys
-from parallax_walk.notes import writer
-from parallax_walk.notes.digests import NoteRecord
-from parallax_walk.notes.insertion import insert_records
+from parallax_walk.notes import prepare, reading, writer
+from parallax_walk.notes.formats.rows import ReadOptions
+from parallax_walk.notes.note import NoteRecord
 
-def generate_records():
+def generate_records(reader):
     yield from (NoteRecord(b"note %d" % index) for index in range(10_000))
     os.kill(os.getpid(), signal.SIGKILL)
 
 writer.WRITER_CACHE_KIB = 64
-writer.create_database_file(pathlib.Path(sys.argv[1]))
-store = writer.StoreWriter(pathlib.Path(sys.argv[1]))
-with store.open_transaction():
-    insert_records(store, generate_records(), 0.1, False)
+reading.SourceReader.read_records = generate_records
+prepare.prepare_notes([], pathlib.Path(sys.argv[1]), ReadOptions(), prepare.StoreOptions())
 """
 
 
@@ -216,8 +216,8 @@ def test_rerun_after_a_crash_stores_every_note_once(tmp_path, stored_notes):
 
 def test_newer_format_version_is_refused(tmp_path):
     run_prepare(tmp_path, "a.csv", encode_csv(NOTES))
-    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 3")
-    with pytest.raises(ConfigurationError, match="format version 3"):
+    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 4")
+    with pytest.raises(ConfigurationError, match="format version 4"):
         open_prepared(tmp_path)
-    with pytest.raises(ConfigurationError, match="format version 3"):
+    with pytest.raises(ConfigurationError, match="format version 4"):
         run_prepare(tmp_path, "a.csv", None)

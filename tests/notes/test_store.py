@@ -1,7 +1,6 @@
 """Splits are stable, a patient is one unit, and a withdrawn note is gone."""
 
 import hashlib
-import json
 import random
 import shutil
 import tarfile
@@ -9,18 +8,18 @@ import threading
 from pathlib import Path
 
 import pytest
-from typer.testing import CliRunner
 
-from parallax_walk.cli.data import data_app
 from parallax_walk.errors import StorageError
 from tests.notes.note_files import (
     encode_csv,
     encode_rows,
     open_prepared,
     read_all_notes,
+    read_directory_bytes,
     read_splits,
     read_units,
     run_prepare,
+    run_remove,
 )
 
 HEADER = ("mrn", "note_id", "text")
@@ -28,18 +27,6 @@ ROWS = [
     (f"MRN-{i % 100:03}", f"NOTE-{i:03}", f"<{i:03}> " * (1 + i % 7 * 400) + ".")
     for i in range(300)
 ]
-
-
-def run_remove(tmp_path, *arguments):
-    command = ["remove", str(tmp_path / "out"), "--json", *map(str, arguments)]
-    result = CliRunner().invoke(data_app, command, catch_exceptions=False)
-    report = json.loads(result.stdout)
-    assert result.exit_code == (1 if report["error"] else 0)
-    return report
-
-
-def read_directory_bytes(directory):
-    return b"".join(path.read_bytes() for path in directory.iterdir())
 
 
 @pytest.fixture
@@ -92,7 +79,7 @@ def test_identical_text_of_two_patients_is_independent(tmp_path):
 def test_removed_notes_leave_the_file_and_are_not_imported_again(tmp_path):
     run_prepare(tmp_path, "a.csv", encode_rows(HEADER, *ROWS))
     splits, running_node = read_splits(tmp_path), open_prepared(tmp_path)
-    (tmp_path / "patients.txt").write_text("MRN\r\nmrn-001\r\n")
+    (tmp_path / "patients.txt").write_text("MRN\r\nMRN-001\r\n")
     (tmp_path / "b.csv").write_bytes(encode_csv([ROWS[3][2]]))
     requests = ["--patient=MRN-000", "--note-id=NOTE-002", "--notes", tmp_path / "b.csv"]
     report = run_remove(tmp_path, *requests, "--patients-file", tmp_path / "patients.txt")
@@ -173,6 +160,16 @@ def test_no_version_1_note_changes_split_when_it_gets_a_patient(
     assert (report["withheld_count"] == 0) == (patient_count == 300)
     owners = [{patients[text] for text in unit} for unit in units["training"] + units["held_out"]]
     assert sorted(map(list, owners)) == [[index] for index in range(patient_count)]
+
+
+@pytest.mark.parametrize(("patient_count", "expected_count"), [(5, 1), (23, 6), (47, 6)])
+def test_version_1_store_keeps_held_out_patients(
+    tmp_path, version_1_splits, patient_count, expected_count
+):
+    rows = [(index % patient_count, text) for index, text in enumerate(version_1_splits)]
+    report = run_prepare(tmp_path, "a.csv", encode_rows(("mrn", "text"), *rows))
+    assert report["held_out_unit_count"] == expected_count
+    assert report["training_note_count"] >= 0.7 * 300
 
 
 def test_new_directory_follows_the_one_in_node_toml_or_the_option(tmp_path, version_1_splits):

@@ -25,13 +25,15 @@ def order_import(manifest: Manifest, adapter_directory: Path, serial: int) -> Ma
 def pin_texts(manifest: Manifest, sources: Sequence[Path], text_column: str | None) -> Manifest:
     """Read `sources` as `parallax data prepare` does. Without any, the texts are unpinned."""
     texts: list[str] = []
+    options = ReadOptions(text_column=text_column, ignores_other_columns=True)
     with tempfile.TemporaryDirectory() as name:
-        reader = SourceReader(sources, Path(name), ReadOptions(text_column=text_column))
+        reader = SourceReader(sources, Path(name), options)
         for record in reader.read_records() if sources else ():
             if reader.report.supervised_count:
                 raise ConfigurationError(
                     "evaluation texts must be plain text, not prompts or chats"
                 )
-            texts.append(record.text.decode())
+            if reader.report.note_count > len(texts):
+                texts.append(record.text.decode())
             validate_evaluation_texts(texts)
     return replace(manifest, evaluation_texts=tuple(texts))

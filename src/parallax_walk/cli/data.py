@@ -1,5 +1,6 @@
 """`parallax data`: prepare a site's notes for training, and withdraw them."""
 
+import contextlib
 import json
 import sys
 from collections.abc import Iterable
@@ -19,16 +20,21 @@ from parallax_walk.cli.data_report import (
 )
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.notes.database import NotesDatabase
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
 from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
 from parallax_walk.notes.reading import MAX_LISTED_PROBLEM_COUNT, SourceReader
-from parallax_walk.notes.removal import remove_notes
+from parallax_walk.notes.removal import erase_directory, remove_notes
 
 data_app = typer.Typer(help="Prepare and withdraw this site's notes.", no_args_is_help=True)
 
 NotesDirectory = Annotated[Path, typer.Argument(help="A prepared notes directory.")]
+ConfigFile = Annotated[
+    Path | None,
+    typer.Option("--config", help="The site's node.toml. Default: the nearest above the notes."),
+]
 
 
 @data_app.command("prepare")
@@ -50,12 +56,21 @@ def prepare_data(
     patient_column: options.PatientColumn = None,
     note_id_column: options.NoteIdColumn = None,
     line_column: options.LineColumn = None,
+    note_id_prefix: options.NoteIdPrefix = "",
+    patient_system: options.PatientSystem = None,
     source_format: options.Format = None,
     separator: options.Separator = None,
     quoting: options.QuotingOption = None,
     header_line: options.HeaderLine = None,
     encoding: options.Encoding = ReadOptions.encoding,
     skips_bad_rows: options.SkipsBadRows = False,
+    status_column: options.StatusColumn = None,
+    current_statuses: options.CurrentStatuses = None,
+    retracted_statuses: options.RetractedStatuses = None,
+    version_column: options.VersionColumn = None,
+    ignores_other_columns: options.IgnoresOtherColumns = False,
+    trusts_note_ids: options.TrustsNoteIds = False,
+    same_text: options.SameTextOption = None,
     allows_markup: Annotated[
         bool, typer.Option("--allow-markup", help="Store HTML, RTF and base64 as they are.")
     ] = False,
@@ -82,9 +97,10 @@ def prepare_data(
     sequence_length: Annotated[
         int, typer.Option(min=1, help="training.sequence_length, for the report on long notes.")
     ] = ReadOptions.sequence_length,
+    config_file: ConfigFile = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Add notes to a notes directory, all or none. Safe to repeat, and while the node runs."""
+    """Add, amend and retract notes, all or none. Safe to repeat, and while the node runs."""
     read_options = options.create_read_options(
         locals() | {"allowed_security_labels": tuple(allowed_security_labels or ())}
     )
@@ -98,12 +114,16 @@ def prepare_data(
             output_directory,
             read_options,
             StoreOptions(
-                held_out_fraction, previous_directory, not has_no_previous, restores_withdrawn
+                held_out_fraction,
+                previous_directory,
+                not has_no_previous,
+                restores_withdrawn,
+                config_file,
             ),
             lambda completed, total: progress.update(task, completed=completed, total=total),
         )
     lines = list(format_problems(report.reading))
-    if report.error is None:
+    if report.is_committed:
         lines += format_import(report.reading, report.counts, sequence_length)
     fields = asdict(report.reading) | asdict(report.counts)
     _print_result(output_directory, lines, fields, report.error, as_json)
@@ -132,36 +152,55 @@ def remove_data(
     patient_column: options.PatientColumn = None,
     note_id_column: options.NoteIdColumn = None,
     line_column: options.LineColumn = None,
+    note_id_prefix: options.NoteIdPrefix = "",
+    patient_system: options.PatientSystem = None,
     source_format: options.Format = None,
     separator: options.Separator = None,
     quoting: options.QuotingOption = None,
     header_line: options.HeaderLine = None,
     encoding: options.Encoding = ReadOptions.encoding,
     skips_bad_rows: options.SkipsBadRows = False,
+    config_file: ConfigFile = None,
     as_json: JsonOption = False,
 ) -> None:
     """Erase patients or notes, and exclude them from later imports. Safe while the node runs."""
-    read_options = options.create_read_options(locals() | {"allows_markup": True})
+    read_options = options.create_read_options(
+        locals() | {"allows_markup": True, "ignores_other_columns": True}
+    )
     patient_ids = [*(patient_ids or ()), *_read_patient_ids(patients_file, read_options)]
     if not (patient_ids or note_ids or sources):
         raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
+    with contextlib.closing(NotesDatabase(directory)) as database:
+        read_options.answers.inherit_answers(database.read_setting("answers", b"{}"))
     reader = SourceReader(sources or (), directory, read_options)
     records = reader.read_records() if sources else ()
-    report = remove_notes(directory, patient_ids, note_ids or (), records)
-    lines = [*format_problems(reader.report), f"Removed: {report.removed_count:,}."]
-    if patient_ids and report.notes_without_patient_count:
+    note_ids = [note_id_prefix + note_id for note_id in note_ids or ()]
+    report = remove_notes(directory, patient_ids, note_ids, records, config_file)
+    lines = [
+        *format_problems(reader.report),
+        f"Removed: {report.removed_count:,}. The site's list is {report.withdrawals_file}.",
+    ]
+    if patient_ids and report.has_notes_without_patient:
         lines.append(
-            f"{report.notes_without_patient_count:,} stored notes name no patient. To remove any "
-            "of them, pass --notes, or prepare an export with a patient column."
+            "Some stored notes name no patient. To remove any of them, pass --notes, or prepare "
+            "an export with a patient column."
         )
-    error = None
-    if report.unmatched:
+    error = report.error
+    if report.unmatched and error is None:
         error = (
             f"{len(report.unmatched):,} request(s) matched no stored note, and apply to later "
             f"imports only: {', '.join(report.unmatched[:MAX_LISTED_PROBLEM_COUNT])}"
         )
     fields = asdict(report) | {"first_problems": reader.report.first_problems}
     _print_result(directory, lines, fields, error, as_json)
+
+
+@data_app.command("erase")
+def erase_data(
+    directory: NotesDirectory, config_file: ConfigFile = None, as_json: JsonOption = False
+) -> None:
+    """Finish a removal that was interrupted, or that the node applied from the site's list."""
+    _print_result(directory, [], {}, erase_directory(directory, config_file), as_json)
 
 
 @data_app.command("status")

@@ -5,6 +5,7 @@ from typing import Annotated, Any
 
 import typer
 
+from parallax_walk.notes.answers import Answers, SameText
 from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
 
 
@@ -28,20 +29,51 @@ PatientColumn = Annotated[
     str | None,
     _create_option(
         "--patient-column",
-        "The patient's identifier, or '' for none. Default: mrn, patient_id or similar.",
+        "The patient's identifier, or '' for none. Default: mrn, patient_id or subject_id.",
     ),
 ]
 NoteIdColumn = Annotated[
     str | None,
     _create_option(
-        "--note-id-column", "The note's identifier, or '' for none. Default: note_id or similar."
+        "--note-id-column",
+        "The note's identifier, or '' for none. Default: note_id or document_id.",
     ),
 ]
 LineColumn = Annotated[
     str | None,
     _create_option(
-        "--line-column", "Orders the rows of one note, or '' for none. Default: line or similar."
+        "--line-column",
+        "Orders the rows of one note, or '' for none. Default: line or line_number.",
     ),
+]
+StatusColumn = Annotated[
+    str | None, _create_option("--status-column", "Says whether the note is current or retracted.")
+]
+CurrentStatuses = Annotated[
+    list[str] | None, _create_option("--current-status", "A status of the notes to train on.")
+]
+RetractedStatuses = Annotated[
+    list[str] | None, _create_option("--retracted-status", "A status of the notes to remove.")
+]
+VersionColumn = Annotated[
+    str | None, _create_option("--version-column", "A number or time that grows with each change.")
+]
+IgnoresOtherColumns = Annotated[
+    bool, _create_option("--ignore-other-columns", "The columns without a role have no meaning.")
+]
+NoteIdPrefix = Annotated[
+    str, _create_option("--note-id-prefix", "Separates these note identifiers from other systems'.")
+]
+PatientSystem = Annotated[
+    str | None, _create_option("--patient-system", "The system of a FHIR Patient's record number.")
+]
+TrustsNoteIds = Annotated[
+    bool,
+    _create_option("--trust-note-ids", "A note's patient and text may change at the same time."),
+]
+SameTextOption = Annotated[
+    SameText | None,
+    _create_option("--same-text", "Who a patient is whose texts are stored for another patient."),
 ]
 Format = Annotated[
     SourceFormat | None, _create_option("--format", "Default: from each file's suffix.")
@@ -68,4 +100,10 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
     values = {name: value for name, value in parameters.items() if name in names}
     if values["separator"] == r"\t":
         values["separator"] = "\t"
-    return ReadOptions(**values)
+    statuses = {
+        status.strip().casefold(): is_retracted
+        for name, is_retracted in (("current_statuses", False), ("retracted_statuses", True))
+        for status in parameters.get(name) or ()
+    }
+    answers = {name: parameters[name] for name in Answers.__struct_fields__ if name in parameters}
+    return ReadOptions(**values, answers=Answers(statuses=statuses, **answers))

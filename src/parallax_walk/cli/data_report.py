@@ -15,6 +15,8 @@ def read_store_counts(directory: Path) -> dict[str, int]:
         return {
             **{f"{split}_note_count": store.count_notes(split) for split in SPLITS},
             **{f"{split}_unit_count": store.count_units(split) for split in SPLITS},
+            "withheld_note_count": store.count_withheld_notes(),
+            "unerased_note_count": store.count_unerased_notes(),
         }
 
 
@@ -25,6 +27,13 @@ def format_store_counts(counts: dict[str, int]) -> str:
     ).format(**counts)
     if counts["held_out_unit_count"] and not counts["training_unit_count"]:
         text += "\nEvery unit is held out, so this site cannot train until it has more notes."
+    if note_count := counts["withheld_note_count"]:
+        text += f"\nStored but unused, because their patient is in the other split: {note_count:,}."
+    if note_count := counts["unerased_note_count"]:
+        text += (
+            f"\nRemoved notes whose text is still in the directory: {note_count:,}. "
+            "Run `parallax data erase`."
+        )
     return text
 
 
@@ -44,6 +53,12 @@ def format_import(
         f"Bad rows: {report.bad_row_count:,}."
     )
     details = {
+        "Amended": counts.amended_count,
+        "Rows that are retracted, superseded or restricted": report.retraction_count,
+        "Stored notes that these rows removed": counts.retracted_count,
+        "Skipped, because a later version or a retraction is stored": counts.outdated_count,
+        "Stored notes that moved to another patient identifier": counts.moved_count,
+        "Patient identifiers that were merged into another": counts.merged_patient_count,
         "Supervised examples": report.supervised_count,
         "Rows that were joined into notes by their line numbers": report.joined_row_count,
         "Notes that name no patient, and are each a unit of privacy": report.without_patient_count,
@@ -53,6 +68,8 @@ def format_import(
         "Withheld, because their patient is in the other split": counts.withheld_count,
     }
     yield from (f"{description}: {count:,}." for description, count in details.items() if count)
+    if report.supervised_count:
+        yield "`parallax doctor` counts the examples that the model cannot train."
     if report.long_note_count:
         yield (
             f"Longer than a training window of {sequence_length:,} tokens, at an estimated "

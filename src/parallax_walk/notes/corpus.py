@@ -1,6 +1,7 @@
 """The random access that a prepared store and the synthetic corpus both provide."""
 
 import contextlib
+from collections.abc import Sequence
 from typing import Literal, Protocol
 
 from parallax_walk.notes.note import Note
@@ -10,7 +11,7 @@ SPLITS: tuple[Split, ...] = ("training", "held_out")
 
 
 class Corpus(Protocol):
-    """Two disjoint splits of privacy units. A unit's notes have consecutive indices.
+    """Two disjoint splits of privacy units.
 
     The default methods describe an immutable corpus in which each note is a unit.
     """
@@ -25,7 +26,7 @@ class Corpus(Protocol):
     def count_units(self, split: Split) -> int:
         return self.count_notes(split)
 
-    def get_note_indices(self, split: Split, unit_index: int) -> range:
+    def get_note_indices(self, split: Split, unit_index: int) -> Sequence[int]:
         return range(unit_index, unit_index + 1)
 
     def read_revision(self) -> int:

@@ -7,38 +7,44 @@ from pathlib import Path
 from typing import Any
 
 from parallax_walk.errors import ConfigurationError, StorageError
-from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.digests import DigestKey, load_digest_key
 
 DATABASE_NAME = "notes.sqlite"
-NOTES_FORMAT_VERSION = 2
+NOTES_FORMAT_VERSION = 3
 BUSY_TIMEOUT_S = 60.0
+# Of a store's `withdrawal_entries`, and of the site's list. The greater `changed_ms` prevails.
+WITHDRAWAL_COLUMNS = """(
+    kind TEXT, value BLOB, is_withdrawn INTEGER NOT NULL, changed_ms INTEGER NOT NULL,
+    PRIMARY KEY (kind, value)) WITHOUT ROWID"""
 
 SCHEMA = (
-    "CREATE TABLE digest_key (fingerprint BLOB NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS digest_key (fingerprint BLOB NOT NULL)",
+    "CREATE TABLE settings (name TEXT PRIMARY KEY, value) WITHOUT ROWID",
     # Every unit that was ever stored. A row outlives its notes, so a unit never changes splits.
-    # The digest of a unit that is not a patient is the `text_digest` of its one note.
+    # The digest of a unit that is not a patient is the `text_digest` of its first note.
+    # `folded_digest` is a patient's digest in format version 2, and equals `digest` until an
+    # import shows the identifier's case. `successor_id` is the unit into which this one merged.
     """CREATE TABLE units (
-        unit_id INTEGER PRIMARY KEY, digest BLOB NOT NULL UNIQUE,
-        is_patient INTEGER NOT NULL, is_held_out INTEGER NOT NULL)""",
-    # A withheld note was in the other split than its patient, and now is in neither.
+        unit_id INTEGER PRIMARY KEY, digest BLOB NOT NULL UNIQUE, is_patient INTEGER NOT NULL,
+        is_held_out INTEGER NOT NULL, folded_digest BLOB, successor_id INTEGER, number INTEGER,
+        note_count INTEGER NOT NULL DEFAULT 0)""",
+    "CREATE INDEX units_by_folded ON units (folded_digest) WHERE folded_digest IS NOT NULL",
+    "CREATE INDEX units_by_successor ON units (successor_id) WHERE successor_id IS NOT NULL",
+    "CREATE INDEX units_by_number ON units (is_held_out, number) WHERE number IS NOT NULL",
+    # `number` counts from 0 without gaps within a split, and `ordinal` within a unit. A note whose
+    # split is not that of its unit is withheld: it has neither, and nothing reads it.
     """CREATE TABLE notes (
         note_id INTEGER PRIMARY KEY, unit_id INTEGER NOT NULL, text_digest BLOB NOT NULL,
-        id_digest BLOB, is_withheld INTEGER NOT NULL DEFAULT 0, UNIQUE (text_digest, unit_id))""",
+        id_digest BLOB, version REAL, is_held_out INTEGER, number INTEGER, ordinal INTEGER)""",
+    "CREATE INDEX notes_by_text ON notes (text_digest, unit_id, id_digest)",
+    "CREATE INDEX notes_by_id ON notes (id_digest) WHERE id_digest IS NOT NULL",
+    "CREATE INDEX notes_by_unit ON notes (unit_id, ordinal)",
+    "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
+    # Rows are only appended or overwritten with zeros, so SQLite leaves no copy of one in a page.
     # A BLOB, because the sqlite3 module quotes a corrupt TEXT value in its exception.
-    "CREATE TABLE texts (note_id INTEGER PRIMARY KEY, text BLOB NOT NULL)",
-    """CREATE TRIGGER delete_text AFTER DELETE ON notes
-        BEGIN DELETE FROM texts WHERE note_id = old.note_id; END""",
-    "CREATE TABLE withdrawals (digest BLOB PRIMARY KEY) WITHOUT ROWID",
-    # Derived from the tables above after each change. Numbers are consecutive from 1.
-    *(
-        f"CREATE TABLE {split}_notes (number INTEGER PRIMARY KEY, note_id, unit_id)"
-        for split in SPLITS
-    ),
-    *(
-        f"CREATE TABLE {split}_units (number INTEGER PRIMARY KEY, first_note_index, note_count)"
-        for split in SPLITS
-    ),
+    "CREATE TABLE IF NOT EXISTS texts (note_id INTEGER PRIMARY KEY, text BLOB NOT NULL)",
+    "CREATE TABLE retractions (digest BLOB PRIMARY KEY, version REAL) WITHOUT ROWID",
+    f"CREATE TABLE withdrawal_entries {WITHDRAWAL_COLUMNS}",
     f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",
 )
 
@@ -47,6 +53,7 @@ class NotesDatabase:
     """Version 0 is a store into which no import has been committed."""
 
     def __init__(self, directory: Path) -> None:
+        self.directory = directory
         self._path = directory / DATABASE_NAME
         if not self._path.exists():
             raise ConfigurationError(
@@ -63,7 +70,7 @@ class NotesDatabase:
         self._connection.close()
 
     def read_format_version(self) -> int:
-        format_version = self._read_integer("PRAGMA user_version")
+        format_version = self.read_integer("PRAGMA user_version")
         if format_version > NOTES_FORMAT_VERSION:
             raise ConfigurationError(
                 f"{self._path} has format version {format_version}, and this release reads "
@@ -73,15 +80,22 @@ class NotesDatabase:
 
     def load_key(self) -> DigestKey:
         [(fingerprint,)] = self.read_rows("SELECT fingerprint FROM digest_key")
-        return load_digest_key(self._path.parent, fingerprint)
+        return load_digest_key(self.directory, fingerprint)
 
     def read_rows(self, query: str) -> Iterator[Any]:
         with self._translate_errors():
             yield from self._connection.execute(query)
 
-    def _read_integer(self, query: str) -> int:
+    def read_integer(self, query: str, *parameters: object) -> int:
+        """Return 0 for NULL, and for no row."""
         with self._translate_errors():
-            return self._connection.execute(query).fetchone()[0] or 0
+            row = self._connection.execute(query, parameters).fetchone()
+        return (row and row[0]) or 0
+
+    def read_setting(self, name: str, default: Any = 0) -> Any:
+        if self.read_format_version() < 3:
+            return default
+        return dict(self.read_rows("SELECT * FROM settings")).get(name, default)
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

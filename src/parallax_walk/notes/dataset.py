@@ -12,6 +12,7 @@ from parallax_walk.notes.note import Note
 from parallax_walk.notes.shuffle import permute_index
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.notes.synthetic import SyntheticCorpus
+from parallax_walk.notes.withdrawal_list import get_withdrawals_path
 
 
 class NoteDataset:
@@ -86,5 +87,5 @@ def open_notes(config: NotesConfig) -> NoteDataset:
     if config.synthetic is not None and config.directory is None:
         return NoteDataset(SyntheticCorpus(config.synthetic))
     if config.directory is not None and config.synthetic is None:
-        return NoteDataset(NoteStore(Path(config.directory)))
+        return NoteDataset(NoteStore(Path(config.directory), get_withdrawals_path(config)))
     raise ConfigurationError("[notes] must set exactly one of `directory` and `synthetic`")

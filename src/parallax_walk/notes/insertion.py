@@ -1,98 +1,269 @@
-"""Adds notes to a store: skips withdrawn ones, and links stored notes to their patients."""
+"""Applies the records of an export to a store: new notes, amendments, moves and retractions."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass
 
-from parallax_walk.notes.digests import NoteDigests, NoteRecord
-from parallax_walk.notes.removal import delete_unlinked_notes, list_withdrawal_digests
-from parallax_walk.notes.writer import StoreWriter
-
-# `known` is the unit that a patient's note was before this import, when it had no patient.
-# A new patient takes the split of those units if they agree, and else keeps its own.
-_INHERIT_PATIENT_SPLITS = """
-REPLACE INTO units
-SELECT patient.unit_id, patient.digest, 1, min(known.is_held_out)
-FROM notes CROSS JOIN units patient USING (unit_id)
-CROSS JOIN units known ON known.digest = text_digest
-WHERE note_id > :last_note_id AND patient.unit_id > :last_unit_id AND known.unit_id <= :last_unit_id
-GROUP BY patient.unit_id HAVING min(known.is_held_out) = max(known.is_held_out)"""
-_WITHHOLD_CONFLICTING_NOTES = """
-UPDATE notes SET is_withheld = 1 WHERE note_id > :last_note_id AND EXISTS (
-    SELECT 1 FROM units known, units patient
-    WHERE known.digest = text_digest AND known.unit_id <= :last_unit_id
-    AND patient.unit_id = notes.unit_id AND known.is_held_out != patient.is_held_out)"""
-_DELETE_UNLINKED_COPIES = """
-DELETE FROM notes WHERE NOT (SELECT is_patient FROM units WHERE units.unit_id = notes.unit_id)
-AND EXISTS (
-    SELECT 1 FROM notes linked
-    WHERE linked.text_digest = notes.text_digest AND linked.unit_id != notes.unit_id)"""
-_DELETE_UNUSED_UNITS = """
-DELETE FROM units WHERE unit_id > :last_unit_id AND NOT is_patient AND NOT EXISTS (
-    SELECT 1 FROM notes WHERE text_digest = digest AND notes.unit_id = units.unit_id)"""
+from parallax_walk.notes.answers import Answers, UncertainSourcesError
+from parallax_walk.notes.digests import hash_text
+from parallax_walk.notes.note import NoteRecord, NoteStatus
+from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.tables import StoredNote, Unit
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 
 @dataclass
 class InsertionCounts:
-    """Each record is added, a duplicate or withdrawn. A linked note is also a duplicate."""
+    """A moved or linked note is also a duplicate or amended."""
 
     added_count: int = 0
     duplicate_count: int = 0
+    amended_count: int = 0
+    outdated_count: int = 0
+    retracted_count: int = 0
+    moved_count: int = 0
+    merged_patient_count: int = 0
     withdrawn_count: int = 0
     linked_count: int = 0
     withheld_count: int = 0
     removed_count: int = 0
 
 
-def insert_records(
-    writer: StoreWriter,
-    records: Iterable[NoteRecord],
-    held_out_fraction: float,
-    restores_withdrawn: bool,
-) -> InsertionCounts:
-    counts = InsertionCounts()
-    last_ids = {f"last_{name}_id": writer.get_last_id(f"{name}s") for name in ("note", "unit")}
-    withdrawals = {digest for (digest,) in writer.read_rows("SELECT digest FROM withdrawals")}
-    withdrawn_notes: list[NoteDigests] = []
+class NoteImporter:
+    """Valid for one transaction. Without versions, the later of two records prevails."""
 
-    def digest_records() -> Iterator[tuple[NoteDigests, bytes]]:
+    def __init__(
+        self,
+        withdrawals: Withdrawals,
+        answers: Answers,
+        held_out_fraction: float,
+        restores_withdrawn: bool,
+    ) -> None:
+        self._withdrawals, self._tables = withdrawals, withdrawals.tables
+        self._patients = PatientTracker(withdrawals, answers, held_out_fraction)
+        self._restores_withdrawn = restores_withdrawn
+        self._counts = InsertionCounts()
+        self._file: str | None = None
+        self._last_note_id_before_file = 0
+
+    def import_records(self, records: Iterable[NoteRecord]) -> InsertionCounts:
+        """Raise UncertainSourcesError if a note or a patient cannot be identified."""
         for record in records:
-            digests = writer.key.digest_record(record, held_out_fraction)
-            if withdrawals and not withdrawals.isdisjoint(list_withdrawal_digests(digests)):
-                withdrawn_notes.append(digests)
-                if not restores_withdrawn:
-                    continue
-            counts.duplicate_count += 1
-            yield digests, record.text
+            if record.file != self._file:
+                self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
+            self._import_record(record)
+        self._counts.merged_patient_count = self._patients.resolve_patients()
+        self._counts.withheld_count = self._tables.publish_changes()
+        self._counts.removed_count = self._withdrawals.removed_count
+        return self._counts
 
-    def count_notes() -> int:
-        return writer.execute("SELECT count(*) FROM notes").fetchone()[0]
+    def _import_record(self, record: NoteRecord) -> None:
+        tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
+        text_digest = tables.key.digest_hash(text_hash)
+        id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
+        stored = self._find_by_id(record, id_digest, text_digest)
+        if stored and _is_newer(stored.version, record.version):
+            counts.outdated_count += 1
+        elif record.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED):
+            self._retract_note(record, stored, id_digest, text_digest)
+        elif self._is_withdrawn(record, text_hash, stored):
+            counts.withdrawn_count += 1
+        elif self._is_retracted(record, id_digest, text_digest):
+            counts.outdated_count += 1
+        else:
+            self._store_note(record, stored, id_digest, text_hash, text_digest)
 
-    initial_note_count = count_notes()
-    writer.insert_notes(digest_records())
-    is_changed = writer.get_last_id("notes") > last_ids["last_note_id"]
-    [(has_both_unit_kinds,)] = writer.execute("SELECT min(is_patient) < max(is_patient) FROM units")
-    if is_changed and has_both_unit_kinds:
-        _link_notes(writer, last_ids, counts)
-    counts.added_count = count_notes() - initial_note_count
-    counts.duplicate_count -= counts.added_count
-    if restores_withdrawn:
-        writer.execute_many(
-            "DELETE FROM withdrawals WHERE digest = ?",
-            [(digest,) for note in withdrawn_notes for digest in list_withdrawal_digests(note)],
+    def _find_by_id(
+        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
+    ) -> StoredNote | None:
+        tables = self._tables
+        if record.note_id is None:
+            return None
+        if tables.last_folded_note_id:
+            # Format version 2 ignored the case of the identifier, and kept every amendment.
+            folded_digest = tables.key.digest_folded_note_id(record.note_id)
+            unit = self._patients.find_patient(record.patient_id)
+            tables.execute(
+                """UPDATE notes SET id_digest = ? WHERE id_digest = ? AND (
+                    text_digest = ? OR ? OR unit_id = ?
+                    OR NOT (SELECT is_patient FROM units WHERE unit_id = notes.unit_id))""",
+                (
+                    id_digest,
+                    folded_digest,
+                    text_digest,
+                    not record.patient_id,
+                    unit and unit.unit_id,
+                ),
+            )
+            newest = tables.find_note("id_digest = ? ORDER BY note_id DESC", id_digest)
+            condition = "id_digest = ? AND note_id < ?"
+            for note in tables.drain_notes(condition, id_digest, newest and newest.note_id):
+                tables.delete_note(note)
+                self._counts.amended_count += 1
+        return tables.find_note("id_digest = ?", id_digest)
+
+    def _store_note(
+        self,
+        record: NoteRecord,
+        stored: StoredNote | None,
+        id_digest: bytes | None,
+        text_hash: bytes,
+        text_digest: bytes,
+    ) -> None:
+        tables, patients = self._tables, self._patients
+        patient = patients.register_patient(record.patient_id)
+        # The unit that this text was when an import named no patient for it.
+        text_unit = tables.find_unit("digest = ?", text_digest)
+        holder = tables.find_note("text_digest = ?", text_digest)
+        if stored is None and holder is not None:
+            stored = self._find_by_text(patient, text_unit, id_digest, text_digest)
+        if stored is None:
+            unit = patient or text_unit or patients.add_text_unit(text_hash, text_digest)
+            if patient is not None:
+                patients.compare_text(record, patient, holder, text_hash)
+            split = text_unit and text_unit.is_held_out
+            tables.add_note(
+                unit.unit_id, record.text, text_digest, id_digest, record.version, split
+            )
+            self._counts.added_count += 1
+            return
+        unit_id, is_amended = stored.unit_id, stored.text_digest != text_digest
+        if is_amended:
+            self._check_amendment(record, stored)
+        if patient is not None and patient.unit_id != unit_id:
+            source, unit_id = tables.get_unit(unit_id), patient.unit_id
+            self._counts.moved_count += source.is_patient
+            self._counts.linked_count += not source.is_patient
+            patients.record_move(record, source, patient, is_amended)
+        version = stored.version if record.version is None else record.version
+        if is_amended:
+            owner = tables.get_unit(unit_id)
+            if not owner.is_patient and text_unit is None:
+                tables.add_unit(text_digest, False, owner.is_held_out)
+            tables.delete_note(stored)
+            tables.add_note(
+                unit_id, record.text, text_digest, id_digest, version, stored.is_held_out
+            )
+            self._counts.amended_count += 1
+            return
+        if unit_id != stored.unit_id:
+            tables.move_note(stored, unit_id)
+        identity = (stored.id_digest or id_digest, version)
+        if identity != (stored.id_digest, stored.version):
+            query = "UPDATE notes SET id_digest = ?, version = ? WHERE note_id = ?"
+            tables.execute(query, (*identity, stored.note_id))
+        self._counts.duplicate_count += 1
+
+    def _find_by_text(
+        self, patient: Unit | None, text_unit: Unit | None, id_digest: bytes | None, digest: bytes
+    ) -> StoredNote | None:
+        """Two notes with different identifiers are different notes, whatever their texts."""
+        tables = self._tables
+        condition = "text_digest = ?" + (" AND id_digest IS NULL" if id_digest else "")
+        if patient is None:
+            holder = tables.find_note("text_digest = ?", digest)
+            return holder if holder and not (id_digest and holder.id_digest) else None
+        for unit in filter(None, (patient, text_unit)):
+            if note := tables.find_note(f"{condition} AND unit_id = ?", digest, unit.unit_id):
+                return note
+        if patient.folded_digest is None:
+            return None
+        # Format version 2 made one unit of the patients whose identifiers differ in case only.
+        return tables.find_note(
+            f"""{condition} AND note_id <= ?
+            AND unit_id IN (SELECT unit_id FROM units WHERE folded_digest = ?)""",
+            digest,
+            tables.last_folded_note_id,
+            patient.folded_digest,
         )
-    else:
-        counts.withdrawn_count = len(withdrawn_notes)
-        counts.removed_count = delete_unlinked_notes(writer, withdrawn_notes)
-    if is_changed or counts.removed_count:
-        writer.rebuild_indices()
-    return counts
+
+    def _check_amendment(self, record: NoteRecord, stored: StoredNote) -> None:
+        is_from_this_file = stored.note_id > self._last_note_id_before_file
+        if is_from_this_file and not _is_newer(record.version, stored.version):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "rows of one file have the same note identifier and different texts; pass "
+                "--line-column NAME to join them, --version-column NAME to keep the latest, or "
+                "--note-id-column '' if they are separate notes",
+            )
+
+    def _retract_note(
+        self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
+    ) -> None:
+        tables, patient = self._tables, self._patients.find_patient(record.patient_id)
+        has_id_only = record.status == NoteStatus.RETRACTED or not record.text
+        tables.execute(
+            """INSERT INTO retractions VALUES (?, ?) ON CONFLICT (digest) DO UPDATE
+            SET version = excluded.version WHERE version IS NULL OR excluded.version > version""",
+            (self._list_retractions(record, id_digest, digest)[not has_id_only], record.version),
+        )
+        if stored is None and (patient or record.patient_id is None):
+            text_unit = tables.find_unit("digest = ?", digest)
+            stored = self._find_by_text(patient, text_unit, id_digest, digest)
+        elif stored is None:
+            stored = tables.find_note(
+                "text_digest = ?1 AND unit_id = (SELECT unit_id FROM units WHERE digest = ?1)",
+                digest,
+            )
+        if stored is None or not (has_id_only or stored.text_digest == digest):
+            return
+        owner = tables.get_unit(stored.unit_id)
+        has_other_patient = record.patient_id is not None and owner.is_patient and owner != patient
+        if has_other_patient and stored.text_digest != digest:
+            self._patients.record_conflict(record, owner, patient)
+        tables.delete_note(stored)
+        self._counts.retracted_count += 1
+
+    def _list_retractions(
+        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
+    ) -> tuple[bytes, bytes]:
+        """Return the rows of `retractions` for all versions of the note, and for this one."""
+        if id_digest is not None:
+            return id_digest, id_digest + text_digest
+        digest = text_digest + self._tables.key.digest_patient_id(record.patient_id or "")
+        return digest, digest
+
+    def _is_retracted(
+        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
+    ) -> bool:
+        """An export that is older than a retraction must not undo it."""
+        digests = self._list_retractions(record, id_digest, text_digest)
+        query = "SELECT version FROM retractions WHERE digest IN (?, ?)"
+        if not (rows := self._tables.execute(query, digests).fetchall()):
+            return False
+        is_forced = self._restores_withdrawn or record.status == NoteStatus.ADMITTED
+        if not is_forced and not all(_is_newer(record.version, version) for (version,) in rows):
+            return True
+        self._tables.execute("DELETE FROM retractions WHERE digest IN (?, ?)", digests)
+        return False
+
+    def _is_withdrawn(
+        self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
+    ) -> bool:
+        withdrawals = self._withdrawals
+        if withdrawals.is_empty or not (entries := withdrawals.find_entries(record, text_hash)):
+            return False
+        text = (Kind.TEXT_WITHOUT_PATIENT, self._tables.key.encrypt_hashes(text_hash))
+        kinds = {kind for kind, _ in entries}
+        patient = withdrawals.list_patient_entries(record.patient_id) if record.patient_id else []
+        if self._restores_withdrawn:
+            restored = filter(withdrawals.is_withdrawn, [*entries, *patient, text])
+            withdrawals.record_entries(restored, is_withdrawn=False)
+            return False
+        if Kind.PATIENT_NOTE_ID in kinds and Kind.PATIENT not in kinds and patient:
+            self._patients.withdraw_new_identifier(record, text_hash)
+        if Kind.PATIENT in kinds and record.note_id is not None:
+            id_digest = self._tables.key.digest_note_id(record.note_id)
+            withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
+        if stored is not None and Kind.PATIENT in kinds:
+            # The stored note's patient has merged into a withdrawn one.
+            self._patients.withdraw_former_identifier(record, stored, text_hash)
+        elif stored is not None:
+            withdrawals.withdraw_notes("note_id = ?", stored.note_id)
+        # The store may hold the note from an export that named no patient.
+        if not withdrawals.is_withdrawn(text):
+            withdrawals.withdraw_entries([text])
+        return True
 
 
-def _link_notes(writer: StoreWriter, last_ids: dict[str, int], counts: InsertionCounts) -> None:
-    """Replace each note without a patient by the patient's copy, without changing its split."""
-    writer.execute(_INHERIT_PATIENT_SPLITS, last_ids)
-    counts.withheld_count = writer.execute(_WITHHOLD_CONFLICTING_NOTES, last_ids).rowcount
-    stored_copies = f"{_DELETE_UNLINKED_COPIES} AND note_id <= :last_note_id"
-    counts.linked_count = writer.execute(stored_copies, last_ids).rowcount
-    writer.execute(f"{_DELETE_UNLINKED_COPIES} AND note_id > :last_note_id", last_ids)
-    writer.execute(_DELETE_UNUSED_UNITS, last_ids)
+def _is_newer(version: float | None, other: float | None) -> bool:
+    return version is not None and other is not None and version > other

@@ -1,5 +1,7 @@
 """A note: plain text, or a supervised example in one of the forms that TRL reads."""
 
+from enum import Enum, auto
+
 import msgspec
 
 from parallax_walk.errors import CorruptDataError
@@ -25,6 +27,31 @@ class Conversation(msgspec.Struct, frozen=True, omit_defaults=True, tag="convers
 
 SupervisedExample = PromptCompletion | Conversation
 Note = str | SupervisedExample
+
+
+class NoteStatus(Enum):
+    CURRENT = auto()
+    # Current, with a security label that an option admits. It undoes the label's retraction.
+    ADMITTED = auto()
+    RETRACTED = auto()
+    # Only this text is retracted. Another version may have the same identifier.
+    SUPERSEDED = auto()
+
+
+class NoteRecord(msgspec.Struct, gc=False):
+    """An encoded note, as its source identifies it. A retraction may have an empty `text`."""
+
+    text: bytes
+    patient_id: str | None = None
+    note_id: str | None = None
+    version: float | None = None
+    status: NoteStatus = NoteStatus.CURRENT
+    file: str = ""
+    position: str = ""
+
+    def format_location(self) -> str:
+        return f"{self.file!r}, {self.position}"
+
 
 # A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.
 _EXAMPLE_PREFIX = b"\0"

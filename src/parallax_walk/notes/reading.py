@@ -2,14 +2,14 @@
 
 import contextlib
 import json
-from collections.abc import Callable, Iterator, Sequence
+import os
+from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO
 
-from parallax_walk.errors import ParallaxError
+from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.cleaning import clean_note
-from parallax_walk.notes.digests import NoteRecord, open_private_file
 from parallax_walk.notes.formats.rows import (
     BadRow,
     Notice,
@@ -17,8 +17,8 @@ from parallax_walk.notes.formats.rows import (
     SourceFileError,
     SourceNote,
 )
-from parallax_walk.notes.fragments import FragmentTable, RepeatedIdDetector
-from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.fragments import FragmentTable
+from parallax_walk.notes.note import NoteRecord, NoteStatus, get_note_text
 from parallax_walk.notes.sources import find_source_files, open_source_file, read_source
 
 PROBLEMS_FILE_NAME = "problems.jsonl"
@@ -26,10 +26,6 @@ MAX_LISTED_PROBLEM_COUNT = 20
 PROGRESS_INTERVAL_ROWS = 1024
 # An estimate for English text. The model's tokenizer need not be known when notes are prepared.
 CHARACTERS_PER_TOKEN = 4
-
-
-class UnreadableSourcesError(ParallaxError):
-    """The sources cannot be read with certainty, so none of their records may be used."""
 
 
 @dataclass
@@ -42,6 +38,7 @@ class ReadReport:
 
     problems_file: str
     note_count: int = 0
+    retraction_count: int = 0
     supervised_count: int = 0
     without_patient_count: int = 0
     joined_row_count: int = 0
@@ -70,15 +67,15 @@ class SourceReader:
         self._report_progress = report_progress
         self._window_characters = options.sequence_length * CHARACTERS_PER_TOKEN
         self._long_note_characters = 0
-        self._first_cause: str | None = None
+        self._first_cause: tuple[str, str] | None = None
 
-    def read_records(self) -> Iterator[NoteRecord]:
-        """Raise UnreadableSourcesError after the last file, once every problem is listed."""
+    def read_records(self) -> Generator[NoteRecord, None, None]:
+        """Raise UncertainSourcesError after the last file, once every problem is listed."""
         report = self.report
         sizes = [path.stat().st_size if path.is_file() else 0 for path in self._paths]
         read_bytes, total_bytes = 0, sum(sizes)
         with (
-            open(report.problems_file, "w", opener=open_private_file) as self._problems_file,
+            open(report.problems_file, "w", opener=_open_private_file) as self._problems_file,
             contextlib.closing(FragmentTable()) as fragments,
         ):
             for path, size in zip(self._paths, sizes, strict=True):
@@ -92,15 +89,14 @@ class SourceReader:
             covered_characters = report.long_note_count * self._window_characters
             report.window_coverage = round(covered_characters / self._long_note_characters, 3)
         if self._first_cause is not None:
-            raise UnreadableSourcesError(f"nothing was changed, because of {self._first_cause}")
-        if report.note_count == 0:
-            raise UnreadableSourcesError("the sources contain no valid note")
+            raise UncertainSourcesError(*self._first_cause)
+        if report.note_count + report.retraction_count == 0:
+            raise UncertainSourcesError(None, "the sources contain no valid note")
 
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
     ) -> Iterator[NoteRecord]:
         position = None
-        repeated_ids = RepeatedIdDetector()
         try:
             with open_source_file(path) as file:
                 for row_index, row in enumerate(read_source(path, file, self._options)):
@@ -114,9 +110,7 @@ class SourceReader:
                         self.report.joined_row_count += 1
                         fragments.add_row(path, row)
                     elif record := self._convert_row(path, row):
-                        repeated_ids.add_record(record)
                         yield record
-            repeated_ids.check_file()
         except SourceFileError as error:
             self.report.failed_file_count += 1
             position = error.position or (f"after {position}" if position else "file")
@@ -125,10 +119,18 @@ class SourceReader:
     def _convert_row(self, path: Path, row: SourceNote | BadRow) -> NoteRecord | None:
         report = self.report
         if isinstance(row, SourceNote):
-            text = clean_note(row, self._options.allows_markup)
+            is_retraction = row.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED)
+            text = clean_note(row, self._options.allows_markup or is_retraction)
+            if is_retraction and row.note_id is not None and isinstance(text, BadRow):
+                text = b""
             if isinstance(text, bytes):
-                self._count_note(row)
-                return NoteRecord(text, row.patient_id, row.note_id)
+                report.retraction_count += is_retraction
+                if not is_retraction:
+                    self._count_note(row)
+                note_id = row.note_id and self._options.note_id_prefix + row.note_id
+                return NoteRecord(
+                    text, row.patient_id, note_id, row.version, row.status, str(path), row.position
+                )
             row = text
         report.bad_row_count += 1
         report.uncertain_row_count += row.is_uncertain
@@ -157,4 +159,8 @@ class SourceReader:
         if len(self.report.first_problems) < MAX_LISTED_PROBLEM_COUNT:
             self.report.first_problems.append(problem)
         if is_fatal and self._first_cause is None:
-            self._first_cause = f"{str(path)!r}, {position}: {reason}"
+            self._first_cause = (f"{str(path)!r}, {position}", reason)
+
+
+def _open_private_file(path: str, flags: int) -> int:
+    return os.open(path, flags, 0o600)

@@ -1,35 +1,32 @@
-"""Withdraws patients and notes from a store, and records that they must not be imported again.
-
-A row of `withdrawals` is the digest of a patient, of a note's identifier, or of a text whoever
-its patient is; or the digests of a text and of one unit, concatenated.
-"""
+"""Carries out a request to withdraw patients and notes."""
 
 import contextlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from parallax_walk.notes.digests import NoteDigests, NoteRecord
+from parallax_walk.errors import StorageError
+from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
+from parallax_walk.notes.initialization import open_tables
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.site_files import find_site
+from parallax_walk.notes.withdrawal_list import apply_list, update_list
+from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
-
-_SELECT_WITHDRAWN_NOTES = """
-SELECT note_id, digest, text_digest, id_digest FROM notes CROSS JOIN units USING (unit_id)
-WHERE digest IN requested OR text_digest IN requested OR id_digest IN requested
-OR CAST(text_digest || digest AS BLOB) IN requested"""
 
 
 @dataclass
 class RemovalReport:
-    """`unmatched` names each request that matched no stored note and no earlier withdrawal."""
+    """`unmatched` names each request that matched no stored note and no earlier withdrawal.
 
+    With an `error`, the notes are no longer used, but the removal is not complete.
+    """
+
+    withdrawals_file: str
     removed_count: int = 0
     unmatched: list[str] = field(default_factory=list)
-    notes_without_patient_count: int = 0
-
-
-def list_withdrawal_digests(note: NoteDigests) -> tuple[bytes | None, ...]:
-    """Return the digests of which any one withdraws `note`."""
-    return note.unit, note.text, note.note_id, note.text + note.unit
+    has_notes_without_patient: bool = False
+    error: str | None = None
 
 
 def remove_notes(
@@ -37,68 +34,79 @@ def remove_notes(
     patient_ids: Sequence[str],
     note_ids: Sequence[str],
     records: Iterable[NoteRecord],
+    config_file: Path | None = None,
 ) -> RemovalReport:
-    """Delete the matching notes from the file. A record without a patient matches by text alone."""
-    report = RemovalReport()
+    """Erase the matching notes. A record without a patient matches by text alone."""
+    list_path = find_site(directory, config_file).withdrawals_path
+    report = RemovalReport(str(list_path))
     with contextlib.closing(StoreWriter(directory)) as writer:
         with writer.open_transaction():
-            notes = list(map(writer.key.digest_record, records))
-            requests = {
-                "patient": list(map(writer.key.digest_patient_id, patient_ids)),
-                "note id": list(map(writer.key.digest_note_id, note_ids)),
-                "note": list(map(_get_text_withdrawal, notes)),
+            withdrawals = Withdrawals(open_tables(writer))
+            apply_list(withdrawals, list_path)
+            matches = {
+                "patient": (
+                    withdrawals.withdraw_entries(withdrawals.list_patient_entries(patient_id))
+                    for patient_id in patient_ids
+                ),
+                "note id": (_withdraw_note_id(withdrawals, note_id) for note_id in note_ids),
+                "note": (_withdraw_record(withdrawals, record) for record in records),
             }
-            matches = {digest for (digest,) in writer.read_rows("SELECT digest FROM withdrawals")}
-            writer.execute("CREATE TEMPORARY TABLE requested (digest PRIMARY KEY) WITHOUT ROWID")
-            for digests in requests.values():
-                writer.execute_many("INSERT OR IGNORE INTO requested VALUES (?)", zip(digests))
-            # The store may hold a patient's note from an export that named no patient.
-            writer.execute_many(
-                "INSERT OR IGNORE INTO requested VALUES (?)",
-                [(note.text + note.text,) for note in notes],
-            )
-            for note_id, unit_digest, text_digest, id_digest in writer.execute(
-                _SELECT_WITHDRAWN_NOTES
-            ).fetchall():
-                note = NoteDigests(unit_digest, text_digest, id_digest, is_held_out=False)
-                matches.update(list_withdrawal_digests(note))
-                _delete_note(writer, note_id, note)
-                report.removed_count += 1
-            matches.update(
-                [note.text + note.unit for note in notes if note.text + note.text in matches]
-            )
-            writer.execute("INSERT OR IGNORE INTO withdrawals SELECT digest FROM requested")
-            writer.rebuild_indices()
-            [(report.notes_without_patient_count,)] = writer.execute(
-                "SELECT count(*) FROM notes CROSS JOIN units USING (unit_id) WHERE NOT is_patient"
-            )
-        writer.erase_deleted_notes()
-    report.unmatched = [
-        f"{kind} {number}"
-        for kind, digests in requests.items()
-        for number, digest in enumerate(digests, 1)
-        if digest not in matches
-    ]
+            report.unmatched = [
+                f"{kind} {number}"
+                for kind, results in matches.items()
+                for number, is_matched in enumerate(results, 1)
+                if not is_matched
+            ]
+            withdrawals.tables.publish_changes()
+            report.removed_count = withdrawals.removed_count
+            unit = withdrawals.tables.find_unit("NOT is_patient AND note_count")
+            report.has_notes_without_patient = unit is not None
+        report.error = complete_removal(writer, list_path)
     return report
 
 
-def delete_unlinked_notes(writer: StoreWriter, notes: Sequence[NoteDigests]) -> int:
-    """Delete the copies of the withdrawn `notes` that were stored without a patient."""
-    query = """DELETE FROM notes WHERE text_digest = ?1
-        AND unit_id = (SELECT unit_id FROM units WHERE digest = ?1)"""
-    _record_withdrawals(writer, [note.text + note.text for note in notes])
-    return writer.execute_many(query, [(note.text,) for note in notes]).rowcount
+def erase_directory(directory: Path, config_file: Path | None = None) -> str | None:
+    """Apply the site's list, and finish any earlier removal. Return what is still incomplete."""
+    return remove_notes(directory, (), (), (), config_file).error
 
 
-def _delete_note(writer: StoreWriter, note_id: int, note: NoteDigests) -> None:
-    """Also withdraw the text for exports that lack the note's identifier or its patient."""
-    writer.execute("DELETE FROM notes WHERE note_id = ?", (note_id,))
-    _record_withdrawals(writer, [_get_text_withdrawal(note), note.text + note.text])
+def complete_removal(writer: StoreWriter, list_path: Path) -> str | None:
+    """Call it after each commit. Return what is still incomplete, if anything."""
+    errors = []
+    for step in (lambda: update_list(writer, list_path), writer.erase_deleted_notes):
+        try:
+            step()
+        except StorageError as error:
+            errors.append(str(error))
+    return "; ".join(errors) or None
 
 
-def _get_text_withdrawal(note: NoteDigests) -> bytes:
-    return note.text if note.unit == note.text else note.text + note.unit
+def _withdraw_note_id(withdrawals: Withdrawals, note_id: str) -> bool:
+    key, removed_count = withdrawals.tables.key, withdrawals.removed_count
+    withdrawals.withdraw_notes("id_digest = ?", key.digest_folded_note_id(note_id))
+    digest = key.digest_note_id(note_id)
+    return (
+        withdrawals.withdraw_entries([(Kind.NOTE_ID, digest)])
+        or withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, digest))
+        or withdrawals.removed_count > removed_count
+    )
 
 
-def _record_withdrawals(writer: StoreWriter, digests: Iterable[bytes]) -> None:
-    writer.execute_many("INSERT OR IGNORE INTO withdrawals VALUES (?)", zip(digests))
+def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
+    tables, removed_count = withdrawals.tables, withdrawals.removed_count
+    if not record.text and record.note_id is not None:
+        return _withdraw_note_id(withdrawals, record.note_id)
+    key, text_hash = tables.key, hash_text(record.text)
+    text = key.encrypt_hashes(text_hash)
+    if record.patient_id is None:
+        return withdrawals.withdraw_entries([(Kind.TEXT, text)])
+    folded_digest = key.digest_hash(hash_folded_patient_id(record.patient_id))
+    unit = tables.find_unit("digest = ?", folded_digest)
+    withdrawals.withdraw_text(key.digest_hash(text_hash), unit)
+    patient = key.digest_patient_id(record.patient_id)
+    # The store may hold the note from an export that named no patient.
+    entries: list[Entry] = [
+        (Kind.TEXT_OF_PATIENT, text + patient),
+        (Kind.TEXT_WITHOUT_PATIENT, text),
+    ]
+    return withdrawals.withdraw_entries(entries) or withdrawals.removed_count > removed_count

@@ -1,25 +1,53 @@
 """Reads a prepared notes directory, also while `data prepare` or `data remove` changes it."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
 from parallax_walk.errors import StorageError
-from parallax_walk.notes.corpus import Corpus, Split
+from parallax_walk.notes.corpus import SPLITS, Corpus, Split
 from parallax_walk.notes.database import NotesDatabase
 from parallax_walk.notes.note import Note, decode_note
+from parallax_walk.notes.withdrawal_list import is_synchronized, synchronize_directory
+
+# The start of a condition on the number of a note or a unit within each split.
+_NUMBERS = {split: f"is_held_out = {index} AND number" for index, split in enumerate(SPLITS)}
+
+
+class UnitNoteIndices(Sequence[int]):
+    """Looks an index up when it is used, so that no read depends on the size of the unit."""
+
+    def __init__(self, note_count: int, read_index: Callable[[int], int]) -> None:
+        self._ordinals, self._read_index = range(note_count), read_index
+
+    def __len__(self) -> int:
+        return len(self._ordinals)
+
+    def __getitem__(self, item: Any) -> Any:
+        ordinals = self._ordinals[item]
+        if isinstance(ordinals, range):
+            return list(map(self._read_index, ordinals))
+        return self._read_index(ordinals)
 
 
 class NoteStore(NotesDatabase, Corpus):
-    """Format version 1 is read unchanged, so that a node's start never waits for a migration.
+    """Earlier format versions are read unchanged. In version 1, each note is a unit.
 
-    In version 1, each note is a unit, and the table of a split holds its texts.
+    With a `withdrawals_path`, a snapshot has no note that this list withdraws.
     """
 
     max_read_s = 0.25
 
+    def __init__(self, directory: Path, withdrawals_path: Path | None = None) -> None:
+        super().__init__(directory)
+        self._withdrawals_path = withdrawals_path
+        self._synchronized_state: object = None
+
     @contextlib.contextmanager
     def hold_snapshot(self) -> Iterator[None]:
+        if self._withdrawals_path is not None and not self._connection.in_transaction:
+            self._enforce_withdrawals(self._withdrawals_path)
         with self._translate_errors():
             self._connection.execute("SAVEPOINT snapshot")
             try:
@@ -30,34 +58,68 @@ class NoteStore(NotesDatabase, Corpus):
                 self._connection.execute("RELEASE snapshot")
 
     def read_revision(self) -> int:
-        return self._read_integer("PRAGMA data_version")
+        return self.read_integer("PRAGMA data_version")
 
     def count_notes(self, split: Split) -> int:
+        return self._count_rows("notes", split)
+
+    def count_units(self, split: Split) -> int:
+        return self._count_rows("units", split)
+
+    def count_withheld_notes(self) -> int:
+        format_version = self.read_format_version()
+        condition = (
+            "is_withheld" if format_version == 2 else "is_held_out IN (0, 1) AND number IS NULL"
+        )
+        query = f"SELECT count(*) FROM notes WHERE {condition}"
+        return self.read_integer(query) if format_version > 1 else 0
+
+    def count_unerased_notes(self) -> int:
+        """Count the deleted notes whose text may still be in a file."""
+        return self.read_setting("deleted_count") - self.read_setting("erased_count")
+
+    def get_note_indices(self, split: Split, unit_index: int) -> Sequence[int]:
+        match self.read_format_version():
+            case 0 | 1:
+                return super().get_note_indices(split, unit_index)
+            case 2:
+                query = f"SELECT first_note_index, note_count FROM {split}_units WHERE number = ?+1"
+                first_note_index, note_count = self._read_row(query, split, unit_index)
+                return range(first_note_index, first_note_index + note_count)
+        query = f"SELECT unit_id, note_count FROM units WHERE {_NUMBERS[split]} = ?"
+        unit_id, note_count = self._read_row(query, split, unit_index)
+        query = f"SELECT number FROM notes WHERE unit_id = {unit_id} AND ordinal = ?"
+        return UnitNoteIndices(note_count, lambda ordinal: self._read_row(query, split, ordinal)[0])
+
+    def read_note(self, split: Split, index: int) -> Note:
+        match self.read_format_version():
+            case 0 | 1:
+                source = f"{split} WHERE note_index = ?"
+            case 2:
+                source = f"{split}_notes JOIN texts USING (note_id) WHERE number = ? + 1"
+            case _:
+                source = f"notes JOIN texts USING (note_id) WHERE {_NUMBERS[split]} = ?"
+        return decode_note(self._read_row(f"SELECT text FROM {source}", split, index)[0])
+
+    def _count_rows(self, table: str, split: Split) -> int:
         match self.read_format_version():
             case 0:
                 return 0
             case 1:
-                return self._read_integer(f"SELECT max(note_index) + 1 FROM {split}")
-        return self._read_integer(f"SELECT max(number) FROM {split}_notes")
+                return self.read_integer(f"SELECT max(note_index) + 1 FROM {split}")
+            case 2:
+                return self.read_integer(f"SELECT max(number) FROM {split}_{table}")
+        return self.read_integer(
+            f"SELECT max(number) + 1 FROM {table} WHERE {_NUMBERS[split]} IS NOT NULL"
+        )
 
-    def count_units(self, split: Split) -> int:
-        if self.read_format_version() < 2:
-            return self.count_notes(split)
-        return self._read_integer(f"SELECT max(number) FROM {split}_units")
-
-    def get_note_indices(self, split: Split, unit_index: int) -> range:
-        if self.read_format_version() < 2:
-            return super().get_note_indices(split, unit_index)
-        query = f"SELECT first_note_index, note_count FROM {split}_units WHERE number = ? + 1"
-        first_note_index, note_count = self._read_row(query, split, unit_index)
-        return range(first_note_index, first_note_index + note_count)
-
-    def read_note(self, split: Split, index: int) -> Note:
-        if self.read_format_version() < 2:
-            query = f"SELECT text FROM {split} WHERE note_index = ?"
-        else:
-            query = f"SELECT text FROM {split}_notes JOIN texts USING (note_id) WHERE number = ?+1"
-        return decode_note(self._read_row(query, split, index)[0])
+    def _enforce_withdrawals(self, path: Path) -> None:
+        status = path.stat() if path.exists() else None
+        state = (self.read_revision(), status and (status.st_ino, status.st_ctime_ns))
+        if state != self._synchronized_state:
+            if not is_synchronized(self, path):
+                synchronize_directory(self.directory, path)
+            self._synchronized_state = state
 
     def _read_row(self, query: str, split: Split, index: int) -> tuple[Any, ...]:
         with self._translate_errors():

@@ -6,18 +6,12 @@ from typing import NamedTuple
 
 from parallax_walk.notes.formats.rows import ReadOptions, SourceFileError
 
-# The patterns match a name in lower case, without punctuation or spaces.
-_PATIENT_COLUMN = re.compile(
-    r"(patient|pat)?mrn(id|no|number)?|(patient|pat|pt|subject|person)id|nhs(no|number)"
-    r"|patient(identifier|number|num|no|nr|key|uuid|ref|reference)?|medicalrecord(no|number)"
-)
-_POSSIBLE_PATIENT_COLUMN = re.compile(
-    r"(?!(in|out)patient).*patient.*(id|name|num|number|no|nr|key|code|hash|pseudonym)"
-    r"|(pat|pt|member|person|subject|client|participant)(id|name|num|number|no|nr|key|reference)"
-    r"|.*mrn(id|no|number|hash)?|pid|ssn|e?mpi|(chart|record|hospital)(no|number)"
-)
-_NOTE_ID_COLUMN = re.compile(r"(note|document|doc|report)(csn)?(id|key)")
-_LINE_COLUMN = re.compile(r"(note|text)?line(no|nr|num|number)?")
+# In lower case, without punctuation or spaces. The meaning of any other column is asked for.
+_DEFAULT_NAMES = {
+    "patient": ("mrn", "patientid", "subjectid"),
+    "note_id": ("noteid", "documentid"),
+    "line": ("line", "linenumber"),
+}
 _PUNCTUATION = re.compile(r"[\W_]+")
 _CONTENT_ROLES = ("text", "prompt", "completion", "messages")
 
@@ -32,89 +26,112 @@ class Layout(NamedTuple):
     patient: int | None = None
     note_id: int | None = None
     line: int | None = None
+    status: int | None = None
+    version: int | None = None
 
 
 def has_note_column(names: Sequence[str], options: ReadOptions) -> bool:
+    columns = _get_named_columns(names, options)
     text, prompt, completion, messages = (
-        _match_name(names, _get_column_name(role, options)) for role in _CONTENT_ROLES
+        _match_name(names, columns.get(role, role)) for role in _CONTENT_ROLES
     )
     return bool(text or messages or (prompt and completion))
 
 
 def describe_note_columns(options: ReadOptions) -> str:
-    text, prompt, completion, messages = (
-        repr(_get_column_name(role, options)) for role in _CONTENT_ROLES
-    )
+    columns = _get_named_columns((), options)
+    text, prompt, completion, messages = (repr(columns.get(role, role)) for role in _CONTENT_ROLES)
     return f"{text}, or {prompt} and {completion}, or {messages}"
 
 
 def is_patient_column(name: str, options: ReadOptions) -> bool:
-    """Whether `name` identifies a patient, or might."""
-    if options.patient_column is not None:
-        return bool(_match_name([name], options.patient_column))
-    return any(_match_pattern([name], kind) for kind in (_PATIENT_COLUMN, _POSSIBLE_PATIENT_COLUMN))
+    return bool(_match_role([name], "patient", options.patient_column))
 
 
 def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
-    """`names` must satisfy `has_note_column`. Raise SourceFileError if a role is ambiguous."""
-    columns = {
-        role: _select_column(_match_name(names, _get_column_name(role, options)), role)
-        for role in _CONTENT_ROLES
-    }
-    # Columns that the user named take precedence over those with default names.
+    """`names` must satisfy `has_note_column`. Raise SourceFileError unless each is explained."""
+    columns = _get_named_columns(names, options)
+    indices = {role: _find_column(names, role, columns.get(role)) for role in Layout._fields}
+    # Content columns that the user named take precedence over those with default names.
     named_roles = {
-        role
-        for role in _CONTENT_ROLES
-        if getattr(options, f"{role}_column") and columns[role] is not None
+        role for role in _CONTENT_ROLES if columns.get(role) and indices[role] is not None
     }
     if named_roles & {"prompt", "completion"}:
         named_roles |= {"prompt", "completion"}
-    content = {role: columns[role] for role in named_roles or _CONTENT_ROLES}
-    note_id = _find_column(names, options.note_id_column, _NOTE_ID_COLUMN, "note-id")
-    line = _find_column(names, options.line_column, _LINE_COLUMN, "line")
-    if line is not None and note_id is None:
-        note_id = _select_column(_match_name(names, "id"), "note-id")
-        if note_id is None:
-            raise SourceFileError(
-                "a line column suggests that notes span rows, but no column identifies the note; "
-                "pass --note-id-column NAME, or --line-column '' if each row is a note"
-            )
-    return Layout(**content, patient=_find_patient(names, options), note_id=note_id, line=line)
-
-
-def _find_patient(names: Sequence[str], options: ReadOptions) -> int | None:
-    index = _find_column(names, options.patient_column, _PATIENT_COLUMN, "patient")
-    is_undecided = index is None and options.patient_column is None
-    if is_undecided and (indices := _match_pattern(names, _POSSIBLE_PATIENT_COLUMN)):
+    indices |= {role: None for role in _CONTENT_ROLES if named_roles and role not in named_roles}
+    layout = Layout(**indices)
+    if layout.line is not None and layout.note_id is None:
         raise SourceFileError(
-            f"column {indices[0] + 1} might identify the patient; pass --patient-column NAME, or "
-            "--patient-column '' to make each note a unit of privacy"
+            "a line column suggests that notes span rows, but no column identifies the note; "
+            "pass --note-id-column NAME, or --line-column '' if each row is a note"
         )
-    return index
+    if options.answers.find_table(names) is None and not options.ignores_other_columns:
+        _check_explained(names, layout)
+    if columns or options.ignores_other_columns:
+        # A later table that lacks one of these columns is another table, and is asked about.
+        present = {role: "" for role, name in columns.items() if not name} | {
+            role: names[index]
+            for role, index in indices.items()
+            if index is not None and (role in columns or role not in _CONTENT_ROLES)
+        }
+        options.answers.add_table(names, present)
+    return layout
 
 
-def _find_column(
-    names: Sequence[str], name: str | None, pattern: re.Pattern[str], role: str
-) -> int | None:
-    indices = _match_pattern(names, pattern) if name is None else _match_name(names, name)
-    if name and not indices:
-        raise SourceFileError(f"no column is named {name!r}; check --{role}-column")
-    return _select_column(indices, role)
+def _check_explained(names: Sequence[str], layout: Layout) -> None:
+    """Columns are named by number: in a file without a header, their names are a patient's data."""
+    numbers = [
+        str(index + 1)
+        for index, name in enumerate(names)
+        if index not in layout
+        and name.strip().lower() not in _CONTENT_ROLES
+        and not any(_match_role([name], role, None) for role in _DEFAULT_NAMES)
+    ]
+    if numbers:
+        raise SourceFileError(
+            f"the meaning of column {', '.join(numbers[:20])} is not known; name any that holds "
+            "the patient (--patient-column), the note's identifier (--note-id-column), the order "
+            "of its parts (--line-column), its status (--status-column) or its version "
+            "(--version-column), and pass --ignore-other-columns for the rest. The notes directory "
+            "remembers the answer. If a title was read as the header, pass --header-line"
+        )
 
 
-def _select_column(indices: Sequence[int], role: str) -> int | None:
+def _get_named_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:
+    """Return the names given in this run, and for the other roles those remembered for `names`."""
+    table = options.answers.find_table(names)
+    given = {role: getattr(options, f"{role}_column") for role in Layout._fields}
+    return (table.columns if table else {}) | {
+        role: name for role, name in given.items() if name is not None
+    }
+
+
+def _find_column(names: Sequence[str], role: str, name: str | None) -> int | None:
+    indices, option = _match_role(names, role, name), f"--{role.replace('_', '-')}-column"
+    if name and not indices and role not in _CONTENT_ROLES:
+        raise SourceFileError(f"no column is named {name!r}; check {option}")
     if len(indices) > 1:
         numbers = " and ".join(str(index + 1) for index in indices)
         raise SourceFileError(
             f"expected one {role} column, found {len(indices)}: columns {numbers}; "
-            f"name one with --{role}-column"
+            f"name one with {option}"
         )
     return indices[0] if indices else None
 
 
-def _get_column_name(role: str, options: ReadOptions) -> str:
-    name = getattr(options, f"{role}_column")
-    return role if name is None else name
+def _match_role(names: Sequence[str], role: str, name: str | None) -> list[int]:
+    """By default, a nested field such as `meta.mrn` also matches by its last component."""
+    if name is not None or role in _CONTENT_ROLES:
+        return _match_name(names, role if name is None else name)
+    return [
+        index
+        for index, column in enumerate(names)
+        if len(column) <= 128
+        and any(
+            _PUNCTUATION.sub("", part.lower()) in _DEFAULT_NAMES.get(role, ())
+            for part in (column, column.rpartition(".")[2])
+        )
+    ]
 
 
 def _match_name(names: Sequence[str], expected: str) -> list[int]:
@@ -125,17 +142,4 @@ def _match_name(names: Sequence[str], expected: str) -> list[int]:
     expected = expected.strip().casefold()
     return exact_matches or [
         index for index, name in enumerate(names) if name.strip().casefold() == expected
-    ]
-
-
-def _match_pattern(names: Sequence[str], pattern: re.Pattern[str]) -> list[int]:
-    """A nested field such as `meta.mrn` also matches by its last component."""
-    return [
-        index
-        for index, name in enumerate(names)
-        if len(name) <= 128
-        and any(
-            pattern.fullmatch(_PUNCTUATION.sub("", part.lower()))
-            for part in {name, name.rpartition(".")[2]}
-        )
     ]

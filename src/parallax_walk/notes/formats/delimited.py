@@ -30,7 +30,10 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     lines = read_lines(stream, options.encoding)
     first_lines = _take_lines(lines, MAX_HEADER_LINE_NUMBER + (options.header_line or 0))
     header = require_header(first_lines, options)
-    layout = find_layout(header.names, options)
+    try:
+        layout = find_layout(header.names, options)
+    except SourceFileError as error:
+        raise SourceFileError(str(error), f"line {header.line_number}") from None
     if any(line.strip() for line in first_lines[: header.line_number - 1]):
         yield Notice(f"the header is line {header.line_number}; the lines above it are skipped.")
     # A space that starts a completion is part of it, unless the header is padded as well.
@@ -43,7 +46,7 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         if note_column_name in fields and _is_header(position, fields, header.names):
             yield BadRow(position, "repeats the header")
         elif any(map(str.strip, fields)):
-            yield _read_fields(position, fields, header.names, layout)
+            yield _read_fields(position, fields, header.names, layout, options)
 
 
 def _take_lines(lines: Iterator[str], line_count: int) -> list[str]:
@@ -77,7 +80,7 @@ def _read_records(
     try:
         for fields in reader:
             position = _format_line_range(line_number, len(record_lines))
-            if len(record_lines) > 1 and options.quoting is None:
+            if options.quoting is None and (len(record_lines) > 1 or len(header.names) == 1):
                 quoting_check.add_record(position, fields, record_lines)
             line_number += len(record_lines)
             record_lines.clear()
@@ -90,7 +93,9 @@ def _read_records(
     quoting_check.check_file()
 
 
-def _read_fields(position: str, fields: list[str], names: Sequence[str], layout: Layout) -> Row:
+def _read_fields(
+    position: str, fields: list[str], names: Sequence[str], layout: Layout, options: ReadOptions
+) -> Row:
     while len(fields) > len(names) and not fields[-1].strip():
         fields.pop()
     if len(fields[0]) < 64 and _is_decoration(fields):
@@ -101,7 +106,7 @@ def _read_fields(position: str, fields: list[str], names: Sequence[str], layout:
             "holds a separator or a line break"
         )
         return BadRow(position, reason, is_uncertain=True)
-    return read_values(position, fields, layout)
+    return read_values(position, fields, layout, options)
 
 
 def _is_header(position: str, fields: list[str], names: list[str]) -> bool:

@@ -1,18 +1,24 @@
 """The text and patient of FHIR DocumentReference resources. Attachment URLs are never fetched."""
 
 import base64
-from collections.abc import Iterator
+import re
+from collections.abc import Iterator, Mapping
 from email.message import Message
 from typing import Any
+from urllib.parse import unquote
 
 import msgspec
 
 from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceNote
+from parallax_walk.notes.formats.values import read_version
+from parallax_walk.notes.note import NoteStatus
 
 MAX_BUNDLE_DEPTH = 4
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
+_DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)")
+_CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
 
 
 class Element(msgspec.Struct, rename="camel", kw_only=True):
@@ -27,11 +33,13 @@ class Concept(msgspec.Struct):
     coding: list[Coding] = []
 
 
-class Meta(msgspec.Struct):
+class Meta(msgspec.Struct, rename="camel"):
+    last_updated: str | None = None
     security: list[Coding] = []
 
 
 class Identifier(msgspec.Struct):
+    system: str | None = None
     value: str | None = None
 
 
@@ -56,71 +64,130 @@ class Resource(Element, kw_only=True):
     security_label: list[Concept] = []
 
 
+class Relation(msgspec.Struct):
+    code: Any = None
+    target: Reference = msgspec.field(default_factory=Reference)
+
+
+class Patient(msgspec.Struct):
+    id: str | None = None
+    identifier: list[Identifier] = []
+
+
 class DocumentReference(Resource):
-    content: list[Content]
+    content: list[Content] = []
+    contained: list[dict[str, Any]] = []
+    master_identifier: Identifier | None = None
+    identifier: list[Identifier] = []
     status: str | None = None
     doc_status: str | None = None
     subject: Reference | None = None
+    relates_to: list[Relation] = []
+
+
+class Request(msgspec.Struct):
+    method: str = ""
+    url: str = ""
 
 
 class Entry(Element):
     full_url: str | None = None
     resource: dict[str, Any] = {}
+    request: Request = msgspec.field(default_factory=Request)
 
 
 class Bundle(Resource):
     entry: list[Entry] = []
 
 
+class Context(msgspec.Struct):
+    """What the enclosing Bundles say: their patients by reference, and their restriction."""
+
+    patients: Mapping[str, Patient] = {}
+    status: NoteStatus = NoteStatus.CURRENT
+    depth: int = 0
+
+
 def read_resource(
-    position: str, resource: dict[str, Any], options: ReadOptions, depth: int = 0
+    position: str, resource: dict[str, Any], options: ReadOptions, context: Context | None = None
 ) -> Iterator[Row]:
-    resource_type = resource.get("resourceType")
+    resource_type, context = resource.get("resourceType"), context or Context()
     try:
         if resource_type == "DocumentReference":
-            yield _read_document(position, msgspec.convert(resource, DocumentReference), options)
-        elif resource_type == "Bundle" and depth < MAX_BUNDLE_DEPTH:
-            yield from _read_bundle(position, msgspec.convert(resource, Bundle), options, depth)
+            document = msgspec.convert(resource, DocumentReference)
+            yield from _read_document(position, document, options, context)
+        elif resource_type == "Bundle" and context.depth < MAX_BUNDLE_DEPTH:
+            yield from _read_bundle(position, msgspec.convert(resource, Bundle), options, context)
         else:
             yield BadRow(position, "resourceType is not DocumentReference")
-    except (msgspec.ValidationError, UnicodeError):
+    except (msgspec.ValidationError, ValueError):
         yield BadRow(position, f"not a valid {resource_type}; check content[].attachment")
 
 
-def _read_bundle(position: str, bundle: Bundle, options: ReadOptions, depth: int) -> Iterator[Row]:
+def _read_bundle(
+    position: str, bundle: Bundle, options: ReadOptions, context: Context
+) -> Iterator[Row]:
     if not bundle.entry:
         yield BadRow(position, "Bundle has no entry")
-    # A subject may refer to an entry by a URL that is valid in this bundle only.
-    patient_ids = {
-        entry.full_url: entry.resource["id"]
-        for entry in bundle.entry
-        if entry.full_url
-        and entry.resource.get("resourceType") == "Patient"
-        and isinstance(entry.resource.get("id"), str)
-    }
+    patients = dict(context.patients)
+    for entry in bundle.entry:
+        if entry.resource.get("resourceType") == "Patient":
+            patient = msgspec.convert(entry.resource, Patient)
+            patients |= dict.fromkeys((entry.full_url or "", f"Patient/{patient.id}"), patient)
     for number, entry in enumerate(bundle.entry, 1):
         entry_position = f"{position}, entry {number}"
-        if restriction := _find_restriction(bundle, [entry], options):
-            yield BadRow(entry_position, f"Bundle {restriction}")
-            continue
-        for row in read_resource(entry_position, entry.resource, options, depth + 1):
-            if isinstance(row, SourceNote) and row.patient_id in patient_ids:
-                row.patient_id = patient_ids[row.patient_id]
-            yield row
+        if entry.request.method == "DELETE":
+            yield from _retract_reference(entry_position, entry.request.url)
+        elif entry.resource.get("resourceType") != "Patient":
+            status = _apply_restrictions(context.status, bundle, [entry], options)
+            inner_context = Context(patients, status, context.depth + 1)
+            yield from read_resource(entry_position, entry.resource, options, inner_context)
 
 
-def _read_document(position: str, document: DocumentReference, options: ReadOptions) -> Row:
+def _retract_reference(position: str, reference: str) -> Iterator[Row]:
+    if match := _DOCUMENT_REFERENCE.fullmatch(reference):
+        yield SourceNote(position, "", note_id=match[1], status=NoteStatus.RETRACTED)
+    else:
+        yield BadRow(position, "deletes or replaces something other than DocumentReference/ID")
+
+
+def _read_document(
+    position: str, document: DocumentReference, options: ReadOptions, context: Context
+) -> Iterator[Row]:
+    row = SourceNote(position, "", note_id=_get_note_id(document, options))
+    row.version = read_version(document.meta and document.meta.last_updated)
+    row.status = _apply_restrictions(context.status, document, list(document.content), options)
+    if "entered-in-error" in (document.status, document.doc_status):
+        row.status = NoteStatus.RETRACTED
+    elif document.status == "superseded":
+        row.status = NoteStatus.SUPERSEDED
+    is_current = row.status in (NoteStatus.CURRENT, NoteStatus.ADMITTED)
+    is_final = document.doc_status in _FINAL_DOCUMENT_STATUSES
+    if is_current and not (is_final and document.status in (None, "current")):
+        yield BadRow(position, "status is not current or docStatus is not final")
+        return
+    is_retracted_by_id = not is_current and row.note_id is not None
+    try:
+        row.note = _read_attachment(document)
+    except ValueError as error:
+        if not is_retracted_by_id:
+            yield BadRow(position, str(error))
+            return
+    try:
+        row.patient_id = _get_patient_id(document, options, context)
+    except ValueError as error:
+        if not is_retracted_by_id:
+            yield BadRow(position, str(error), is_uncertain=True)
+            return
+    yield row
+    for relation in document.relates_to if is_current else ():
+        reference = relation.target.reference or ""
+        if relation.code == "replaces" and reference.rpartition("/")[2] != document.id:
+            yield from _retract_reference(position, reference)
+
+
+def _read_attachment(document: DocumentReference) -> str:
     """Use the first inline `text/plain` attachment: the others are the same document."""
-    if document.status not in (None, "current"):
-        return BadRow(position, "status is not current, as when superseded or entered-in-error")
-    if document.doc_status not in _FINAL_DOCUMENT_STATUSES:
-        return BadRow(position, "docStatus is not final, as when preliminary or entered-in-error")
-    if restriction := _find_restriction(document, list(document.content), options):
-        return BadRow(position, f"DocumentReference {restriction}")
-    patient_id = _get_patient_id(document.subject) if document.subject else None
-    if document.subject and not patient_id:
-        reason = "subject has no reference to another resource and no identifier"
-        return BadRow(position, reason, is_uncertain=True)
     for content in document.content:
         headers = Message()
         headers["Content-Type"] = content.attachment.content_type
@@ -128,28 +195,59 @@ def _read_document(position: str, document: DocumentReference, options: ReadOpti
             continue
         try:
             data = base64.b64decode("".join(content.attachment.data.split()), validate=True)
-            text = data.decode(headers.get_content_charset("utf-8"))
+            return data.decode(headers.get_content_charset("utf-8"))
         except (ValueError, LookupError):
-            return BadRow(position, "attachment.data is not base64 of text in its charset")
-        return SourceNote(position, text, patient_id, document.id)
-    return BadRow(position, "DocumentReference has no inline text/plain attachment")
+            raise ValueError("attachment.data is not base64 of text in its charset") from None
+    raise ValueError("DocumentReference has no inline text/plain attachment")
 
 
-def _get_patient_id(subject: Reference) -> str | None:
-    # A reference such as `#patient` names a contained resource, and is the same in every document.
-    if subject.reference and not subject.reference.startswith("#"):
-        return subject.reference
-    return subject.identifier.value if subject.identifier else None
+def _get_note_id(document: DocumentReference, options: ReadOptions) -> str | None:
+    if options.note_id_column == "":
+        return None
+    identifiers = filter(None, [document.master_identifier, *document.identifier])
+    return document.id or next((identifier.value for identifier in identifiers), None)
 
 
-def _find_restriction(resource: Resource, parts: list[Element], options: ReadOptions) -> str | None:
-    if resource.implicit_rules or any(part.modifier_extension for part in (resource, *parts)):
-        return "has a modifierExtension or implicitRules, which can change its meaning"
-    allowed_codes = {*_UNRESTRICTED_LABELS, *options.allowed_security_labels}
+def _get_patient_id(
+    document: DocumentReference, options: ReadOptions, context: Context
+) -> str | None:
+    """Raise ValueError if the subject does not name the same patient in every export."""
+    if document.subject is None:
+        return None
+    reference, system = document.subject.reference or "", options.answers.patient_system
+    patient = Patient(None, list(filter(None, [document.subject.identifier])))
+    if reference and reference in context.patients:
+        patient = context.patients[reference]
+    elif match := _CONDITIONAL_REFERENCE.fullmatch(unquote(reference)):
+        patient.identifier = [Identifier(*match.groups())]
+    elif reference.startswith("#"):
+        for resource in document.contained:
+            if resource.get("id") == reference[1:]:
+                patient.identifier += msgspec.convert(resource, Patient).identifier
+    # A URN is valid in one Bundle only.
+    elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
+        patient.id = reference
+    if patient.id and not system:
+        return patient.id
+    values = {item.value for item in patient.identifier if not system or item.system == system}
+    if len(values) == 1 and (value := values.pop()):
+        return value
+    raise ValueError(
+        "the subject does not identify one patient; pass --patient-system URL with the system of "
+        "the record number, or --patient-system '' if subject.reference is the same in every export"
+    )
+
+
+def _apply_restrictions(
+    status: NoteStatus, resource: Resource, parts: list[Element], options: ReadOptions
+) -> NoteStatus:
+    """A modifierExtension or implicitRules can change the meaning of a resource."""
     codings = [
         *(resource.meta.security if resource.meta else ()),
         *(coding for label in resource.security_label for coding in label.coding or [Coding()]),
     ]
-    if any(coding.code not in allowed_codes for coding in codings):
-        return "has a security label; --allow-security-label CODE imports such documents"
-    return None
+    labels = {coding.code for coding in codings}.difference(_UNRESTRICTED_LABELS)
+    is_modified = any(part.modifier_extension for part in (resource, *parts))
+    if is_modified or resource.implicit_rules or labels.difference(options.allowed_security_labels):
+        return NoteStatus.RETRACTED
+    return NoteStatus.ADMITTED if labels and status == NoteStatus.CURRENT else status

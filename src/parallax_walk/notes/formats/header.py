@@ -106,7 +106,6 @@ def is_possible_header(cells: Sequence[str], options: ReadOptions) -> bool:
     """Whether `cells` are several names, of which one is a note's or a patient's column."""
     if len(cells) < 2 or not is_header_like(cells):
         return False
-    # A cell "patient" is a common value, such as in a column of authors.
     return has_note_column(cells, options) or any(
-        is_patient_column(cell, options) for cell in cells if cell.strip().lower() != "patient"
+        is_patient_column(cell, options) for cell in cells
     )

@@ -12,7 +12,6 @@ from parallax_walk.notes.formats.columns import (
     describe_note_columns,
     find_layout,
     has_note_column,
-    is_patient_column,
 )
 from parallax_walk.notes.formats.fhir import read_resource
 from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceFileError, read_lines
@@ -64,24 +63,20 @@ class RecordParser:
             if layout := self._get_layout(tuple(fields)):
                 if list in map(type, fields.values()):
                     self._check_not_wrapper(position, fields)
-                yield read_values(position, list(fields.values()), layout)
+                yield read_values(position, list(fields.values()), layout, self._options)
             else:
                 yield from self._parse_wrapper(position, fields, depth)
 
     def _parse_wrapper(self, position: str, fields: dict[str, Any], depth: int) -> Iterator[Row]:
-        """Read the objects in `{"data": [...]}`. They inherit the wrapper's patient."""
+        """Read the objects in `{"data": [...]}`. They inherit the wrapper's other fields."""
         items = _list_wrapped_items(fields)
         if not items or depth == MAX_WRAPPER_DEPTH:
             names = describe_note_columns(self._options)
             yield BadRow(position, f"no field named {names}; check --text-column")
             return
-        patient = {
-            name: value
-            for name, value in fields.items()
-            if is_patient_column(name, self._options) and not isinstance(value, list)
-        }
+        shared = {name: value for name, value in fields.items() if not isinstance(value, list)}
         for number, item in enumerate(items, 1):
-            record = patient | item if isinstance(item, dict) else item
+            record = shared | item if isinstance(item, dict) else item
             yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
 
     def _check_not_wrapper(self, position: str, fields: dict[str, Any]) -> None:

@@ -6,7 +6,12 @@ from typing import IO
 import pyarrow
 import pyarrow.parquet
 
-from parallax_walk.notes.formats.columns import describe_note_columns, find_layout, has_note_column
+from parallax_walk.notes.formats.columns import (
+    Layout,
+    describe_note_columns,
+    find_layout,
+    has_note_column,
+)
 from parallax_walk.notes.formats.rows import ReadOptions, Row, SourceFileError
 from parallax_walk.notes.formats.values import read_values
 
@@ -29,13 +34,15 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         if layout.text is not None:
             check_text_column(empty_table.column(layout.text))
         selected_names = [name for index, name in enumerate(names) if index in layout]
-        layout = find_layout(selected_names, options)
+        layout = Layout(
+            *(None if index is None else selected_names.index(names[index]) for index in layout)
+        )
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=selected_names, use_threads=False):
             table = pyarrow.Table.from_batches([batch]).flatten()
             columns = [table.column(name).to_pylist() for name in selected_names]
             for values in zip(*columns, strict=True):
                 row_number += 1
-                yield read_values(f"row {row_number}", values, layout)
+                yield read_values(f"row {row_number}", values, layout, options)
     except (pyarrow.ArrowException, OSError, UnicodeError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
 

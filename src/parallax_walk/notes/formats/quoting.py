@@ -20,12 +20,19 @@ class QuotingCheck:
         self._separator = header.separator
         self._column_count = len(header.names)
         self._content_indices = {layout.text, layout.prompt, layout.completion, layout.messages}
+        self._has_unquoted_row = False
         self._clear_count = 0
         self._ambiguous_count = 0
         self._first_ambiguous_position = ""
 
     def add_record(self, position: str, fields: Sequence[str], lines: Sequence[str]) -> None:
         if self._column_count == 1:
+            # No other column can contradict a stray pair of quotes, unless every row is quoted.
+            self._has_unquoted_row |= lines[0].strip()[:1] not in ("", '"')
+            if len(lines) > 1:
+                self._first_ambiguous_position = self._first_ambiguous_position or position
+            if self._has_unquoted_row and self._first_ambiguous_position:
+                raise _create_error(self._first_ambiguous_position)
             return
         separator, min_separator_count = self._separator, self._column_count - 1
         candidates = [line for line in lines[1:] if line.count(separator) >= min_separator_count]

@@ -2,7 +2,7 @@
 
 import io
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import IO, NamedTuple
 
@@ -10,7 +10,8 @@ import msgspec
 
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
-from parallax_walk.notes.note import Note
+from parallax_walk.notes.answers import Answers
+from parallax_walk.notes.note import Note, NoteStatus
 
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
 # What databases write for a missing value. In a label or a line of a note, "None" is text.
@@ -49,6 +50,8 @@ class SourceNote(msgspec.Struct, gc=False):
     patient_id: str | None = None
     note_id: str | None = None
     line_number: int | None = None
+    version: float | None = None
+    status: NoteStatus = NoteStatus.CURRENT
 
 
 class BadRow(NamedTuple):
@@ -81,7 +84,10 @@ class Quoting(StrEnum):
 
 @dataclass(frozen=True)
 class ReadOptions:
-    """None is determined from each file. A column name of "" means no such column."""
+    """None is determined from each file. A column name of "" means no such column.
+
+    Reading adds the columns of each explained table to `answers`.
+    """
 
     text_column: str | None = None
     prompt_column: str | None = None
@@ -90,6 +96,11 @@ class ReadOptions:
     patient_column: str | None = None
     note_id_column: str | None = None
     line_column: str | None = None
+    status_column: str | None = None
+    version_column: str | None = None
+    ignores_other_columns: bool = False
+    note_id_prefix: str = ""
+    answers: Answers = field(default_factory=Answers)
     source_format: SourceFormat | None = None
     separator: str | None = None
     quoting: Quoting | None = None

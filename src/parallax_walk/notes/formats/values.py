@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
@@ -11,39 +12,82 @@ from parallax_walk.notes.formats.examples import UnknownFieldError, read_example
 from parallax_walk.notes.formats.rows import (
     NULL_MARKERS,
     BadRow,
+    ReadOptions,
     SourceFileError,
     SourceNote,
     is_missing,
 )
-from parallax_walk.notes.note import Note
+from parallax_walk.notes.note import Note, NoteStatus
 
+# Whether each code of FHIR retracts a note.
+_DEFAULT_STATUSES = {"current": False, "final": False, "amended": False, "entered-in-error": True}
+_VERSION_NUMBER = re.compile(r"\d{1,20}(\.0)?")
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
 
 
-def read_values(position: str, values: Sequence[Any], layout: Layout) -> SourceNote | BadRow:
-    try:
-        note = _read_note(position, values, layout)
-    except ValueError as error:
-        return BadRow(position, str(error), is_uncertain=isinstance(error, UnknownFieldError))
-    patient_id = note_id = line_number = None
-    if layout.patient is not None:
-        patient_id = _read_identifier(values[layout.patient])
-        if patient_id is None and not note:
-            return BadRow(position, "note is empty")
-        if patient_id is None or _ROUNDED_NUMBER.fullmatch(patient_id):
-            reason = "the patient identifier is missing or rounded; check --patient-column"
-            return BadRow(position, reason, is_uncertain=True)
+def read_values(
+    position: str, values: Sequence[Any], layout: Layout, options: ReadOptions
+) -> SourceNote | BadRow:
+    row = SourceNote(position, "")
+    if layout.status is not None:
+        row.status = _read_status(position, values[layout.status], options)
     if layout.note_id is not None:
-        note_id = _read_identifier(values[layout.note_id])
-    if layout.line is not None and isinstance(note, str):
+        row.note_id = _read_identifier(values[layout.note_id])
+    # Its identifier suffices to retract a note, so the other cells of such a row may be empty.
+    is_retracted_by_id = row.status == NoteStatus.RETRACTED and row.note_id is not None
+    try:
+        row.note = _read_note(position, values, layout)
+    except ValueError as error:
+        if not is_retracted_by_id:
+            return BadRow(position, str(error), is_uncertain=isinstance(error, UnknownFieldError))
+    if layout.patient is not None:
+        row.patient_id = _read_identifier(values[layout.patient])
+        if row.patient_id is None and not is_retracted_by_id:
+            if not row.note:
+                return BadRow(position, "note is empty")
+            reason = "the patient identifier is missing; check --patient-column"
+            return BadRow(position, reason, is_uncertain=True)
+    if any(_ROUNDED_NUMBER.fullmatch(value or "") for value in (row.patient_id, row.note_id)):
+        reason = "an identifier is rounded; check --patient-column and --note-id-column"
+        return BadRow(position, reason, is_uncertain=True)
+    if layout.version is not None:
+        try:
+            row.version = read_version(values[layout.version])
+        except ValueError:
+            reason = "the version is neither a number nor an ISO 8601 time; check --version-column"
+            return BadRow(position, reason, is_uncertain=True)
+    if layout.line is not None and isinstance(row.note, str) and not is_retracted_by_id:
         match = _LINE_NUMBER.fullmatch(_read_identifier(values[layout.line]) or "")
-        if match is None or note_id is None:
+        if match is None or row.note_id is None:
             reason = "no line number or no note identifier; --line-column '' makes each row a note"
             return BadRow(position, reason, is_uncertain=True)
-        line_number = int(match[1])
-    return SourceNote(position, note, patient_id, note_id, line_number)
+        row.line_number = int(match[1])
+    return row
+
+
+def read_version(value: object) -> float | None:
+    """A time without a zone is in UTC. Raise ValueError for any other text."""
+    text = "" if value is None else str(value).strip()
+    if is_missing(text):
+        return None
+    if _VERSION_NUMBER.fullmatch(text):
+        return float(text)
+    time = datetime.fromisoformat(text)
+    return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+
+
+def _read_status(position: str, value: object, options: ReadOptions) -> NoteStatus:
+    name = "" if value is None else str(value).strip().casefold()
+    is_retracted = options.answers.statuses.get(name, _DEFAULT_STATUSES.get(name))
+    if is_retracted is None:
+        raise SourceFileError(
+            "the meaning of this row's status is not known; pass --current-status VALUE or "
+            "--retracted-status VALUE for each value. The notes directory remembers the answer",
+            position,
+        )
+    return NoteStatus.RETRACTED if is_retracted else NoteStatus.CURRENT
 
 
 def _read_identifier(value: object) -> str | None:

@@ -1,0 +1,116 @@
+"""Brings a store to the current format: creates it, migrates it, or takes over another's state."""
+
+import contextlib
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+from parallax_walk.notes.corpus import SPLITS
+from parallax_walk.notes.database import SCHEMA, NotesDatabase
+from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME, DigestKey, hash_text
+from parallax_walk.notes.tables import NoteTables
+from parallax_walk.notes.withdrawals import Kind
+from parallax_walk.notes.writer import StoreWriter
+from parallax_walk.storage.files import write_file
+
+_INSERT_UNIT = "INSERT INTO units VALUES (?, ?, ?, ?, ?, ?, NULL, 0)"
+_SELECT_VERSION_2_UNITS = """
+SELECT unit_id, digest, is_patient, is_held_out, CASE WHEN is_patient THEN digest END, NULL FROM"""
+
+
+def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> NoteTables:
+    """Call it at the start of a transaction. A new store inherits from `previous_directory`."""
+    format_version = writer.read_format_version()
+    if format_version == 2:
+        return _migrate_version_2(writer)
+    if format_version > 2:
+        return NoteTables(writer, writer.load_key())
+    for statement in SCHEMA:
+        writer.execute(statement)
+    key = DigestKey(secrets.token_bytes(KEY_BYTES))
+    if format_version == 0 and previous_directory is not None:
+        with contextlib.closing(NotesDatabase(previous_directory)) as previous:
+            key = previous.load_key() if previous.read_format_version() > 1 else key
+            _inherit_state(writer, key, previous)
+    write_file(writer.directory / KEY_FILE_NAME, key.key, mode=0o600)
+    writer.execute("INSERT INTO digest_key VALUES (?)", (key.fingerprint,))
+    tables = NoteTables(writer, key)
+    if format_version == 1:
+        _migrate_version_1(tables)
+    return tables
+
+
+def _migrate_version_1(tables: NoteTables) -> None:
+    """Keep the split and the index of every note."""
+    for text, digest, is_held_out in _read_version_1_notes(tables.writer, tables.key):
+        tables.add_note(tables.add_unit(digest, False, is_held_out).unit_id, text, digest)
+    _finish_migration(tables, [*SPLITS, "digests"])
+
+
+def _migrate_version_2(writer: StoreWriter) -> NoteTables:
+    """Keep the split and the index of every note. The texts are not copied."""
+    key = writer.load_key()
+    writer.execute("DROP TRIGGER delete_text")
+    for table in ("notes", "units"):
+        writer.execute(f"ALTER TABLE {table} RENAME TO old_{table}")
+    for statement in SCHEMA:
+        writer.execute(statement)
+    writer.execute_many(_INSERT_UNIT, writer.read_rows(f"{_SELECT_VERSION_2_UNITS} old_units"))
+    writer.execute(
+        """INSERT INTO notes (note_id, unit_id, text_digest, id_digest, is_held_out)
+        SELECT note_id, unit_id, text_digest, id_digest, is_held_out != is_withheld
+        FROM old_notes CROSS JOIN old_units USING (unit_id)"""
+    )
+    _copy_version_2_withdrawals(writer, key, writer)
+    writer.write_setting("last_folded_note_id", writer.read_integer("SELECT max(rowid) FROM notes"))
+    tables = NoteTables(writer, key)
+    writer.execute("INSERT INTO pending SELECT note_id FROM notes")
+    indices = [f"{split}_{name}" for split in SPLITS for name in ("notes", "units")]
+    _finish_migration(tables, ["old_notes", "old_units", "withdrawals", *indices])
+    return tables
+
+
+def _finish_migration(tables: NoteTables, old_tables: list[str]) -> None:
+    tables.publish_changes()
+    for table in old_tables:
+        tables.execute(f"DROP TABLE {table}")
+    tables.writer.write_setting("needs_rewrite", 1)
+
+
+def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase) -> None:
+    """Copy the splits, merges, retractions, withdrawals and answers, but no note."""
+    match previous.read_format_version():
+        case 1:
+            notes = _read_version_1_notes(previous, key)
+            writer.execute_many(
+                _INSERT_UNIT, ((None, digest, 0, split, None, None) for _, digest, split in notes)
+            )
+        case 2:
+            units = previous.read_rows(f"{_SELECT_VERSION_2_UNITS} units")
+            writer.execute_many(_INSERT_UNIT, units)
+            _copy_version_2_withdrawals(writer, key, previous)
+        case _:
+            units = previous.read_rows("SELECT * FROM units")
+            writer.execute_many(_INSERT_UNIT, (unit[:6] for unit in units))
+            for table, values in (("retractions", "?, ?"), ("withdrawal_entries", "?, ?, ?, ?")):
+                rows = previous.read_rows(f"SELECT * FROM {table}")
+                writer.execute_many(f"INSERT INTO {table} VALUES ({values})", rows)
+            writer.write_setting("answers", previous.read_setting("answers", b"{}"))
+
+
+def _copy_version_2_withdrawals(writer: StoreWriter, key: DigestKey, store: NotesDatabase) -> None:
+    writer.execute_many(
+        "INSERT INTO withdrawal_entries VALUES (?, ?, 1, 1)",
+        (
+            (Kind.VERSION_2, key.encrypt_hashes(key.key + digest))
+            for (digest,) in store.read_rows("SELECT digest FROM withdrawals")
+        ),
+    )
+
+
+def _read_version_1_notes(
+    store: NotesDatabase, key: DigestKey
+) -> Iterator[tuple[bytes, bytes, int]]:
+    for is_held_out, split in enumerate(SPLITS):
+        for (text,) in store.read_rows(f"SELECT text FROM {split} ORDER BY note_index"):
+            yield text, key.digest_hash(hash_text(text)), is_held_out

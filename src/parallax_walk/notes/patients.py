@@ -1,0 +1,260 @@
+"""Decides which identifiers are one patient, from the notes that move between them in an import."""
+
+from collections.abc import Iterator
+
+from parallax_walk.notes.answers import Answers, SameText, UncertainSourcesError
+from parallax_walk.notes.digests import hash_folded_patient_id, is_hash_held_out
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.tables import StoredNote, Unit
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+# With fewer, a held-out loss is mostly the variation between units.
+MIN_HELD_OUT_UNIT_COUNT = 32
+# The held-out share may grow by this factor to reach MIN_HELD_OUT_UNIT_COUNT.
+_MAX_HELD_OUT_FRACTION_FACTOR = 2.5
+_WITHDRAWN_UNIT_ID = 0
+
+_TEMPORARY_TABLES = (
+    # The patients that this import names.
+    "named (unit_id INTEGER PRIMARY KEY)",
+    # What suggests that patient `source` is now `target`: a note that has moved, a text that only
+    # `source` had, or a note identifier that has both another text and another patient.
+    """evidence (kind, source, target, note_count, location,
+        PRIMARY KEY (kind, source, target)) WITHOUT ROWID""",
+)
+_NEW_PATIENT_SPLITS = """
+CREATE TEMPORARY TABLE splits AS
+SELECT unit_id, min(notes.is_held_out) AS lowest, max(notes.is_held_out) AS highest
+FROM pending CROSS JOIN notes USING (note_id)
+WHERE unit_id > ? AND notes.is_held_out IS NOT NULL GROUP BY unit_id"""
+
+
+class PatientTracker:
+    """Valid for one import, which ends with `resolve_patients`."""
+
+    def __init__(
+        self, withdrawals: Withdrawals, answers: Answers, held_out_fraction: float
+    ) -> None:
+        self._withdrawals, self._tables = withdrawals, withdrawals.tables
+        self._answers, self._held_out_fraction = answers, held_out_fraction
+        self._read_integer = self._tables.writer.read_integer
+        self._last_old_unit_id = self._read_integer("SELECT max(unit_id) FROM units")
+        self._last_old_note_id = self._tables.last_note_id
+        for table in _TEMPORARY_TABLES:
+            self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
+
+    def find_patient(self, patient_id: str | None) -> Unit | None:
+        """Return the unit that now has the patient's notes."""
+        if patient_id is None:
+            return None
+        tables, digest = self._tables, self._tables.key.digest_patient_id(patient_id)
+        unit = tables.find_unit("digest = ?", digest)
+        if unit is None:
+            # A unit of format version 2 takes the first spelling that an import shows.
+            folded_digest = tables.key.digest_hash(hash_folded_patient_id(patient_id))
+            tables.execute("UPDATE units SET digest = ? WHERE digest = ?", (digest, folded_digest))
+            unit = tables.find_unit("digest = ?", digest)
+        return unit and tables.get_survivor(unit)
+
+    def register_patient(self, patient_id: str | None) -> Unit | None:
+        if patient_id is None:
+            return None
+        tables, unit = self._tables, self.find_patient(patient_id)
+        if unit is None:
+            patient_hash = hash_folded_patient_id(patient_id)
+            is_held_out = int(is_hash_held_out(patient_hash, self._held_out_fraction))
+            folded_digest = None
+            if sibling := tables.find_unit(
+                "folded_digest = ?", tables.key.digest_hash(patient_hash)
+            ):
+                is_held_out, folded_digest = sibling.is_held_out, sibling.folded_digest
+            digest = tables.key.digest_patient_id(patient_id)
+            unit = tables.add_unit(digest, True, is_held_out, folded_digest)
+        tables.execute("INSERT OR IGNORE INTO named VALUES (?)", (unit.unit_id,))
+        return unit
+
+    def add_text_unit(self, text_hash: bytes, text_digest: bytes) -> Unit:
+        is_held_out = is_hash_held_out(text_hash, self._held_out_fraction)
+        return self._tables.add_unit(text_digest, False, is_held_out)
+
+    def record_move(self, record: NoteRecord, source: Unit, target: Unit, is_amended: bool) -> None:
+        is_sibling = (
+            source.folded_digest is not None and source.folded_digest == target.folded_digest
+        )
+        if source.is_patient and not is_sibling:
+            if is_amended:
+                self.record_conflict(record, source, target)
+            if not is_amended or self._answers.trusts_note_ids:
+                self._add_evidence("move", source.unit_id, target.unit_id, record)
+
+    def record_conflict(self, record: NoteRecord, source: Unit, target: Unit | None) -> None:
+        if not self._answers.trusts_note_ids:
+            self._add_evidence("conflict", source.unit_id, target.unit_id if target else -1, record)
+
+    def compare_text(
+        self, record: NoteRecord, patient: Unit, holder: StoredNote | None, text_hash: bytes
+    ) -> None:
+        """Call it for a patient's new note. `holder` is any stored note with the same text."""
+        tables, withdrawals = self._tables, self._withdrawals
+        if self._answers.same_text == SameText.OTHER_PATIENT:
+            return
+        if holder is None:
+            entry = (Kind.TEXT_WITHOUT_PATIENT, tables.key.encrypt_hashes(text_hash))
+            if not withdrawals.is_empty and withdrawals.is_withdrawn(entry):
+                self._add_evidence("text", _WITHDRAWN_UNIT_ID, patient.unit_id, record)
+        elif holder.note_id <= self._last_old_note_id and holder.unit_id != patient.unit_id:
+            condition = "text_digest = ? AND unit_id != ?"
+            if not tables.find_note(condition, holder.text_digest, holder.unit_id):
+                self._add_evidence("text", holder.unit_id, patient.unit_id, record)
+
+    def withdraw_new_identifier(self, record: NoteRecord, text_hash: bytes) -> None:
+        """`record` has the identifier of a withdrawn patient's note, and another patient."""
+        withdrawals = self._withdrawals
+        entry = (Kind.TEXT_WITHOUT_PATIENT, self._tables.key.encrypt_hashes(text_hash))
+        if withdrawals.is_withdrawn(entry) or self._answers.trusts_note_ids:
+            withdrawals.withdraw_entries(withdrawals.list_patient_entries(record.patient_id or ""))
+        else:
+            self._add_withdrawn_conflict(record, self.register_patient(record.patient_id))
+
+    def withdraw_former_identifier(
+        self, record: NoteRecord, stored: StoredNote, text_hash: bytes
+    ) -> None:
+        """`record` has a withdrawn patient, and the identifier of another unit's note."""
+        owner = self._tables.get_unit(stored.unit_id)
+        is_same_text = stored.text_digest == self._tables.key.digest_hash(text_hash)
+        if is_same_text or self._answers.trusts_note_ids or not owner.is_patient:
+            self._withdrawals.withdraw_unit(owner)
+        else:
+            self._add_withdrawn_conflict(record, owner)
+
+    def resolve_patients(self) -> int:
+        """Merge units and select the splits of new ones. Return the number of merges."""
+        merged_count = 0
+        for source, target, *_ in self._list_evidence("move"):
+            is_left_empty = not self._tables.find_note("unit_id = ?", source)
+            # A note that moves between two patients who both remain was filed wrongly.
+            if is_left_empty or (target > self._last_old_unit_id and not self._is_named(source)):
+                query = "SELECT count(*) FROM evidence WHERE kind = 'move' AND source = ?"
+                if self._read_integer(query, source) == 1:
+                    merged_count += self._merge_units(source, target)
+        for row in self._list_evidence("text"):
+            merged_count += self._resolve_same_texts(*row)
+        for row in self._list_evidence("conflict"):
+            self._check_conflict(*row)
+        self._select_splits()
+        return merged_count
+
+    def _resolve_same_texts(
+        self, source: int, target: int, match_count: int, location: str
+    ) -> bool:
+        is_withdrawn = source == _WITHDRAWN_UNIT_ID
+        query = "SELECT count(*) FROM notes WHERE unit_id = ?"
+        note_count = self._read_integer(query, target if is_withdrawn else source)
+        if not is_withdrawn and (
+            self._is_named(source) or not self._tables.get_unit(source).is_patient
+        ):
+            return False
+        if note_count == 0 or match_count < min(2, note_count):
+            return False
+        is_certain = match_count >= max(2, note_count)
+        if not is_certain and self._answers.same_text is None:
+            raise UncertainSourcesError(
+                location,
+                "this patient has notes whose text is that of another or a withdrawn patient; pass "
+                "--same-text same-patient if the record number has changed, or --same-text "
+                "other-patient if different patients have such texts",
+            )
+        if is_withdrawn:
+            self._withdrawals.withdraw_unit(self._tables.get_unit(target))
+            return False
+        return self._merge_units(source, target)
+
+    def _check_conflict(self, source: int, target: int, _: int, location: str) -> None:
+        """A conflict is settled if other notes of the import show that the patients are one."""
+        if source == _WITHDRAWN_UNIT_ID:
+            entries = self._withdrawals.list_unit_entries(target)
+            if any(map(self._withdrawals.is_withdrawn, entries)):
+                return
+        elif target > 0 and self._get_survivor_id(source) == self._get_survivor_id(target):
+            return
+        raise UncertainSourcesError(
+            location,
+            "a note with this identifier has another patient and another text; pass "
+            "--trust-note-ids if it is the same note, --note-id-prefix NAME if this export numbers "
+            "its notes separately, or --note-id-column '' if the column does not identify a note",
+        )
+
+    def _merge_units(self, source_id: int, target_id: int) -> bool:
+        tables = self._tables
+        source_id, target_id = self._get_survivor_id(source_id), self._get_survivor_id(target_id)
+        if source_id == target_id:
+            return False
+        if any(map(self._withdrawals.is_withdrawn, self._withdrawals.list_unit_entries(target_id))):
+            self._withdrawals.withdraw_unit(tables.get_unit(source_id))
+        for note in tables.drain_notes("unit_id = ?", source_id):
+            copy = tables.find_note(
+                "text_digest = ? AND unit_id = ? AND note_id > ? AND is_held_out IS NULL",
+                note.text_digest,
+                target_id,
+                self._last_old_note_id,
+            )
+            if copy is None or note.is_held_out is None:
+                tables.move_note(note, target_id)
+            else:
+                query = "UPDATE notes SET is_held_out = ? WHERE note_id = ?"
+                tables.execute(query, (note.is_held_out, copy.note_id))
+                tables.delete_note(note)
+        tables.execute(
+            "UPDATE units SET successor_id = ?1 WHERE unit_id = ?2 OR successor_id = ?2",
+            (target_id, source_id),
+        )
+        return True
+
+    def _select_splits(self) -> None:
+        """A new patient takes the split of their notes that already have one.
+
+        Those with notes in both are held out until the split has its share of the patients.
+        """
+        execute = self._tables.execute
+        execute(_NEW_PATIENT_SPLITS, (self._last_old_unit_id,))
+        execute("CREATE INDEX splits_by_unit ON splits (unit_id)")
+        execute(
+            """UPDATE units
+            SET is_held_out = (SELECT lowest FROM splits WHERE unit_id = units.unit_id)
+            WHERE unit_id IN (SELECT unit_id FROM splits)"""
+        )
+        if not self._read_integer("SELECT 1 FROM splits WHERE lowest < highest"):
+            return
+        [(patient_count, held_out_count)] = execute(
+            """SELECT count(*), total(is_held_out) FROM units
+            WHERE is_patient AND successor_id IS NULL"""
+        )
+        share = self._held_out_fraction * patient_count
+        target_count = max(
+            share, min(MIN_HELD_OUT_UNIT_COUNT, _MAX_HELD_OUT_FRACTION_FACTOR * share)
+        )
+        execute(
+            """UPDATE units SET is_held_out = 1 WHERE unit_id IN (
+                SELECT unit_id FROM splits WHERE lowest < highest ORDER BY unit_id LIMIT ?)""",
+            (max(0, round(target_count - held_out_count)),),
+        )
+
+    def _add_withdrawn_conflict(self, record: NoteRecord, unit: Unit | None) -> None:
+        self._add_evidence("conflict", _WITHDRAWN_UNIT_ID, unit.unit_id if unit else -1, record)
+
+    def _add_evidence(self, kind: str, source: int, target: int, record: NoteRecord) -> None:
+        self._tables.execute(
+            """INSERT INTO evidence VALUES (?, ?, ?, 1, ?) ON CONFLICT (kind, source, target)
+            DO UPDATE SET note_count = note_count + 1""",
+            (kind, source, target, record.format_location()),
+        )
+
+    def _list_evidence(self, kind: str) -> Iterator[tuple[int, int, int, str]]:
+        query = "SELECT source, target, note_count, location FROM evidence WHERE kind = ?"
+        return self._tables.execute(query, (kind,))
+
+    def _is_named(self, unit_id: int) -> bool:
+        return bool(self._read_integer("SELECT 1 FROM named WHERE unit_id = ?", unit_id))
+
+    def _get_survivor_id(self, unit_id: int) -> int:
+        return self._tables.get_unit(unit_id).successor_id or unit_id

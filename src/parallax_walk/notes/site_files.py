@@ -1,0 +1,59 @@
+"""Finds the site to which a notes directory belongs, and the directory that a new one replaces."""
+
+import contextlib
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+from parallax_walk.config.loading import load_node_config
+from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.errors import ParallaxError
+from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
+from parallax_walk.notes.withdrawal_list import get_withdrawals_path
+
+
+class Site(NamedTuple):
+    withdrawals_path: Path
+    notes_directory: Path | None = None
+
+
+def find_site(directory: Path, config_file: Path | None) -> Site:
+    """Use `config_file`, else the nearest `node.toml` or list above `directory`."""
+    directory = directory.absolute()
+    if config_file is not None:
+        return _load_site(config_file)
+    default_path = get_withdrawals_path(NotesConfig(str(directory)))
+    for parent in directory.parents:
+        if (parent / "node.toml").is_file():
+            return _load_site(parent / "node.toml")
+        path = parent / default_path.name
+        if path.is_file() and path.stat().st_uid == os.getuid():
+            return Site(path)
+    return Site(default_path)
+
+
+def find_previous_directories(output_directory: Path, site: Site) -> list[Path]:
+    """Return the site's store, else the stores beside `output_directory`."""
+    if site.notes_directory is not None and has_notes_store(site.notes_directory):
+        return [site.notes_directory]
+    return [
+        path
+        for path in sorted(output_directory.resolve().parent.glob("*"))
+        if has_notes_store(path)
+    ]
+
+
+def has_notes_store(directory: Path) -> bool:
+    """Whether this user can read `directory`, and an import into it has been committed."""
+    if not os.access(directory / DATABASE_NAME, os.R_OK):
+        return False
+    try:
+        with contextlib.closing(NotesDatabase(directory)) as database:
+            return database.read_format_version() > 0
+    except ParallaxError:
+        return False
+
+
+def _load_site(config_file: Path) -> Site:
+    notes = load_node_config(config_file).notes
+    return Site(get_withdrawals_path(notes), Path(notes.directory) if notes.directory else None)

@@ -1,0 +1,184 @@
+"""Withdraws patients and notes from one store, and recognizes them when they arrive again."""
+
+import time
+from collections.abc import Iterable
+from enum import StrEnum
+
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.notes.digests import (
+    DIGEST_BYTES,
+    KEY_BYTES,
+    DigestKey,
+    hash_folded_patient_id,
+    hash_text,
+)
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
+
+
+class Kind(StrEnum):
+    """What the hashes of an entry stand for. A store keeps them encrypted with its key."""
+
+    PATIENT = "patient"
+    # Matches only a unit of format version 2 whose identifier's case is not known yet.
+    FOLDED_PATIENT = "folded_patient"
+    NOTE_ID = "note_id"
+    # A note of a withdrawn patient. Whoever has it is that patient, under another identifier.
+    PATIENT_NOTE_ID = "patient_note_id"
+    TEXT = "text"
+    TEXT_WITHOUT_PATIENT = "text_without_patient"
+    # The hash of a text, then that of a patient.
+    TEXT_OF_PATIENT = "text_of_patient"
+    # The key of a store of format version 2, then a row of its table `withdrawals`.
+    VERSION_2 = "version_2"
+
+
+Entry = tuple[str, bytes]
+
+
+class Withdrawals:
+    """`removed_count` is the number of stored notes that this object has deleted."""
+
+    def __init__(self, tables: NoteTables) -> None:
+        self.tables, self._key = tables, tables.key
+        self.removed_count = 0
+        self.reload_entries()
+
+    def reload_entries(self) -> None:
+        self.is_empty = not self.tables.writer.read_integer("SELECT 1 FROM withdrawal_entries")
+        query = "SELECT DISTINCT substr(value, 1, ?) FROM withdrawal_entries WHERE kind = ?"
+        self._version_2_keys = [
+            DigestKey(self._key.decrypt_hashes(value))
+            for (value,) in self.tables.execute(query, (KEY_BYTES, Kind.VERSION_2))
+        ]
+
+    def is_withdrawn(self, entry: Entry) -> bool:
+        query = "SELECT is_withdrawn FROM withdrawal_entries WHERE kind = ? AND value = ?"
+        return self.tables.execute(query, entry).fetchone() == (1,)
+
+    def find_entries(self, record: NoteRecord, text_hash: bytes) -> list[Entry]:
+        """Return the entries that withdraw `record`."""
+        key, text = self._key, self._key.encrypt_hashes(text_hash)
+        entries: list[Entry] = [(Kind.TEXT, text)]
+        if record.patient_id is None:
+            entries.append((Kind.TEXT_WITHOUT_PATIENT, text))
+        else:
+            patient = key.digest_patient_id(record.patient_id)
+            entries += [(Kind.PATIENT, patient), (Kind.TEXT_OF_PATIENT, text + patient)]
+        if record.note_id is not None:
+            note_id = key.digest_note_id(record.note_id)
+            entries += [(Kind.NOTE_ID, note_id), (Kind.PATIENT_NOTE_ID, note_id)]
+        for old_key in self._version_2_keys:
+            unit = old_text = old_key.digest_hash(text_hash)
+            if record.patient_id is not None:
+                unit = old_key.digest_hash(hash_folded_patient_id(record.patient_id))
+            digests = [unit, old_text, old_text + unit]
+            if record.note_id is not None:
+                digests.append(old_key.digest_folded_note_id(record.note_id))
+            entries += [(Kind.VERSION_2, key.encrypt_hashes(old_key.key + row)) for row in digests]
+        return list(filter(self.is_withdrawn, entries))
+
+    def list_patient_entries(self, patient_id: str) -> list[Entry]:
+        return [
+            (Kind.PATIENT, self._key.digest_patient_id(patient_id)),
+            (Kind.FOLDED_PATIENT, self._key.encrypt_hashes(hash_folded_patient_id(patient_id))),
+        ]
+
+    def record_entries(self, entries: Iterable[Entry], is_withdrawn: bool = True) -> None:
+        self.is_empty = False
+        self.tables.writer.execute_many(
+            """INSERT INTO withdrawal_entries VALUES (?, ?, ?, ?) ON CONFLICT (kind, value)
+            DO UPDATE SET is_withdrawn = excluded.is_withdrawn,
+                changed_ms = max(changed_ms + 1, excluded.changed_ms)
+            WHERE is_withdrawn != excluded.is_withdrawn""",
+            [(*entry, is_withdrawn, time.time_ns() // 10**6) for entry in entries],
+        )
+
+    def withdraw_entries(self, entries: list[Entry]) -> bool:
+        """Return whether any entry matched a stored note or an earlier withdrawal."""
+        removed_count, is_known = self.removed_count, any(map(self.is_withdrawn, entries))
+        self.record_entries(entries)
+        for entry in entries:
+            self.apply_entry(*entry)
+        return is_known or self.removed_count > removed_count
+
+    def apply_entry(self, kind: str, value: bytes) -> None:
+        """Delete the stored notes that the entry withdraws."""
+        tables, hashes = self.tables, self._key.decrypt_hashes(value)
+        digest = self._key.digest_hash(hashes[:KEY_BYTES])
+        match kind:
+            case Kind.PATIENT:
+                self.withdraw_unit(tables.find_unit("digest = ?", value))
+            case Kind.FOLDED_PATIENT:
+                self.withdraw_unit(tables.find_unit("digest = ?", digest))
+            case Kind.NOTE_ID:
+                self.withdraw_notes("id_digest = ?", value)
+            case Kind.PATIENT_NOTE_ID:
+                if note := tables.find_note("id_digest = ?", value):
+                    self.withdraw_unit(tables.get_unit(note.unit_id))
+            case Kind.TEXT:
+                self.withdraw_notes("text_digest = ?", digest)
+            case Kind.TEXT_WITHOUT_PATIENT:
+                self.withdraw_notes(
+                    """text_digest = ?
+                    AND NOT (SELECT is_patient FROM units WHERE units.unit_id = notes.unit_id)""",
+                    digest,
+                )
+            case Kind.TEXT_OF_PATIENT:
+                self.withdraw_text(digest, tables.find_unit("digest = ?", value[KEY_BYTES:]))
+            case Kind.VERSION_2:
+                self._apply_version_2_entry(hashes[:KEY_BYTES], hashes[KEY_BYTES:])
+
+    def withdraw_unit(self, unit: Unit | None) -> None:
+        """Withdraw the unit's notes, and every identifier that it has had."""
+        if unit is None:
+            return
+        unit_id = self.tables.get_survivor(unit).unit_id
+        self.record_entries(self.list_unit_entries(unit_id))
+        for note in self.tables.drain_notes("unit_id = ?", unit_id):
+            self._withdraw_note(note, Kind.PATIENT_NOTE_ID if unit.is_patient else Kind.NOTE_ID)
+
+    def list_unit_entries(self, unit_id: int) -> list[Entry]:
+        query = """SELECT digest FROM units WHERE (unit_id = ?1 OR successor_id = ?1)
+            AND is_patient AND digest IS NOT folded_digest"""
+        return [(Kind.PATIENT, digest) for (digest,) in self.tables.execute(query, (unit_id,))]
+
+    def withdraw_text(self, text_digest: bytes, unit: Unit | None) -> None:
+        if unit is not None:
+            unit_id = self.tables.get_survivor(unit).unit_id
+            self.withdraw_notes("text_digest = ? AND unit_id = ?", text_digest, unit_id)
+
+    def withdraw_notes(self, condition: str, *parameters: object) -> None:
+        for note in self.tables.drain_notes(condition, *parameters):
+            self._withdraw_note(note, Kind.NOTE_ID)
+
+    def _withdraw_note(self, note: StoredNote, id_kind: Kind) -> None:
+        """Also withdraw the text, for exports that lack the note's identifier or its patient."""
+        [(text,)] = self.tables.execute("SELECT text FROM texts WHERE note_id = ?", (note.note_id,))
+        value = self._key.encrypt_hashes(hash_text(text))
+        entries: list[Entry] = [(Kind.TEXT_WITHOUT_PATIENT, value)]
+        unit = self.tables.get_unit(note.unit_id)
+        if unit.digest == unit.folded_digest:
+            # The patient has no hash here, so the text is withdrawn whoever has it.
+            entries += [(Kind.TEXT, value)] if id_kind == Kind.NOTE_ID else []
+        elif unit.is_patient:
+            entries.append((Kind.TEXT_OF_PATIENT, value + unit.digest))
+        if note.id_digest is not None:
+            entries.append((id_kind, note.id_digest))
+        self.record_entries(entries)
+        self.tables.delete_note(note)
+        self.removed_count += 1
+
+    def _apply_version_2_entry(self, key: bytes, row: bytes) -> None:
+        tables = self.tables
+        if key != self._key.key and tables.find_note("1"):
+            raise ConfigurationError(
+                f"{tables.writer.directory} was prepared without the removals that release 0.3.0 "
+                "recorded at this site; prepare a new directory with --config naming node.toml"
+            )
+        unit = tables.find_unit("folded_digest = ?1 OR digest = ?1", row[-DIGEST_BYTES:])
+        if len(row) > DIGEST_BYTES:
+            self.withdraw_text(row[:DIGEST_BYTES], unit)
+        else:
+            self.withdraw_unit(unit)
+            self.withdraw_notes("text_digest = ?1 OR id_digest = ?1", row)
