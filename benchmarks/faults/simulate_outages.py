@@ -134,7 +134,7 @@ def measure_pair_loss(arguments, seed):
 
 
 def measure_restore(arguments, seed):
-    """The checker raises on a fork or a lost save, unless it records an excuse."""
+    """The checker raises on a fork or a lost save, unless the conflict is exempt."""
     simulation, _ = start_walk(arguments, seed)
     loop, checker, machines = simulation.loop, simulation.checker, simulation.machines
     backups = [machine.disk.create_backup() for machine in machines]
@@ -162,7 +162,7 @@ def measure_restore(arguments, seed):
         simulation.start_site(site)
     has_resumed = loop.run_until(lambda: len(checker.saved) > saved_count, 120)
     stall_s = loop.now - start if has_resumed else None
-    return [result | {"stall_s": stall_s, "excused": checker.excuse is not None}]
+    return [result | {"stall_s": stall_s, "is_exempt": checker.is_exempt}]
 
 
 def measure_throughput(arguments, seed):

@@ -37,9 +37,9 @@ def test_three_restored_sites_beside_a_stale_one_wait_for_the_fifth(tmp_path):
                 shutil.copytree(cluster.get_state_directory(site_id), tmp_path / site_id)
             await asyncio.gather(*map(cluster.start_node, site_ids))
             await wait_for_saves(cluster, 2)
-            await run_blackout(cluster, [stale])
+            await cluster.kill_node(stale)
             await wait_for_saves(cluster, 10)
-            await run_blackout(cluster, [*restored, witness])
+            await asyncio.gather(run_blackout(cluster, restored), cluster.kill_node(witness))
             event_count = len(cluster.events)
             for site_id in restored:
                 cluster.restore_state(site_id, tmp_path / site_id)
@@ -61,6 +61,6 @@ def test_three_restored_sites_beside_a_stale_one_wait_for_the_fifth(tmp_path):
             rules = [
                 item["rule"] for item in cluster.events if item["event"] == "resumption_started"
             ]
-            assert list(dict.fromkeys(rules)) == ["first_start", "blackout", "all_members"]
+            assert list(dict.fromkeys(rules)) == ["first_start", "blackout", "witnesses"]
 
     asyncio.run(run_test())

@@ -4,6 +4,9 @@ from collections import Counter
 
 import pytest
 
+from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
+from parallax_walk.status import PauseCause
+from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -40,7 +43,6 @@ def test_five_sites_survive_a_reboot_while_one_is_down():
     simulation.machines[3].disk.counter.values = None
     simulation.start_site(3)
     assert_walk_and_reads_resume(simulation, 0)
-    assert not simulation.event_counts["saved_updates_may_be_lost"]
 
 
 def test_any_one_of_four_stopped_acceptors_ends_the_pause():
@@ -93,6 +95,55 @@ def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver(
     for site in restored:
         simulation.machines[site].disk = backups[site]
     simulation.start_sites(restored)
+    simulation.expect_recovery()
+    assert simulation.checker.chosen[record.slot] == record
+
+
+def cut_power_after_save(simulation):
+    """Return the sites that hold the token next, none of which is an acceptor."""
+    while True:
+        simulation.wait_for_saves(1)
+        receiver = simulation.checker.chosen[-1].next_holder.site
+        entry = simulation.hosts[receiver].engine.replica.latest.chain.entries[-1]
+        route = list(decode_walk_state(entry.walk_state).route[:3])
+        if set(route).isdisjoint(simulation.list_acceptors()):
+            break
+    simulation.cut_power(simulation.sites)
+    return route
+
+
+def test_removal_of_the_missing_last_receiver_asks_for_recover_and_for_no_other_site():
+    simulation = ScriptedSimulation(20)
+    receiver, *_ = cut_power_after_save(simulation)
+    absent = [receiver, *simulation.list_others([receiver, *simulation.list_acceptors()])[-3:]]
+    simulation.start_sites(simulation.list_others(absent))
+    assert receiver in simulation.expect_pause().sites
+    assert simulation.authority.remove_site(receiver)
+    simulation.install_newest_manifest(simulation.list_acceptors()[0])
+    pause = simulation.expect_pause()
+    assert (pause.cause, pause.sites) == (PauseCause.NEEDS_RECOVERY, ())
+    simulation.run_recover()
     simulation.wait_for_saves(3)
-    assert chosen[record.slot] == record
-    assert simulation.event_counts["saved_updates_may_be_lost"]
+
+
+@pytest.mark.parametrize(("absent_acceptor_count", "other_count"), [(0, 0), (3, 2), (5, 0), (7, 5)])
+def test_pause_after_a_blackout_names_every_site_that_it_needs_at_once(
+    absent_acceptor_count, other_count
+):
+    simulation = ScriptedSimulation(20)
+    simulation.loop.run_for(LAZY_WRITE_INTERVAL_S)
+    route, acceptors = cut_power_after_save(simulation), simulation.list_acceptors()
+    others = simulation.list_others(route + acceptors)[:other_count]
+    simulation.start_sites(
+        simulation.list_others(route + acceptors[:absent_acceptor_count] + others)
+    )
+    pause = simulation.expect_pause()
+    simulation.start_sites(pause.sites[: pause.site_count])
+    simulation.expect_resumption()
+
+
+def test_pause_names_the_absent_site_to_which_the_absent_receiver_passed_the_token():
+    simulation = ScriptedSimulation(20)
+    route = cut_power_after_save(simulation)
+    simulation.start_sites(simulation.list_others(route))
+    assert set(simulation.expect_pause().sites) == set(route)

@@ -38,14 +38,15 @@ def create_state(site, continuity):
     return replica.create_state(Holder(site, 1), ACCEPTOR, create_identity(site, continuity))
 
 
-def create_reports(absent=(), restored=(), has_rejoined=False):
+def create_reports(absent=(), restored=(), continuous=()):
+    continuities = dict.fromkeys(restored, Continuity.RESTORED)
+    continuities |= dict.fromkeys(continuous, Continuity.CONTINUOUS)
     return {
         site: SiteReport(
-            create_identity(site, Continuity.RESTORED if site in restored else Continuity.REBOOTED),
+            create_identity(site, continuities.get(site, Continuity.REBOOTED)),
             ACCEPTOR,
             ACCEPTOR.accepted,
             [],
-            has_rejoined and site not in restored,
         )
         for site in MEMBERS.difference(absent)
     }
@@ -82,7 +83,7 @@ def test_certificate_with_a_forgotten_vote_ends_the_voter_id():
     for site, is_exposed in ((0, True), (1, False)):
         state = replica.commit_chain(create_state(site, Continuity.CONTINUOUS), committed).state
         assert (state.voter not in state.anchor.acceptors) == is_exposed
-    assert judge(create_reports(absent=[15]), committed) == (Rule.ALL_MEMBERS, {15})
+    assert judge(create_reports(absent=[15]), committed) == (None, set())
 
 
 def test_blackout_needs_every_acceptor_and_the_holder():
@@ -103,26 +104,44 @@ def test_stored_proposal_of_the_holder_names_the_next_site_to_wait_for():
     assert judge(reports) == (Rule.BLACKOUT, {12})
 
 
-@pytest.mark.parametrize(
-    ("restored", "has_rejoined", "expected_rule"),
-    [
-        ([0, 1, 2, *range(7, 16)], False, Rule.ALL_MEMBERS),
-        (range(7), False, Rule.ALL_MEMBERS),
-        ([*range(6), HOLDER], False, None),
-        ([*range(6), HOLDER], True, Rule.ALL_MEMBERS),
-        (range(8), True, None),
-    ],
-)
-def test_after_a_restore_all_members_must_answer(restored, has_rejoined, expected_rule):
-    assert judge(create_reports([15], restored, has_rejoined)) == (Rule.ALL_MEMBERS, {15})
-    assert judge(create_reports((), restored, has_rejoined)) == (expected_rule, set())
+@pytest.mark.parametrize("restored", [[0], [HOLDER], range(7)])
+@pytest.mark.parametrize("absent", [[], [15], [4, 5, 6]])
+def test_after_a_known_restore_rebooted_disks_prove_nothing(restored, absent):
+    assert judge(create_reports(absent, restored)) == (None, set())
+
+
+def test_running_sites_cannot_vouch_for_a_restored_quorum():
+    assert judge(create_reports(restored=range(4), continuous=range(4, 16))) == (None, set())
+
+
+def test_restore_of_an_uninvolved_site_leaves_a_plain_blackout():
+    assert judge(create_reports(restored=[15])) == (Rule.BLACKOUT, set())
+
+
+def test_receiver_that_remembers_its_process_counts_as_intact():
+    reports = create_reports()
+    identity = renew_identity(Identity(1, has_lost_state=True), Continuity.REBOOTED, 2)
+    reports[HOLDER] = replace(reports[HOLDER], identity=identity)
+    assert judge(reports) == (Rule.BLACKOUT, set())
+
+
+def test_after_a_known_restore_only_absent_acceptors_can_be_witnesses():
+    reports = create_reports(absent=[4, 5, 6, 15], restored=[0], continuous=[3])
+    assert judge(reports) == (Rule.WITNESSES, {4, 5, 6})
+
+
+@pytest.mark.parametrize("removed", [6, HOLDER])
+def test_removed_acceptor_or_receiver_ends_the_wait_for_other_sites(removed):
+    reports = create_reports(absent=[removed, 14, 15])
+    verdict = judge_reports(COMMITTED, reports, MEMBERS - {removed}, reports.keys())
+    assert verdict[:2] == (None, set())
 
 
 def test_resumption_continues_a_proposal_that_only_its_receiver_remembers():
-    chain, reports = append_record(COMMITTED), create_reports(restored=range(7))
+    chain, reports = append_record(COMMITTED), create_reports()
     latest, hashes = Proposal(FIRST_BALLOT, chain), [chain.tail.weights_hash]
     reports[12] = replace(reports[12], latest=latest, weights_hashes=hashes)
-    mandate = create_mandate(COMMITTED, Rule.ALL_MEMBERS, reports, MEMBERS, MEMBERS)
+    mandate = create_mandate(COMMITTED, Rule.BLACKOUT, reports, MEMBERS, MEMBERS)
     promises = dict.fromkeys(mandate.participants, ACCEPTOR)
     assert select_resumed_chain(COMMITTED, mandate, promises, ()) == chain
     promises.popitem()

@@ -14,7 +14,7 @@ from parallax_walk.engine.ledger.stored_rows import LedgerScanner
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits import lookahead, turn
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.protocol import candidate, reads, records, rejoin, resumption, voting
+from parallax_walk.protocol import candidate, leases, reads, records, rejoin, resumption, voting
 from parallax_walk.protocol import replica as core
 from parallax_walk.protocol.acceptor import accept_proposal
 from parallax_walk.protocol.records import INITIAL_BALLOT
@@ -153,18 +153,31 @@ def resume_blackout_without_all_acceptors(monkeypatch):
     skip_missing_sites(monkeypatch, resumption.Rule.BLACKOUT)
 
 
-def resume_restore_without_all_members(monkeypatch):
-    skip_missing_sites(monkeypatch, resumption.Rule.ALL_MEMBERS)
+def resume_without_witnesses(monkeypatch):
+    change_verdicts(
+        monkeypatch,
+        lambda item: resumption.Verdict(resumption.Rule.BLACKOUT) if item.restored_sites else item,
+    )
 
 
 def demand_needless_recovery(monkeypatch):
     change_verdicts(
-        monkeypatch, lambda item: item._replace(rule=None) if item.restored_sites else item
+        monkeypatch,
+        lambda item: item._replace(rule=None) if item.rule is resumption.Rule.BLACKOUT else item,
     )
 
 
 def ignore_receivers(monkeypatch):
-    monkeypatch.setattr(resumption, "find_receivers", lambda committed, reports: set())
+    monkeypatch.setattr(resumption, "list_receivers", lambda chain: [])
+
+
+def read_without_lease(monkeypatch):
+    monkeypatch.setattr(leases.MajorityLease, "is_valid", lambda lease, now: True)
+    monkeypatch.setattr(leases.MajorityLease, "is_lapsed", lambda lease, now: False)
+
+
+def recover_without_delay(monkeypatch):
+    monkeypatch.setattr(recovery, "RECOVERY_DELAY_S", 0.0)
 
 
 def ignore_reported_proposals(monkeypatch):

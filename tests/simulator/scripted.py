@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.reporting import get_node_status
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
-from parallax_walk.testbed.simulator.authority import SimulatedAuthority
+from parallax_walk.testbed.simulator.authority import MAX_LEASE_WAIT_S, SimulatedAuthority
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.stalls import find_false_pause
@@ -19,13 +20,15 @@ RESTORE_METHODS = ("file_copy", "file_copy_and_reboot", "block", "block_and_rebo
 class ScriptedSimulation(Simulation):
     """Every site is a neighbor of every other, unless `link_offsets` gives the index distances."""
 
-    def __init__(self, site_count, seed=0, link_offsets=None, region_count=4, **options):
+    def __init__(
+        self, site_count, seed=0, link_offsets=None, region_count=4, link_mbit_s=None, **options
+    ):
         sites = tuple(
             ScenarioSite(f"s{index:03}", f"r{index % region_count}", note_count=1000)
             for index in range(site_count)
         )
         links = tuple(
-            ScenarioLink(sites[a].id, sites[b].id, rtt_ms=10)
+            ScenarioLink(sites[a].id, sites[b].id, mbit_s=link_mbit_s, rtt_ms=10)
             for a, b in combinations(range(site_count), 2)
             if link_offsets is None or min(b - a, site_count + a - b) in link_offsets
         )
@@ -53,7 +56,9 @@ class ScriptedSimulation(Simulation):
     def wait_for_saves(self, count, timeout_s=60):
         expected_count = len(self.checker.saved) + count
         is_saved = self.loop.run_until(lambda: len(self.checker.saved) >= expected_count, timeout_s)
-        assert is_saved, f"fewer than {count} saves in {timeout_s} s; excuse: {self.checker.excuse}"
+        assert is_saved, (
+            f"fewer than {count} saves in {timeout_s} s; is_exempt={self.checker.is_exempt}"
+        )
 
     def stop_sites(self, sites):
         for site in sites:
@@ -83,7 +88,7 @@ class ScriptedSimulation(Simulation):
         """Return a running site's pause, after all have reported a true one without progress."""
         step = self.checker.chosen[-1].step
         self.loop.run_for(duration_s)
-        assert (self.checker.chosen[-1].step, self.checker.excuse) == (step, None), (
+        assert (self.checker.chosen[-1].step, self.checker.is_exempt) == (step, False), (
             "the walk did not pause"
         )
         running = [site for site in self.sites if self.hosts[site].is_alive]
@@ -97,9 +102,16 @@ class ScriptedSimulation(Simulation):
         return get_pause(self.hosts[site].engine)
 
     def expect_resumption(self):
-        """The checker raises if a saved update is lost, unless it has an excuse."""
+        """The checker raises if a saved update is lost, unless the conflict is exempt."""
         self.wait_for_saves(3)
-        assert (self.checker.excuse, self.manifest.generation) == (None, 0)
+        assert (self.checker.is_exempt, self.manifest.generation) == (False, 0)
+
+    def expect_recovery(self):
+        """Require a pause for `parallax recover`, and return whether that lost a saved update."""
+        assert self.expect_pause().cause is PauseCause.NEEDS_RECOVERY
+        assert self.run_recover().may_have_lost_saved_updates
+        self.wait_for_saves(3)
+        return not all(map(self.checker.history.newest.has_retained, self.checker.saved.values()))
 
     def set_isolated(self, sites, is_isolated):
         outbound = self.links.list_crossing(sites)
@@ -108,5 +120,5 @@ class ScriptedSimulation(Simulation):
     def run_recover(self):
         """Return the plan that the authority signed."""
         self.authority.start_recovery()
-        assert self.loop.run_until(lambda: not self.authority.is_recovering, 60)
+        assert self.loop.run_until(lambda: not self.authority.is_recovering, 60 + MAX_LEASE_WAIT_S)
         return self.checker.plans[-1]

@@ -9,10 +9,13 @@ from parallax_walk.testbed.simulator.schedule import draw_schedule
 from tests.simulator import planted_bugs as bugs
 from tests.simulator import test_ledger_sync as ledger_cases
 from tests.simulator import test_lookahead as lookahead_cases
+from tests.simulator import test_reads_across_recovery as read_cases
 from tests.simulator import test_restores as cases
 
 MAX_SCHEDULE_COUNT = 150
 FORK = ViolationError, "P4: two records"
+STALE_READ = ViolationError, "P3: .* served step"
+OLD_ACCEPTORS = read_cases.test_returning_acceptors_confirm_no_read_of_the_old_generation
 STALE_MAJORITY = cases.test_restored_acceptors_in_a_stale_majority_wait_for_the_others
 # Bugs that drawn schedules expose too rarely: the scripted case that must fail, and its error.
 DIRECTED_BUGS = {
@@ -21,15 +24,15 @@ DIRECTED_BUGS = {
         partial(STALE_MAJORITY, 3, "block_and_reboot"),
         *FORK,
     ),
-    bugs.resume_restore_without_all_members: (partial(STALE_MAJORITY, 3, "file_copy"), *FORK),
+    bugs.read_without_lease: (partial(OLD_ACCEPTORS, "partition"), *STALE_READ),
+    bugs.recover_without_delay: (partial(OLD_ACCEPTORS, "suspension"), *STALE_READ),
     bugs.ignore_receivers: (
         cases.test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone,
         *FORK,
     ),
     bugs.ignore_reported_proposals: (
         cases.test_record_without_a_certificate_outlives_the_restore_of_its_voters,
-        (ViolationError, AssertionError),
-        "P4: two records|fewer than 3 saves",
+        *FORK,
     ),
     bugs.ignore_forgotten_votes: (
         cases.test_certificate_exposes_a_hidden_restore_after_a_blackout,
@@ -82,4 +85,18 @@ def test_planted_bug_fails_its_scripted_case(install, monkeypatch):
     run_case, error_type, pattern = DIRECTED_BUGS[install]
     install(monkeypatch)
     with pytest.raises(error_type, match=pattern):
+        run_case()
+
+
+@pytest.mark.parametrize(
+    "run_case",
+    [
+        cases.test_saves_of_an_island_that_is_then_restored_are_lost_only_by_recover,
+        partial(cases.test_rebooted_disks_prove_nothing_beside_a_detected_restore, 1),
+    ],
+    ids=["restored_island", "one_detected_image"],
+)
+def test_exemption_hides_no_loss_after_a_detected_restore(run_case, monkeypatch):
+    bugs.resume_without_witnesses(monkeypatch)
+    with pytest.raises(ViolationError, match="P4: two records"):
         run_case()

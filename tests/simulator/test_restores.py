@@ -1,11 +1,12 @@
-"""Restores that forked the ledger or lost saved updates in release 0.2.0 must pause the walk."""
+"""Restores that could fork the ledger or lose saved updates must pause the walk."""
 
 import pytest
 
 from parallax_walk.status import PauseCause
+from parallax_walk.storage.layout import AUTHORED_KEY
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.excuses import Excuse
 from parallax_walk.testbed.simulator.links import MessageFaults
+from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
 
 LINK_OFFSETS = (1, 2, 5, 9)
@@ -46,9 +47,9 @@ def test_three_of_five_sites_restored_beside_a_stale_one_wait_for_the_fifth(meth
 )
 def test_restored_acceptors_in_a_stale_majority_wait_for_the_others(restore_count, method):
     simulation = create_stale_majority(restore_count, method)
-    assert simulation.expect_pause().cause is PauseCause.NO_EVIDENCE
+    assert simulation.expect_pause().cause in (PauseCause.NO_EVIDENCE, PauseCause.NEEDS_RECOVERY)
     simulation.start_sites(simulation.sites)
-    simulation.expect_resumption()
+    assert not simulation.expect_recovery()
 
 
 @pytest.mark.parametrize(
@@ -66,7 +67,7 @@ def test_blackout_after_a_save_waits_for_the_receivers_region(restore_count, met
     simulation.start_sites(simulation.list_others(region))
     assert set(simulation.expect_pause().sites) <= set(region)
     simulation.start_sites(region)
-    simulation.expect_resumption()
+    assert not simulation.expect_recovery()
 
 
 def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
@@ -88,7 +89,7 @@ def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
     simulation.start_sites(simulation.list_others([receiver]))
     assert simulation.expect_pause().sites == (receiver,)
     simulation.start_sites([receiver])
-    simulation.expect_resumption()
+    assert not simulation.expect_recovery()
 
 
 def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
@@ -105,7 +106,7 @@ def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
     simulation.listeners.append(drop_votes)
     assert simulation.loop.run_until(lambda: simulation.links.message_faults, 10)
     assert simulation.checker.chosen[-1].hash not in simulation.checker.saved
-    simulation.restore_sites(acceptors, backups, "file_copy")
+    simulation.restore_sites(acceptors, backups, "block_and_reboot")
     simulation.links.message_faults.clear()
     simulation.start_sites(acceptors)
     simulation.expect_resumption()
@@ -118,11 +119,10 @@ def test_certificate_exposes_a_hidden_restore_after_a_blackout():
     record = next(reversed(simulation.checker.saved.values()))
     certificate = simulation.hosts[record.next_holder.site].engine.replica.committed.certificate
     restored = [vote.site for vote in certificate.votes if vote.site != record.next_holder.site]
-    absent = simulation.list_others([*simulation.list_acceptors(), record.next_holder.site])[-1]
     simulation.cut_power(simulation.sites)
     simulation.restore_sites(restored[:1], backups, "block_and_reboot")
-    simulation.start_sites(simulation.list_others([absent]))
-    assert simulation.expect_pause().sites == (absent,)
+    simulation.start_sites(simulation.sites)
+    assert not simulation.expect_recovery()
 
 
 @pytest.mark.parametrize("method", RESTORE_METHODS[:3])
@@ -134,14 +134,52 @@ def test_nearly_all_sites_restored_wait_for_the_three_that_are_off(method):
     simulation.stop_sites(simulation.sites)
     simulation.restore_sites(simulation.list_others(intact), backups, method)
     simulation.start_sites(simulation.list_others(intact))
-    assert set(simulation.expect_pause().sites) == set(intact)
+    assert "start the 3 absent sites" in simulation.expect_pause().reason
     simulation.start_sites(intact)
-    assert simulation.expect_pause().cause is PauseCause.NEEDS_RECOVERY
-    simulation.run_recover()
-    simulation.wait_for_saves(3)
-    assert all(
-        map(simulation.checker.history.newest.has_retained, simulation.checker.saved.values())
+    assert not simulation.expect_recovery()
+
+
+def test_saves_of_an_island_that_is_then_restored_are_lost_only_by_recover():
+    simulation = ScriptedSimulation(24, link_offsets=None)
+    backups, tail = simulation.create_backups(), simulation.checker.chosen[-1]
+    entry = simulation.hosts[tail.next_holder.site].engine.replica.latest.chain.entries[-1]
+    island = list(
+        {*simulation.list_acceptors()[:4], *decode_walk_state(entry.walk_state).route[:6]}
     )
+    simulation.set_isolated(island, True)
+    simulation.wait_for_saves(4, timeout_s=3)
+    simulation.restore_sites(island, backups, "file_copy")
+    simulation.set_isolated(island, False)
+    simulation.start_sites(island)
+    assert simulation.expect_recovery()
+
+
+def restore_images_beside_the_last_author(detected_count):
+    """Two saves and a blackout, after which only the first author and two others are intact."""
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    saved, acceptors = simulation.checker.saved, simulation.list_acceptors()
+    while simulation.checker.chosen[-1].next_holder.site in acceptors:
+        simulation.wait_for_saves(1)
+    backups, head = simulation.create_backups(), simulation.checker.chosen[-1]
+    simulation.wait_for_saves(2)
+    simulation.cut_power(simulation.sites)
+    receivers = [record.next_holder.site for record in saved.values() if record.slot > head.slot]
+    author = head.next_holder.site
+    intact = [author, *simulation.list_others([author, *acceptors, *receivers])[:2]]
+    for site in intact:
+        # These lose power before their periodic write of the newest certificate.
+        authored = simulation.machines[site].disk.values[AUTHORED_KEY]
+        disk = simulation.machines[site].disk = backups[site]
+        disk.values = disk.synced_values = disk.values | {AUTHORED_KEY: authored}
+    simulation.restore_sites(simulation.list_others(intact), backups, "block_and_reboot")
+    simulation.restore_sites(acceptors[:detected_count], backups, "file_copy_and_reboot")
+    simulation.start_sites(simulation.sites)
+    return simulation
+
+
+@pytest.mark.parametrize("detected_count", [1, 3])
+def test_rebooted_disks_prove_nothing_beside_a_detected_restore(detected_count):
+    assert restore_images_beside_the_last_author(detected_count).expect_recovery()
 
 
 def test_walk_whose_newest_weights_are_gone_says_so_and_recover_admits_the_loss():
@@ -170,20 +208,20 @@ def test_forced_recovery_of_a_healthy_walk_reports_no_loss():
     simulation.wait_for_saves(3)
 
 
-def test_all_acceptors_restored_while_the_others_are_online_need_no_operator():
+def test_all_acceptors_restored_while_the_others_are_online_need_recover():
     simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
     backups = simulation.create_backups()
     simulation.wait_for_saves(4)
     acceptors = simulation.list_acceptors()
     simulation.restore_sites(acceptors, backups, "file_copy_and_reboot")
     simulation.start_sites(acceptors)
-    simulation.expect_resumption()
+    assert not simulation.expect_recovery()
 
 
-def test_resumption_before_a_recovery_excuses_no_stale_read():
+def test_resumption_before_a_recovery_exempts_no_stale_read():
     simulation = ScriptedSimulation(16)
     backups, acceptors = simulation.create_backups(), simulation.list_acceptors()
-    simulation.restore_sites(acceptors, backups, "file_copy_and_reboot")
+    simulation.restore_sites(acceptors, backups, "block_and_reboot")
     simulation.start_sites(acceptors)
     simulation.expect_resumption()
     simulation.wait_for_saves(10)
@@ -207,8 +245,7 @@ def test_blackout_and_rolling_reboots_need_no_operator():
 
 def test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwards():
     simulation = create_stale_majority(4, "block_and_reboot")
-    assert simulation.loop.run_until(lambda: simulation.checker.excuse, 20)
-    assert simulation.checker.excuse is Excuse.BLACKOUT
+    assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 20)
     simulation.loop.run_for(5)
     simulation.start_sites(simulation.sites)
     simulation.loop.run_for(10)

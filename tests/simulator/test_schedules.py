@@ -23,17 +23,17 @@ def run_simulate_command(*arguments, hash_seed="0"):
 @pytest.mark.parametrize("seed", range(12))
 def test_mixed_faults_violate_nothing(seed):
     result = run_schedule(draw_schedule(seed))
-    if result.excuse is not None:
-        # An excused conflict ends the checks early, so another schedule must run to its end.
+    if result.is_exempt:
+        # An exempt conflict ends the checks early, so another schedule must run to its end.
         assert result.violation is None
         result = run_schedule(draw_schedule(seed + 100))
-    assert (result.violation, result.excuse) == (None, None)
+    assert (result.violation, result.is_exempt) == (None, False)
 
 
 @pytest.mark.parametrize("kind", FAULT_KINDS)
 def test_each_fault_kind_fires_and_violates_nothing(kind):
     result = run_schedule(draw_schedule(FAULT_KINDS.index(kind), 9, (kind,)))
-    assert (result.violation, result.excuse) == (None, None)
+    assert (result.violation, result.is_exempt) == (None, False)
     assert result.fault_counts[kind] > 0
 
 

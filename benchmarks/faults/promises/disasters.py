@@ -1,6 +1,6 @@
 """Losses of any size. Each has an episode to itself, and leaves some sites stopped.
 
-They stay clear of the two restores that docs/protocol.md lists as unrecognizable.
+They stay clear of the restores that docs/protocol.md lists as unrecognizable.
 """
 
 import asyncio
@@ -50,7 +50,7 @@ async def run_blackout(
     """Cut all power, apply each site's loss method, and start all but `absent_sites`."""
     fault.sites = list(cluster.members)
     fault.detail += f"acceptors {cluster.acceptors}; {methods}; absent {sorted(absent_sites)}"
-    cluster.may_need_recovery = len(methods) > MAX_LOST_ACCEPTOR_COUNT
+    cluster.may_need_recovery = bool(methods)
     await asyncio.gather(*map(cluster.kill_node, cluster.members))
     for site_id in cluster.members:
         reboot_site(cluster, site_id)
@@ -128,6 +128,7 @@ async def restore_online(cluster: CheckedCluster, random: Random, fault: Fault) 
     sites = list_acceptors_first(cluster, random)[: get_minority_size(cluster)]
     methods = {site: random.choice(LOSS_METHODS) for site in sites}
     fault.detail = f"acceptors {cluster.acceptors}; {methods}"
+    cluster.may_need_recovery = len(cluster.acceptors) - len(sites) < QUORUM_SIZE
     await asyncio.gather(*map(cluster.kill_node, sites))
     for site_id, method in methods.items():
         await asyncio.to_thread(discard_state, cluster, site_id, method)

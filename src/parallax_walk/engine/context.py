@@ -9,6 +9,7 @@ from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.engine.visits.backoff import VisitBackoff
+from parallax_walk.protocol.leases import MajorityLease
 from parallax_walk.protocol.records import Certificate, Holder, Record, Voter
 from parallax_walk.protocol.verification import verify_certificate
 
@@ -29,6 +30,7 @@ class Context:
         self.voter = Voter(site, 0)
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
+        self.lease = MajorityLease()
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)
         self.event_counts: Counter[str] = Counter()

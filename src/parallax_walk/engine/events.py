@@ -157,13 +157,6 @@ class ResumptionStarted(Event, frozen=True):
     rule: str
 
 
-class SavedUpdatesMayBeLost(WarningEvent, frozen=True):
-    """The walk resumes after `slot` although a whole quorum of its acceptors was restored."""
-
-    slot: int
-    restored_sites: list[str]
-
-
 class RestoreDetected(WarningEvent, frozen=True):
     slot: int
     cause: str

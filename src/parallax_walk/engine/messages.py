@@ -8,6 +8,7 @@ from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.leases import Grant
 from parallax_walk.protocol.records import Ballot, Committee, LedgerRow, Position
 from parallax_walk.protocol.resumption import SiteReport
 from parallax_walk.protocol.versions import EvaluationReport, Version
@@ -175,6 +176,19 @@ class ForkProof(Message, frozen=True, tag=41):
     fork: Fork
 
 
+class LeaseRequest(Message, frozen=True, tag=42):
+    """A grant repeats `boot_id` and `requested_at`, which is a time on the sender's clock."""
+
+    generation: int
+    boot_id: int
+    requested_at: float
+
+
+class LeaseGrant(Message, frozen=True, tag=43):
+    boot_id: int
+    grant: Grant
+
+
 class VersionList(Message, frozen=True, tag=50):
     """The versions that the sender retains, and the weights that it has as snapshots."""
 
@@ -216,6 +230,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | EvaluationReports
     | PauseNotice
     | ForkProof
+    | LeaseRequest
+    | LeaseGrant
 )
 encode_message = msgspec.msgpack.Encoder().encode
 

@@ -6,17 +6,27 @@ from typing import NamedTuple
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import PauseNotice
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.verdict import is_damage_lasting
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.records import Kind, get_quorum_size
+from parallax_walk.protocol.resumption import get_witness_count
 from parallax_walk.status import PauseCause
+from parallax_walk.walk.state import decode_walk_state
 
 MIN_REPORTED_SKIP_COUNT = 4
+UNKNOWN_RECEIVERS_ADVICE = (
+    "; after a power loss, any absent site may have had the token last, so start all that you can"
+)
 
 
 class Pause(NamedTuple):
-    """The return of any `site_count` of `sites` ends this pause. Another may follow it."""
+    """The return of any `site_count` of `sites` ends this pause.
+
+    Another follows only if they return rebooted or restored, where that could not be known.
+    """
 
     cause: PauseCause
     reason: str
@@ -48,33 +58,25 @@ def _find_missing_sites(site: SiteEngine) -> Pause | None:
     absent = (acceptors & view.members) - view.durable
     writable_count = len(acceptors & view.durable)
     continuous_count = sum(v.site in view.durable and topology.is_present(v) for v in committee)
-    missing_count = max(0, quorum_size - writable_count)
+    candidates, missing_count = absent, max(0, quorum_size - writable_count)
     if continuous_count < min(writable_count, quorum_size):
         # After a reboot, the others must all be heard.
         missing_count = len(absent)
-    reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable"
+    if not replica.is_caught_up:
+        candidates, missing_count = set(), 0
+    advice = ""
+    if (unreachable := view.members - view.reachable) and _are_receivers_unknown(site):
+        candidates = candidates | unreachable
+        missing_count, advice = len(candidates), UNKNOWN_RECEIVERS_ADVICE
+    reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable{advice}"
     if not replica.is_caught_up:
         reason = f"this site needs a caught-up neighbor or a majority of sites; {reach}"
-        return _create_pause(context, PauseCause.NOT_CAUGHT_UP, reason, set(), 0)
+        return _create_pause(context, PauseCause.NOT_CAUGHT_UP, reason, candidates, missing_count)
     if not view.has_majority:
         reason = f"the walk needs a majority of sites; {reach}"
-        return _create_pause(context, PauseCause.NO_MAJORITY, reason, absent, missing_count)
-    if notice := site.notices.get_notice():
-        restored = ", ".join(map(context.get_site_id, notice.restored_sites))
-        if notice.cause is PauseCause.NO_WEIGHTS:
-            reason = (
-                "no reachable site has the newest weights; start any site that may have them, "
-                "or run `parallax recover`"
-            )
-            absent_members = tuple(sorted(view.members - view.reachable))
-            return Pause(notice.cause, reason, absent_members, len(absent_members))
-        event = f"{restored} lost state" if restored else "the acceptors have rebooted"
-        if notice.cause is PauseCause.NEEDS_RECOVERY:
-            reason = f"{event}, and a lost vote cannot be ruled out; run `parallax recover`"
-            return Pause(notice.cause, reason)
-        if missing := set(notice.missing_sites) - view.durable:
-            reason = f"{event}, so a lost vote must be ruled out; {len(missing)} more must answer"
-            return _create_pause(context, notice.cause, reason, missing, len(missing))
+        return _create_pause(context, PauseCause.NO_MAJORITY, reason, candidates, missing_count)
+    if (notice := site.notices.get_notice()) and (pause := _explain_notice(site, notice)):
+        return pause
     if continuous_count >= quorum_size:
         return None
     if writable_count + len(absent) < quorum_size:
@@ -83,11 +85,71 @@ def _find_missing_sites(site: SiteEngine) -> Pause | None:
     if writable_count < quorum_size:
         reason = (
             f"{writable_count} of {len(committee)} acceptors are reachable and able to write, "
-            f"and a quorum is {quorum_size}"
+            f"and a quorum is {quorum_size}{advice}"
         )
-        return _create_pause(context, PauseCause.NO_QUORUM, reason, absent, missing_count)
+        return _create_pause(context, PauseCause.NO_QUORUM, reason, candidates, missing_count)
     reason = "the acceptors have rebooted, and are collecting the state of the other sites"
-    return _create_pause(context, PauseCause.NO_EVIDENCE, reason, absent, missing_count)
+    return _create_pause(context, PauseCause.NO_EVIDENCE, reason, candidates, missing_count)
+
+
+def _are_receivers_unknown(site: SiteEngine) -> bool:
+    """Return whether a resumption lies ahead, whose last receivers can be any absent sites."""
+    topology, anchor = site.context.topology, site.replica.anchor
+    view, committee = topology.get_view(), anchor.child_acceptors
+    reachable = [voter for voter in committee if voter.site in view.reachable]
+    if anchor.kind is Kind.GENESIS or has_quorum(anchor, filter(topology.is_present, reachable)):
+        return False
+    if view.has_majority and len(reachable) >= get_witness_count(committee):
+        return False
+    if reachable:
+        return not all(map(topology.is_present, reachable))
+    # A process that cannot keep its voter id takes its boot id.
+    has_rebooted = site.context.voter.voter_id == site.context.holder.boot_id
+    return has_rebooted and not site.replica.has_rejoined
+
+
+def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause | None:
+    context, view = site.context, site.context.topology.get_view()
+    unreachable = view.members - view.reachable
+    if notice.cause is PauseCause.NO_WEIGHTS:
+        reason = (
+            "no reachable site has the newest weights; start any site that may have them, "
+            "or run `parallax recover`"
+        )
+        return Pause(notice.cause, reason, tuple(sorted(unreachable)), len(unreachable))
+    restored = ", ".join(map(context.get_site_id, notice.restored_sites))
+    if notice.cause is PauseCause.NEEDS_RECOVERY:
+        event = f"{restored} lost state" if restored else "a required site was removed"
+        advice = f"start the {len(unreachable)} absent sites if possible, and " * bool(unreachable)
+        reason = f"{event}, and a lost vote cannot be ruled out; {advice}run `parallax recover`"
+        return Pause(notice.cause, reason)
+    if not (missing := set(notice.missing_sites) - view.durable):
+        return None
+    if restored:
+        reason = (
+            f"{restored} lost state, so only acceptors that have not rebooted can rule out a lost "
+            "vote; if the required sites have rebooted too, run `parallax recover` once they answer"
+        )
+    else:
+        missing |= unreachable if _are_receivers_unknown(site) else _list_successors(site, missing)
+        reason = (
+            "the acceptors have rebooted, so all of them must answer, and every site that may have "
+            f"had the token last; {len(missing)} more must answer"
+        )
+    return _create_pause(context, notice.cause, reason, missing, len(missing))
+
+
+def _list_successors(site: SiteEngine, missing: Set[int]) -> set[int]:
+    """Return the absent sites to which `missing` may have passed the token without a witness."""
+    view = site.context.topology.get_view()
+    successors, follows_missing_site = set(), False
+    for item in decode_walk_state(site.replica.latest.chain.entries[-1].walk_state).route:
+        follows_missing_site = item in missing or (
+            follows_missing_site and item not in view.reachable
+        )
+        if follows_missing_site and item in view.members:
+            successors.add(item)
+    return successors
 
 
 def _find_idle_cause(site: SiteEngine) -> Pause | None:

@@ -22,6 +22,7 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.gossip import Gossip
 from parallax_walk.engine.host import Host
+from parallax_walk.engine.leases import LeaseKeeper
 from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Commit, Propose
@@ -57,6 +58,7 @@ class SiteEngine:
         self._quorum_reads = quorum_reads = QuorumReads(context, replica)
         self._rejoin_read = quorum_reads.open_read(timeouts.REJOIN_RETRY_INTERVAL_S)
         self.reads = Reads(context, replica, self.publisher, quorum_reads)
+        self._leases = LeaseKeeper(context, replica)
         self._surveys = Surveys(context, replica, weights)
         self.notices = notices = Notices(context, replica)
         self._fork_alarm = ForkAlarm(context, replica, neighbors)
@@ -138,6 +140,7 @@ class SiteEngine:
             self._watchdog.restart_timeout()
             self._receiver.record_suspension()
         self._advertise()
+        self._leases.poll()
         # The order puts the handoff's critical path first.
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)

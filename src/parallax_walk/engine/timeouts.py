@@ -47,6 +47,12 @@ READ_RETRY_INTERVAL_S = 0.25
 READ_TIMEOUT_S = 6.0
 REJOIN_RETRY_INTERVAL_S = 2.0
 
+# An acceptor renews its majority lease when this much of it remains. It asks the nearest sites,
+# and after the timeout all others.
+LEASE_RENEWAL_MARGIN_S = 9.0
+LEASE_FIRST_REQUEST_TIMEOUT_S = 1.0
+LEASE_RESEND_INTERVAL_S = 0.5
+
 # Reporting a pause
 NOTICE_INTERVAL_S, NOTICE_LIFETIME_S = 1.0, 5.0
 # Covers a regeneration, and the time that a certificate takes to reach every site.

@@ -23,7 +23,8 @@ class Scheduler:
         self.is_closed = False
 
     def get_time(self) -> float:
-        return time.monotonic()
+        """Count suspended time too, so that no lease outlasts a suspension of the machine."""
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         if delay_s > 0:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry
+from parallax_walk.protocol.records import Entry, get_quorum_size
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.replica import ReplicaState
 from parallax_walk.protocol.resumption import SiteReport, classify_acceptors, get_witness_count
@@ -47,3 +47,20 @@ def explain_loss(
                 "be lost if any of them was restored from a disk image."
             )
     return None
+
+
+def may_have_unfenced_quorum(
+    state: ReplicaState, newest: Chain, reports: Mapping[int, SiteReport], site_count: int
+) -> bool:
+    """Return whether the sites that are not in `reports` can still run the old generation.
+
+    If so, the next generation must not start before their majority leases have expired.
+    """
+    committees = (newest.anchor.child_acceptors, newest.tail.child_acceptors)
+    if site_count - len(reports) < min(get_quorum_size(len(item)) for item in committees):
+        return False
+    return state.fork is not None or any(
+        len(classify_acceptors(state.committed, committee, reports)[Continuity.CONTINUOUS])
+        < get_witness_count(committee)
+        for committee in committees
+    )

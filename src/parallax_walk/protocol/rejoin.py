@@ -11,7 +11,7 @@ from enum import StrEnum
 import msgspec
 
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Position, Voter
+from parallax_walk.protocol.records import Holder, Position, Voter
 
 # A committee entry that is older than this many reboots counts as lost.
 MAX_FORMER_ID_COUNT = 32
@@ -55,6 +55,12 @@ def has_forgotten_vote(site: int, accepted_position: Position, committed: Chain)
     return committed.anchor.position > accepted_position and any(
         vote.site == site for vote in committed.certificate.votes
     )
+
+
+def has_forgotten_process(identity: Identity, holder: Holder) -> bool:
+    """Return whether the site of `holder` may have lost its state since that process started."""
+    known_ids = (identity.voter_id, *identity.former_ids)
+    return identity.has_lost_state and holder.boot_id not in known_ids
 
 
 def get_continuity(

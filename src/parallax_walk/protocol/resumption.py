@@ -4,7 +4,7 @@ A candidate surveys all sites. If their reports rule out a lost vote, the accept
 take part in one ballot, whose only new record closes the term. Otherwise the walk stays paused.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from collections.abc import Collection, Iterator, Mapping, Set
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -13,29 +13,29 @@ import msgspec
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.records import Ballot, Committee, Kind, Voter, get_quorum_size
-from parallax_walk.protocol.rejoin import Continuity, Identity, get_continuity
+from parallax_walk.protocol.records import Ballot, Committee, Holder, Kind, Voter, get_quorum_size
+from parallax_walk.protocol.rejoin import (
+    Continuity,
+    Identity,
+    get_continuity,
+    has_forgotten_process,
+)
 
 
 class SiteReport(msgspec.Struct, frozen=True, array_like=True):
-    """One site's answer to a survey.
-
-    `has_rejoined` means that its process was already running when the walk last had a quorum.
-    """
+    """One site's answer to a survey."""
 
     identity: Identity
     acceptor: AcceptorState
     latest: Proposal
     # The weights on its disk, and those of `latest` in its memory.
     weights_hashes: list[bytes]
-    has_rejoined: bool
 
 
 class Rule(StrEnum):
     WITNESSES = "witnesses"
     FIRST_START = "first_start"
     BLACKOUT = "blackout"
-    ALL_MEMBERS = "all_members"
 
 
 class Verdict(NamedTuple):
@@ -64,11 +64,10 @@ def classify_acceptors(
     return groups
 
 
-def find_receivers(committed: Chain, reports: Iterable[SiteReport]) -> set[int]:
-    """Return the sites that last got the token, and so may have saved or authored more."""
-    chain = select_chain(committed, (report.latest for report in reports))
+def list_receivers(chain: Chain) -> list[Holder]:
+    """Return the processes that last got the token, and so may have saved or authored more."""
     holders = [entry.record.next_holder for entry in chain.entries[1:] or chain.entries]
-    return {holder.site for holder in holders if holder is not None}
+    return [holder for holder in holders if holder is not None]
 
 
 def judge_reports(
@@ -78,31 +77,31 @@ def judge_reports(
     committee = committed.anchor.child_acceptors
     acceptors, witness_count = {voter.site for voter in committee}, get_witness_count(committee)
     groups = classify_acceptors(committed, committee, reports)
-    if len(groups[Continuity.CONTINUOUS] & writable_sites) >= witness_count:
+    witnesses = groups[Continuity.CONTINUOUS] & writable_sites
+    if len(witnesses) >= witness_count:
         return Verdict(Rule.WITNESSES)
-    remembering = groups[Continuity.CONTINUOUS] | groups[Continuity.REBOOTED]
-    quorum_size = get_quorum_size(len(committee))
-    if committed.anchor.kind is Kind.GENESIS and len(remembering & writable_sites) >= quorum_size:
-        return Verdict(Rule.FIRST_START)
-    receivers = find_receivers(committed, reports.values())
-    intact = {site for site, report in reports.items() if not report.identity.has_lost_state}
-    restored = frozenset(groups[Continuity.RESTORED] | (receivers & reports.keys() - intact))
-    needed = acceptors | receivers
-    # These cannot promise now, and could still vote in an earlier ballot later.
-    unfenced = (acceptors & members) - writable_sites
-    if not restored and needed <= members:
-        return Verdict(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
-    # One restore shows that this is no plain blackout, so a rebooted disk may be old as well.
-    if missing_sites := frozenset(members - reports.keys() | unfenced):
-        return Verdict(Rule.ALL_MEMBERS, missing_sites, restored)
-    intact -= restored
-    online = {site for site in intact if reports[site].has_rejoined}
-    is_covered = needed <= members and (
-        len(remembering) >= witness_count
-        or 2 * len(online) > len(members)
-        or (2 * len(intact) > len(members) and receivers <= intact)
+    receivers = list_receivers(select_chain(committed, (item.latest for item in reports.values())))
+    restored = frozenset(groups[Continuity.RESTORED]).union(
+        holder.site
+        for holder in receivers
+        if holder.site in reports and has_forgotten_process(reports[holder.site].identity, holder)
     )
-    return Verdict(Rule.ALL_MEMBERS if is_covered else None, restored_sites=restored)
+    is_first_term = committed.anchor.kind is Kind.GENESIS
+    writable_count = len(acceptors & writable_sites & reports.keys())
+    if is_first_term and not restored and writable_count >= get_quorum_size(len(committee)):
+        return Verdict(Rule.FIRST_START)
+    needed = acceptors.union(holder.site for holder in receivers)
+    if not restored and needed <= members:
+        # These cannot promise now, and could still vote in an earlier ballot later.
+        unfenced = acceptors - writable_sites
+        return Verdict(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
+    # This is no plain blackout, so a rebooted disk may be old as well, and proves nothing.
+    possible_witnesses = (
+        (acceptors & members) - groups[Continuity.REBOOTED] - groups[Continuity.RESTORED]
+    )
+    if len(possible_witnesses) >= witness_count and not is_first_term:
+        return Verdict(Rule.WITNESSES, frozenset(possible_witnesses - witnesses), restored)
+    return Verdict(None, restored_sites=restored)
 
 
 class Mandate(NamedTuple):
@@ -141,13 +140,6 @@ def create_mandate(
         ranked = sorted(participants, key=lambda voter: voter not in committee)
         participants = tuple(ranked[:quorum_size])
     return Mandate(rule, participants, reports)
-
-
-def find_restored_quorum(committed: Chain, mandate: Mandate) -> set[int]:
-    """Return the restored acceptors if they are enough to have saved updates among themselves."""
-    committee = committed.anchor.child_acceptors
-    restored = classify_acceptors(committed, committee, mandate.reports)[Continuity.RESTORED]
-    return restored if len(restored) >= get_quorum_size(len(committee)) else set()
 
 
 def select_resumed_chain(

@@ -89,6 +89,6 @@ class AcceptorRole:
 
     def _receive_read_index_request(self, origin: int, request: ReadIndexRequest) -> None:
         state = self._replica.state
-        if self._replica.is_active:
+        if self._replica.is_active and self._context.lease.is_valid(self._context.get_time()):
             reply = ReadIndexReply(request.round_id, state.identity.voter_id, state.acceptor.chain)
             self._context.network.send(origin, reply)

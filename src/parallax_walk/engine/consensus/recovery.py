@@ -1,6 +1,7 @@
 """Planning a recovery, for a walk that cannot resume by itself."""
 
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -12,9 +13,15 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
+from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
+from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.protocol.records import Kind
-from parallax_walk.protocol.recovery import explain_loss, list_candidates
+from parallax_walk.protocol.recovery import (
+    explain_loss,
+    list_candidates,
+    may_have_unfenced_quorum,
+)
 from parallax_walk.protocol.resumption import SiteReport, list_obtainable_proposals
 from parallax_walk.protocol.versions import Version
 from parallax_walk.status import RecoveryPlan
@@ -35,6 +42,8 @@ class RecoveryPlanner:
         self._archive = archive
         # Each request is a survey, its deadline and the receiver of the plan.
         self._requests: list[tuple[Survey, float, PlanCallback]] = []
+        # By generation, the time by which the majority leases of all earlier ones have expired.
+        self._lease_expiry_times: dict[int, float] = {}
 
     def plan_recovery(self, callback: PlanCallback) -> None:
         survey = self._surveys.open_survey(self._context.manifest.generation)
@@ -49,26 +58,43 @@ class RecoveryPlanner:
             if is_complete or self._context.get_time() >= deadline:
                 self._requests.remove(request)
                 self._surveys.close_survey(survey)
-                try:
-                    plan = self._create_plan(survey.reports)
-                except ConfigurationError as error:
-                    callback(error)
-                else:
-                    callback(plan)
+                self._finish_request(survey, callback)
 
-    def _create_plan(self, reports: dict[int, SiteReport]) -> RecoveryPlan:
-        context, committed = self._context, self._replica.committed
-        manifest, view = context.manifest, context.topology.get_view()
-        if manifest.generation <= committed.anchor.generation:
-            raise ConfigurationError(f"generation {manifest.generation} has already started")
-        if len(reports) < view.majority_size:
+    def _finish_request(self, survey: Survey, callback: PlanCallback) -> None:
+        """Deliver the plan, or survey again once no acceptor can have a lease any more."""
+        context, reports = self._context, survey.reports
+        try:
+            self._check_survey(survey)
+            accepted = [report.acceptor.accepted for report in reports.values()]
+            stored = list_obtainable_proposals(self._replica.committed, reports.values())
+            newest = select_chain(self._replica.committed, [*accepted, *stored])
+            plan = self._create_plan(newest, reports)
+        except ConfigurationError as error:
+            callback(error)
+            return
+        now, site_count = context.get_time(), len(context.manifest.sites)
+        expiry = self._lease_expiry_times.setdefault(survey.min_generation, now + RECOVERY_DELAY_S)
+        if now < expiry and may_have_unfenced_quorum(
+            self._replica.state, newest, reports, site_count
+        ):
+            context.host.clock.call_later(expiry - now, partial(self.plan_recovery, callback))
+        else:
+            callback(plan)
+
+    def _check_survey(self, survey: Survey) -> None:
+        generation, view = self._context.manifest.generation, self._context.topology.get_view()
+        if generation <= self._replica.anchor.generation:
+            raise ConfigurationError(f"generation {generation} has already started")
+        report_count = len(survey.reports) if survey.min_generation == generation else 0
+        if report_count < view.majority_size:
             raise ConfigurationError(
-                f"{len(reports)} of {len(view.members)} sites have stored generation "
-                f"{manifest.generation} and answered; a recovery needs a majority"
+                f"{report_count} of {len(view.members)} sites have stored generation "
+                f"{generation} and answered; a recovery needs a majority"
             )
-        accepted = [report.acceptor.accepted for report in reports.values()]
-        stored = list_obtainable_proposals(committed, reports.values())
-        newest = select_chain(committed, [*accepted, *stored])
+
+    def _create_plan(self, newest: Chain, reports: dict[int, SiteReport]) -> RecoveryPlan:
+        context = self._context
+        manifest, view = context.manifest, context.topology.get_view()
         sources = {
             weights_hash: site
             for site in sorted(reports)

@@ -25,7 +25,7 @@ from parallax_walk.protocol import candidate
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, TermId, get_term_id
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record, Voter
-from parallax_walk.protocol.resumption import Mandate, find_restored_quorum, select_resumed_chain
+from parallax_walk.protocol.resumption import Mandate, select_resumed_chain
 
 MAX_BACKOFF_EXPONENT = 4
 
@@ -109,9 +109,6 @@ class Regenerator:
             return
         if mandate := self._resumer.request_mandate():
             context.log_event(events.ResumptionStarted(replica.anchor.slot, mandate.rule.value))
-            if restored := find_restored_quorum(replica.committed, mandate):
-                site_ids = [context.get_site_id(site) for site in sorted(restored)]
-                context.log_event(events.SavedUpdatesMayBeLost(replica.anchor.slot, site_ids))
             self._attempt = Attempt(context.create_id(), term_id, now, mandate)
             self._open_ballot(self._attempt, mandate.list_ballots())
 

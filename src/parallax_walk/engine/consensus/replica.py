@@ -56,6 +56,7 @@ class Replica:
             and not self.state.is_fenced
             and context.manifest_conflict is None
             and context.topology.get_view().has_majority
+            and not (context.lease.is_lapsed(context.get_time()) and self.is_acceptor_site)
         )
 
     @property

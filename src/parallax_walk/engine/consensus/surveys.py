@@ -60,7 +60,6 @@ class Surveys:
             state.acceptor,
             state.latest,
             [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)],
-            replica.has_rejoined,
         )
         reply = SurveyReply(request.survey_id, manifest.serial, manifest.generation, report)
         self._context.network.send(origin, reply)

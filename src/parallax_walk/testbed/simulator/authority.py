@@ -1,7 +1,7 @@
 """The consortium's authority: it signs manifests, pushes them and runs `parallax recover`."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sized
 from functools import partial
 
 from msgspec.structs import replace
@@ -9,12 +9,15 @@ from msgspec.structs import replace
 from parallax_walk.admin import changes
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.status import RecoveryPlan
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.simulation import Simulation
 
 POLL_INTERVAL_S = 0.5
+# A plan can wait for old leases to expire, as measured on a slow clock.
+MAX_LEASE_WAIT_S = 1.5 * RECOVERY_DELAY_S
 PLAN_TIMEOUT_S = 10.0
 # `parallax recover` plans without the reachable sites that have not stored the fence by then.
 COVERAGE_TIMEOUT_S = 10.0
@@ -89,27 +92,29 @@ class SimulatedAuthority:
     def _run_recovery(self) -> Iterator[float]:
         simulation = self._simulation
         generation = simulation.manifest.generation + 1
-        self._push_manifest(replace(simulation.manifest, generation=generation))
+        # Only the site that plans gets the manifests, so that a minority hears of them last.
+        self._sign_manifest(replace(simulation.manifest, generation=generation))
         serial, results = simulation.manifest.serial, list[RecoveryPlan | ConfigurationError]()
         while not results or isinstance(plan := results[-1], ConfigurationError):
             self.recovery_error = str(results[-1]) if results else None
             host = simulation.hosts[simulation.random.randrange(len(simulation.hosts))]
-            simulation.install_newest_manifest(host.site)
             yield POLL_INTERVAL_S
             if not (host.is_running and host.engine.context.topology.get_view().has_majority):
                 continue
+            simulation.install_newest_manifest(host.site)
             yield from self._wait_until(partial(_has_coverage, host, serial), COVERAGE_TIMEOUT_S)
             results = []
             planner = host.engine.recovery_planner
             simulation.loop.call_later(0, host, planner.plan_recovery, results.append)
-            yield from self._wait_until(results.__len__, PLAN_TIMEOUT_S)
+            is_done = partial(_has_answered_or_stopped, host, results)
+            yield from self._wait_until(is_done, PLAN_TIMEOUT_S + MAX_LEASE_WAIT_S)
         self.is_recovering, self.recovery_error = False, None
         has_loss = simulation.checker.check_recovery(plan)
         statement = "possible_loss" if plan.may_have_lost_saved_updates else "no_loss"
         self.recovery_counts["loss" if has_loss else statement] += 1
         fields = {"slot": plan.entry.record.slot, "explanation": plan.explanation}
         simulation.record_event(host.site, "recovery_signed", fields)
-        self._push_manifest(replace(simulation.manifest, recovery=plan.entry))
+        self._sign_manifest(replace(simulation.manifest, recovery=plan.entry))
         simulation.install_newest_manifest(host.site)
 
     def _wait_until(self, condition: Callable[[], object], timeout_s: float) -> Iterator[float]:
@@ -121,9 +126,16 @@ class SimulatedAuthority:
         manifest = self._simulation.manifest
         self._push_manifest(replace(manifest, walk=replace(manifest.walk, paused=is_paused)))
 
-    def _push_manifest(self, changed: Manifest) -> None:
+    def _sign_manifest(self, changed: Manifest) -> None:
         self._simulation.sign_manifest(replace(changed, serial=changed.serial + 1))
+
+    def _push_manifest(self, changed: Manifest) -> None:
+        self._sign_manifest(changed)
         self._simulation.install_newest_manifest()
+
+
+def _has_answered_or_stopped(host: SimulatedHost, results: Sized) -> bool:
+    return bool(results) or not host.is_running
 
 
 def _has_coverage(host: SimulatedHost, serial: int) -> bool:

@@ -15,10 +15,9 @@ from parallax_walk.status import RecoveryPlan
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
-from parallax_walk.testbed.simulator.excuses import (
-    Excuse,
+from parallax_walk.testbed.simulator.exemption import (
     Resumption,
-    find_excuse,
+    is_conflict_exempt,
     observe_resumption,
 )
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
@@ -56,7 +55,7 @@ class Checker:
         self._simulation = simulation
         self.history = History(manifest, simulation.initial_weights)
         # Set by a conflict that no protocol could have prevented. It ends all further checks.
-        self.excuse: Excuse | None = None
+        self.is_exempt = False
         self._resumptions: list[Resumption] = []
         # The boot id of the process in which each voter first signed.
         self._first_signers: dict[Voter, int] = {}
@@ -82,14 +81,16 @@ class Checker:
         # A process can stop between creating a record and logging it.
         if event in ("proposed", "node_stopped"):
             self._note_records(host)
-        elif self.excuse is not None:
+        elif self.is_exempt:
             return
         elif event == "saved":
-            with self._excuse_conflicts():
+            with self._catch_exempt_conflicts():
                 self._check_save(host, fields["slot"], fields["weights_hash"])
         elif event == "resumption_started":
             if resumption := observe_resumption(self._simulation, host.site):
                 self._resumptions.append(resumption)
+        elif event == "rejoined" and (damage := self._simulation.machines[host.site].last_damage):
+            damage.is_repaired = True
         elif event == "fork_detected":
             raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
         elif event == "message_rejected":
@@ -99,7 +100,7 @@ class Checker:
         _, record_hash, ballot = _VOTE_DECODER.decode(data)
         if record_hash not in self.proposed:
             self._note_records(host)
-        if self.excuse is not None:
+        if self.is_exempt:
             return
         record, voter = self.proposed[record_hash], host.engine.context.voter
         is_inherited = self._first_signers.setdefault(voter, host.boot_id) != host.boot_id
@@ -120,7 +121,7 @@ class Checker:
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)
         if len(voters) >= get_required_vote_count(record.acceptors):
-            with self._excuse_conflicts():
+            with self._catch_exempt_conflicts():
                 for child in self.history.choose_record(record):
                     if child.kind is Kind.UPDATE:
                         self.last_update_positions[child.author] = child.position
@@ -129,7 +130,7 @@ class Checker:
 
     def check_commit(self, site: int, records: Sequence[Record]) -> None:
         for record in records:
-            if self.excuse is not None or self.history.is_chosen(record):
+            if self.is_exempt or self.history.is_chosen(record):
                 continue
             if record.slot >= len(self.history.lineages[record.generation].records):
                 raise ViolationError(
@@ -141,7 +142,7 @@ class Checker:
         self, site: int, disk: SimulatedDisk, values: Mapping[str, bytes], rows: Sequence[LedgerRow]
     ) -> list[LedgerRow]:
         """Check a write, and return its rows as objects that all disks share, to save memory."""
-        if self.excuse is not None:
+        if self.is_exempt:
             return list(rows)
         for row in rows:
             slot = row.record.slot
@@ -163,7 +164,7 @@ class Checker:
 
     def check_read(self, site: int, version: Version, previous: Version | None) -> None:
         """`previous` is the newest version that the reader may have seen when its read began."""
-        if self.excuse is not None:
+        if self.is_exempt:
             return
         if all(version not in lineage.published for lineage in self.history.lineages.values()):
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
@@ -171,7 +172,7 @@ class Checker:
             # Restores can revive a generation that a recovery had ended.
             generation = self._simulation.hosts[site].engine.replica.anchor.generation
             recoveries = [plan.entry.record for plan in self.plans]
-            with self._excuse_conflicts():
+            with self._catch_exempt_conflicts():
                 raise ViolationError(
                     f"P3: site {site} served step {version.step} after {previous.step}",
                     *(record for record in recoveries if record.generation > generation),
@@ -185,7 +186,7 @@ class Checker:
 
     def check_recovery(self, plan: RecoveryPlan) -> bool:
         """Start the generation of `plan`, and return whether it loses a saved update."""
-        if self.excuse is not None:
+        if self.is_exempt:
             return True
         previous = self.history.newest
         lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
@@ -208,12 +209,13 @@ class Checker:
             )
 
     @contextmanager
-    def _excuse_conflicts(self) -> Iterator[None]:
+    def _catch_exempt_conflicts(self) -> Iterator[None]:
         try:
             yield
         except ViolationError as error:
-            self.excuse = find_excuse(self.history, self._resumptions, error.conflicting_records)
-            if self.excuse is None:
+            records = error.conflicting_records
+            self.is_exempt = is_conflict_exempt(self.history, self._resumptions, records)
+            if not self.is_exempt:
                 raise
 
     def _note_records(self, host: SimulatedHost) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from parallax_walk.status import PauseCause
+from parallax_walk.testbed.simulator.authority import MAX_LEASE_WAIT_S
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
@@ -19,7 +20,7 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
     authority, all_sites = injector.authority, range(len(simulation.machines))
     for _ in range(MAX_PAUSE_COUNT):
         pause = wait_for_recovery(simulation, injector.failed_sites)
-        if pause is None or simulation.checker.excuse is not None:
+        if pause is None or simulation.checker.is_exempt:
             return
         yield pause.cause.value
         simulation.record_event(0, "pause_resolved", {"cause": pause.cause, "sites": pause.sites})
@@ -44,7 +45,8 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
 
 
 def _wait_for_recovery_plan(simulation: Simulation, injector: FaultInjector) -> bool:
-    return simulation.loop.run_until(lambda: not injector.authority.is_recovering, STALL_TIMEOUT_S)
+    timeout_s = STALL_TIMEOUT_S + MAX_LEASE_WAIT_S
+    return simulation.loop.run_until(lambda: not injector.authority.is_recovering, timeout_s)
 
 
 def _has_published_weights(simulation: Simulation) -> bool:
@@ -57,7 +59,7 @@ def _has_published_weights(simulation: Simulation) -> bool:
 
 
 def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
-    """After an excused conflict, every member that holds rows of another history must stop."""
+    """After an exempt conflict, every member that holds rows of another history must stop."""
     injector.repair_sites(range(len(simulation.machines)))
     members = [site for site, item in enumerate(simulation.manifest.sites) if not item.removed]
 

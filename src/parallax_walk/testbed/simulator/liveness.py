@@ -43,7 +43,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
         return [site for site in healthy if checker.last_update_positions[site] <= start.position]
 
     progress = (start.step, loop.now)
-    while (unvisited := list_unvisited()) and checker.excuse is None:
+    while (unvisited := list_unvisited()) and not checker.is_exempt:
         if len(simulation.manifests) > 1:
             simulation.install_newest_manifest()
         loop.run_for(0.2)
@@ -73,7 +73,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
             return get_pause(simulation.hosts[healthy[0]].engine)
         if not is_minority:
             raise ViolationError(f"liveness: {problem}")
-    if checker.excuse is None and healthy:
+    if not checker.is_exempt and healthy:
         _audit_site(simulation, simulation.random.choice(healthy))
     return None
 
@@ -102,7 +102,7 @@ def _audit_site(simulation: Simulation, site: int) -> None:
 def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
     unread = set(simulation.random.sample(healthy, min(READ_SITE_COUNT, len(healthy))))
     deadline = simulation.loop.now + RECOVERY_TIMEOUT_S
-    while simulation.checker.excuse is None:
+    while not simulation.checker.is_exempt:
         problem = _find_ledger_problem(simulation, healthy, slot)
         if not problem and not unread:
             break

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from parallax_walk.protocol.records import Voter
+from parallax_walk.protocol.records import Holder, Voter
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.testbed.simulator.disk import SimulatedDisk, VolatileCounter
 
@@ -24,6 +24,8 @@ class Damage:
     time: float
     is_block_restore: bool
     is_hidden: bool = False
+    # Whether a quorum has confirmed the site's certificate since.
+    is_repaired: bool = False
 
 
 @dataclass(slots=True)
@@ -68,6 +70,17 @@ class Machine:
         """Return whether the disk was wiped or restored after the site first became `voter`."""
         started_at = self.start_times.get(voter.voter_id, 0.0)
         return self.last_damage is not None and self.last_damage.time >= started_at
+
+    @property
+    def has_evident_damage(self) -> bool:
+        return self.last_damage is not None and not self.last_damage.is_hidden
+
+    def is_unrepaired_since(self, holder: Holder) -> bool:
+        """Return whether the disk shows damage from after the start of the process `holder`."""
+        damage = self.last_damage
+        if damage is None or damage.is_hidden or damage.is_repaired:
+            return False
+        return damage.time > self.start_times[holder.boot_id]
 
     def _replace_disk(self, disk: SimulatedDisk, damage: Damage) -> None:
         if (counter := self.disk.counter) is not disk.counter:

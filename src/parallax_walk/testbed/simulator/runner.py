@@ -23,12 +23,15 @@ GC_THRESHOLD = 200_000
 
 
 class SimulationResult(msgspec.Struct, frozen=True):
-    """`pause_causes` are the true pauses that the simulated operator had to end, in order."""
+    """`pause_causes` are the true pauses that the simulated operator had to end, in order.
+
+    `is_exempt` means that undetectable restores caused a conflict; see `exemption`.
+    """
 
     seed: int
     site_count: int
     violation: str | None
-    excuse: str | None
+    is_exempt: bool
     pause_causes: list[str]
     recovery_counts: dict[str, int]
     head_hash: str
@@ -54,7 +57,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         simulation.loop.run_for(schedule.scenario.duration_s)
         injector.end_faults()
         pause_causes.extend(resolve_pauses(simulation, injector))
-        if simulation.checker.excuse is not None:
+        if simulation.checker.is_exempt:
             check_fork_alarm(simulation, injector)
     except ViolationError as error:
         violation = str(error)
@@ -65,7 +68,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         seed=schedule.seed,
         site_count=len(simulation.machines),
         violation=violation,
-        excuse=simulation.checker.excuse and simulation.checker.excuse.value,
+        is_exempt=simulation.checker.is_exempt,
         pause_causes=pause_causes,
         recovery_counts=dict(injector.authority.recovery_counts),
         head_hash=head.hash.hex(),
@@ -95,13 +98,14 @@ def _run_seed(site_count: int | None, seed: int) -> SimulationResult:
 def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
     totals: Counter[str] = Counter()
     counts: dict[str, Counter[str]] = {
-        name: Counter() for name in ("faults", "pauses", "recoveries", "excused")
+        name: Counter() for name in ("faults", "pauses", "recoveries")
     }
     violations = []
     for result in results:
         totals.update(
             schedules=1,
             paused_schedules=int(bool(result.pause_causes)),
+            exempt_schedules=int(result.is_exempt),
             updates=result.update_count,
             regenerations=result.regeneration_count,
             reads=result.read_count,
@@ -111,7 +115,6 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
         counts["faults"].update(result.fault_counts)
         counts["pauses"].update(result.pause_causes)
         counts["recoveries"].update(result.recovery_counts)
-        counts["excused"].update([result.excuse] if result.excuse else [])
         if result.violation is not None:
             violations.append({"seed": result.seed, "violation": result.violation})
     sorted_counts = {name: dict(sorted(items.items())) for name, items in counts.items()}

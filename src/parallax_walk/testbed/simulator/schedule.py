@@ -6,12 +6,15 @@ from typing import Literal, get_args
 import msgspec
 
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
+from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
 SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40): 3}
 LARGE_SITE_COUNT = 100
-LOOKAHEAD_DEPTHS = (0, 1, 2, 4, 8, 16)
+LOOKAHEAD_DEPTHS = range(MAX_LOOKAHEAD_DEPTH + 1)
+# In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
+MANIFEST_SIZES = (0, 0, 30_000, 300_000, 1_000_000)
 
 FaultKind = Literal[
     "kill",
@@ -112,6 +115,8 @@ class Schedule(msgspec.Struct, frozen=True):
     max_clock_drift: float = 0.0
     ledger_retention_slots: int | None = None
     retained_version_count: int = 4
+    # The bytes that a signed manifest occupies on a link.
+    manifest_size: int = 0
     lookahead_depth: int = 0
     # The times at which the authority sets another depth, and those depths.
     lookahead_changes: tuple[tuple[float, int], ...] = ()
@@ -172,6 +177,7 @@ def draw_schedule(
         max_clock_drift=drift,
         ledger_retention_slots=random.choice([8, 40]) if has_short_retention else None,
         retained_version_count=1 if has_short_retention else 4,
+        manifest_size=Random(f"manifest {seed}").choice(MANIFEST_SIZES),
         lookahead_depth=lookahead.choice(LOOKAHEAD_DEPTHS) if has_lookahead else 0,
         lookahead_changes=tuple(
             (lookahead.uniform(0, duration_s), lookahead.choice(LOOKAHEAD_DEPTHS))

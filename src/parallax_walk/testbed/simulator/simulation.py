@@ -75,7 +75,7 @@ class Simulation:
 
     def sign_manifest(self, manifest: Manifest) -> bytes:
         """Make `manifest` the newest one, and return the stand-in for its signed form."""
-        signed_manifest = b"manifest %d" % manifest.serial
+        signed_manifest = (b"manifest %d" % manifest.serial).ljust(self.schedule.manifest_size)
         self.manifest = self.manifests[signed_manifest] = manifest
         if manifest.rollback is not None:
             self.checker.history.rollbacks[manifest.rollback.serial] = manifest.rollback.version

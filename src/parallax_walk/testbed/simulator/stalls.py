@@ -1,6 +1,7 @@
 """Checks the pause that each site reports against the true state of the simulation."""
 
 from parallax_walk.engine.pauses import Pause, get_pause
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import has_synced_weights
@@ -80,21 +81,28 @@ def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
 
 
 def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
-    """An acceptor or a receiver was removed, or a quorum lost its disks during an outage."""
-    engine, machines = simulation.hosts[site].engine, simulation.machines
-    anchor, members = engine.replica.anchor, engine.context.topology.static_view.members
-    committee = anchor.child_acceptors
+    """Too few acceptors can be continuous, and one or a receiver was removed or lost its state."""
+    hosts, machines = simulation.hosts, simulation.machines
+    anchor = hosts[site].engine.replica.anchor
+    members, committee = (
+        hosts[site].engine.context.topology.static_view.members,
+        anchor.child_acceptors,
+    )
     holders = {
         entry.record.next_holder.site
         for member in members
-        for entry in simulation.hosts[member].engine.replica.latest.chain.entries
+        for entry in hosts[member].engine.replica.latest.chain.entries
         if entry.record.next_holder and entry.record.position >= anchor.position
     }
     if not members >= holders | {voter.site for voter in committee}:
         return True
-    damaged = {voter.site for voter in committee if machines[voter.site].is_damaged_as(voter)}
-    online = [
-        site for site in members - damaged if simulation.hosts[site].engine.replica.has_rejoined
+    continuous = [
+        voter
+        for voter in committee
+        if hosts[voter.site].engine.context.voter == voter
+        and machines[voter.site].disk.continuity is Continuity.CONTINUOUS
     ]
-    is_quorum_damaged = len(damaged) > len(committee) - get_required_vote_count(committee)
-    return is_quorum_damaged and 2 * len(online) <= len(members)
+    return len(continuous) <= len(committee) - get_required_vote_count(committee) and (
+        any(machines[voter.site].is_damaged_as(voter) for voter in committee)
+        or any(hosts[item].engine.replica.state.identity.has_lost_state for item in holders)
+    )

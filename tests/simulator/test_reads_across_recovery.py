@@ -1,0 +1,65 @@
+"""Acceptors that missed a recovery must not confirm the old generation's published step."""
+
+import pytest
+
+from tests.simulator.scripted import ScriptedSimulation
+
+MANIFEST_SIZE = 1_000_000
+
+
+@pytest.mark.parametrize("fault", ["partition", "suspension", "restart"])
+def test_returning_acceptors_confirm_no_read_of_the_old_generation(fault):
+    simulation = ScriptedSimulation(
+        16, link_offsets=(1, 2, 3, 5), link_mbit_s=20, manifest_size=MANIFEST_SIZE
+    )
+    acceptors = simulation.list_acceptors()
+    holder = simulation.checker.chosen[-1].next_holder.site
+    # Without the token, these commit nothing and stay in their term.
+    island = sorted(acceptors, key=lambda site: site == holder)[:5]
+    island += simulation.list_others([holder, *acceptors])[:2]
+    reader_site = simulation.list_others(island)[0]
+    old_step = simulation.checker.chosen[-1].published.step
+
+    def set_fault(is_active):
+        if fault == "partition":
+            simulation.set_isolated(island, is_active)
+        elif fault == "restart":
+            (simulation.stop_sites if is_active else simulation.start_sites)(island)
+        else:
+            # The links between the suspended sites stay open, because neither end times out.
+            simulation.set_isolated(island, is_active)
+            for site in island:
+                host = simulation.hosts[site]
+                if is_active:
+                    host.backlog = []
+                else:
+                    simulation.set_paused(site, False)
+
+    def send_reads():
+        while True:
+            for site in island:
+                simulation.send_read(site, None, lambda site=site: answering_sites.add(site))
+            yield 0.05
+
+    set_fault(True)
+    simulation.loop.run_for(4)
+    simulation.run_recover()
+    new_reads, answering_sites = [], set()
+    assert simulation.loop.run_until(
+        lambda: simulation.checker.chosen[-1].published.step > old_step + 2, 30
+    )
+    simulation.send_read(reader_site, None, lambda: new_reads.append(reader_site))
+    assert simulation.loop.run_until(lambda: new_reads, 10)
+    simulation.loop.run_script(send_reads())
+    set_fault(False)
+    # The checker raises at any stock read that is older than an earlier one.
+    assert simulation.loop.run_until(lambda: answering_sites == set(island), 30)
+    assert {simulation.hosts[site].engine.replica.anchor.generation for site in island} == {1}
+
+
+def test_recovery_that_hears_enough_acceptors_waits_for_no_lease():
+    simulation = ScriptedSimulation(16)
+    simulation.stop_sites(simulation.list_others(simulation.list_acceptors())[:5])
+    started_at = simulation.loop.now
+    assert not simulation.run_recover().may_have_lost_saved_updates
+    assert simulation.loop.now - started_at < 10
