@@ -13,6 +13,7 @@ from parallax_walk.engine.consensus.writer import MAX_UNWRITTEN_ROW_COUNT
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.messages import ForkProof, Message
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.host import SimulatedHost
@@ -69,7 +70,8 @@ class FuzzedNetwork:
         engine = simulation.hosts[0].engine
         engine.notices.announce(PauseCause.NO_EVIDENCE, [1], [2])
         row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)
-        engine.context.network.send(1, messages.ForkProof(Fork(row, row)))
+        engine.context.network.send(1, ForkProof(Fork(row, row)))
+        engine.context.network.send(1, messages.AncestryRequest(1))
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):
@@ -133,7 +135,7 @@ def test_truncated_frames_and_payloads_are_rejected(monkeypatch):
 def test_nonsensical_messages_raise_no_exception_and_the_walk_continues(monkeypatch, seed):
     network = FuzzedNetwork(monkeypatch, seed)
     simulation = network.simulation
-    assert len(network.frames) >= len(messages.Message.__subclasses__()) - 3
+    assert len(network.frames) >= len(Message.__subclasses__()) - 3
     # Sites trust the ledger rows of their neighbors, so forged rows have a test of their own.
     for message_type in [item for item in network.frames if item is not messages.LedgerRows]:
         for _ in range(MUTATION_COUNT):

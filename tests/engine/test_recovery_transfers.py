@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import (
-    Message,
     WeightsChunk,
     WeightsMissing,
     decode_message,
@@ -17,6 +16,7 @@ from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.protocol.messages import Message
 from parallax_walk.storage.layout import get_blob_name
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule

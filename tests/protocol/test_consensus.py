@@ -2,18 +2,16 @@ from itertools import combinations
 
 import pytest
 
-from parallax_walk.protocol import replica
 from parallax_walk.protocol.acceptor import (
     AcceptorState,
     accept_proposal,
     learn_commit,
     promise_ballot,
 )
-from parallax_walk.protocol.candidate import has_quorum, open_ballot, select_promised_chain
+from parallax_walk.protocol.candidate import has_quorum, select_promised_chain
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.reads import is_published_step_confirmed
-from parallax_walk.protocol.records import INITIAL_BALLOT, Holder, Kind, Voter, get_quorum_size
-from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.records import INITIAL_BALLOT, Kind, Voter, get_quorum_size
 from parallax_walk.protocol.versions import Version
 from tests.protocol.chains import (
     FIRST_BALLOT,
@@ -109,14 +107,6 @@ def test_higher_ballot_outranks_a_longer_chain():
     promises = dict.fromkeys(VOTERS[:3], create_state(create_started_chain(5)))
     promises[VOTERS[3]] = create_state(regenerated, SECOND_BALLOT)
     assert select_promised_chain(base, promises, set()) == regenerated
-
-
-def test_restored_candidate_never_reuses_a_ballot():
-    acceptor = create_state(create_started_chain())
-    states = [replica.create_state(Holder(3, boot), acceptor, Identity(103)) for boot in (1, 2)]
-    before, after = (open_ballot(state, ()).state.own_ballot for state in states)
-    assert before != after
-    assert min(before, after) > FIRST_BALLOT
 
 
 @pytest.mark.parametrize(

@@ -3,17 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.protocol import holder, replica, voting
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import is_conflict
-from parallax_walk.protocol.records import Ballot, Certificate, Holder, Kind, Signature, Voter
+from parallax_walk.protocol.records import Certificate, Holder, Kind, Signature
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.resumption import (
     Rule,
     SiteReport,
-    create_mandate,
     judge_reports,
+    plan_resumption,
     select_resumed_chain,
 )
 from tests.protocol.chains import (
@@ -34,10 +33,6 @@ def create_identity(site, continuity):
     return renew_identity(Identity(100 + site), continuity, 200 + site)
 
 
-def create_state(site, continuity):
-    return replica.create_state(Holder(site, 1), ACCEPTOR, create_identity(site, continuity))
-
-
 def create_reports(absent=(), restored=(), continuous=()):
     continuities = dict.fromkeys(restored, Continuity.RESTORED)
     continuities |= dict.fromkeys(continuous, Continuity.CONTINUOUS)
@@ -56,33 +51,9 @@ def judge(reports, committed=COMMITTED, unwritable=()):
     return judge_reports(committed, reports, MEMBERS, reports.keys() - set(unwritable))[:2]
 
 
-def count_votes(state, chain, ballot):
-    state = replica.observe_proposal(state, Proposal(ballot, chain)).state
-    return len(voting.accept_latest(state, lambda weights_hash: True).outputs)
-
-
-@pytest.mark.parametrize("continuity", Continuity)
-def test_only_a_continuous_site_votes_in_its_old_role(continuity):
-    state, expected_count = create_state(0, continuity), continuity is Continuity.CONTINUOUS
-    assert count_votes(state, append_record(COMMITTED), FIRST_BALLOT) == expected_count
-    assert len(voting.receive_prepare(state, SECOND_BALLOT, ()).outputs) == expected_count
-
-
-def test_resumption_admits_only_the_named_process_and_only_in_its_ballot():
-    state = create_state(0, Continuity.REBOOTED)
-    assert not voting.receive_prepare(state, SECOND_BALLOT, (Voter(0, 999),)).outputs
-    state = voting.receive_prepare(state, SECOND_BALLOT, (state.voter,)).state
-    for ballot, expected_count in ((SECOND_BALLOT, 1), (Ballot(3, 1, 1), 0)):
-        chain = append_record(COMMITTED, Kind.REGENERATE, ballot=ballot)
-        assert count_votes(state, chain, ballot) == expected_count
-
-
-def test_certificate_with_a_forgotten_vote_ends_the_voter_id():
+def test_certificate_with_a_forgotten_vote_exposes_a_restore():
     entries = append_record(COMMITTED).entries[-1:]
     committed = Chain(Certificate(FIRST_BALLOT, (Signature(0, b""),)), entries)
-    for site, is_exposed in ((0, True), (1, False)):
-        state = replica.commit_chain(create_state(site, Continuity.CONTINUOUS), committed).state
-        assert (state.voter not in state.anchor.acceptors) == is_exposed
     assert judge(create_reports(absent=[15]), committed) == (None, set())
 
 
@@ -94,7 +65,7 @@ def test_blackout_needs_every_acceptor_and_the_holder():
 
 def test_blackout_needs_a_majority():
     reports = create_reports(absent=MEMBERS - {*range(7), HOLDER})
-    assert create_mandate(COMMITTED, Rule.BLACKOUT, reports, MEMBERS, MEMBERS) is None
+    assert plan_resumption(COMMITTED, Rule.BLACKOUT, reports, MEMBERS, MEMBERS) is None
 
 
 def test_stored_proposal_of_the_holder_names_the_next_site_to_wait_for():
@@ -133,27 +104,19 @@ def test_after_a_known_restore_only_absent_acceptors_can_be_witnesses():
 @pytest.mark.parametrize("removed", [6, HOLDER])
 def test_removed_acceptor_or_receiver_ends_the_wait_for_other_sites(removed):
     reports = create_reports(absent=[removed, 14, 15])
-    verdict = judge_reports(COMMITTED, reports, MEMBERS - {removed}, reports.keys())
-    assert verdict[:2] == (None, set())
+    decision = judge_reports(COMMITTED, reports, MEMBERS - {removed}, reports.keys())
+    assert decision[:2] == (None, set())
 
 
 def test_resumption_continues_a_proposal_that_only_its_receiver_remembers():
     chain, reports = append_record(COMMITTED), create_reports()
     latest, hashes = Proposal(FIRST_BALLOT, chain), [chain.tail.weights_hash]
     reports[12] = replace(reports[12], latest=latest, weights_hashes=hashes)
-    mandate = create_mandate(COMMITTED, Rule.BLACKOUT, reports, MEMBERS, MEMBERS)
-    promises = dict.fromkeys(mandate.participants, ACCEPTOR)
-    assert select_resumed_chain(COMMITTED, mandate, promises, ()) == chain
+    plan = plan_resumption(COMMITTED, Rule.BLACKOUT, reports, MEMBERS, MEMBERS)
+    promises = dict.fromkeys(plan.participants, ACCEPTOR)
+    assert select_resumed_chain(COMMITTED, plan, promises, ()) == chain
     promises.popitem()
-    assert select_resumed_chain(COMMITTED, mandate, promises, ()) is None
-
-
-def test_token_is_taken_once_and_has_one_child():
-    state = holder.take_token(create_state(HOLDER, Continuity.CONTINUOUS)).state
-    assert not holder.has_token(holder.take_token(holder.drop_token(state).state).state)
-    state = holder.propose_child(state, append_record(COMMITTED).entries[-1]).state
-    with pytest.raises(ValueError, match="no token"):
-        holder.propose_child(state, append_record(COMMITTED, Kind.SKIP).entries[-1])
+    assert select_resumed_chain(COMMITTED, plan, promises, ()) is None
 
 
 def test_conflict_is_found_between_distant_records_and_never_within_one_history():

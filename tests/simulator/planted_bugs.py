@@ -6,19 +6,30 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.engine import pauses
-from parallax_walk.engine.consensus import recovery, replica, resumer
-from parallax_walk.engine.consensus.receiver_role import ReceiverRole
+from parallax_walk.engine.consensus import recovery, replica
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.ledger.stored_rows import LedgerScanner
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits import lookahead, turn
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.protocol import candidate, leases, reads, records, rejoin, resumption, voting
-from parallax_walk.protocol import replica as core
+from parallax_walk.protocol import (
+    candidate,
+    election,
+    holder,
+    learning,
+    leases,
+    reads,
+    records,
+    rejoin,
+    resumption,
+    startup,
+    voting,
+)
 from parallax_walk.protocol.acceptor import accept_proposal
 from parallax_walk.protocol.records import INITIAL_BALLOT
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.protocol.state import PendingSave, ReplicaState
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.walk import policies
 
@@ -54,14 +65,7 @@ def disable_fencing(monkeypatch):
 
 
 def acknowledge_before_commit(monkeypatch):
-    expect_save = ReceiverRole.expect_save
-
-    def expect_committed_save(receiver, record, *args):
-        expect_save(receiver, record, *args)
-        if record.hash in receiver._pending:
-            receiver._pending[record.hash].is_committed = True
-
-    monkeypatch.setattr(ReceiverRole, "expect_save", expect_committed_save)
+    monkeypatch.setattr(holder, "PendingSave", lambda entry, is_committed: PendingSave(entry, True))
 
 
 def ignore_accepted_records(monkeypatch):
@@ -69,11 +73,7 @@ def ignore_accepted_records(monkeypatch):
 
 
 def let_wiped_site_vote(monkeypatch):
-    monkeypatch.setattr(voting, "may_vote", lambda state, ballot: is_acceptor_site(state))
-
-
-def is_acceptor_site(state):
-    return state.holder.site in dict(state.anchor.child_acceptors)
+    monkeypatch.setattr(voting, "may_vote", lambda state, ballot: state.is_acceptor_site)
 
 
 def vote_before_write(monkeypatch):
@@ -137,15 +137,15 @@ def treat_restore_as_reboot(monkeypatch):
     misread_continuity(monkeypatch, Continuity.RESTORED, Continuity.REBOOTED)
 
 
-def change_verdicts(monkeypatch, change):
+def change_decisions(monkeypatch, change):
     monkeypatch.setattr(
-        resumer, "judge_reports", lambda *args: change(resumption.judge_reports(*args))
+        election, "judge_reports", lambda *args: change(resumption.judge_reports(*args))
     )
 
 
 def skip_missing_sites(monkeypatch, rule):
-    change_verdicts(
-        monkeypatch, lambda item: resumption.Verdict(rule) if item.rule is rule else item
+    change_decisions(
+        monkeypatch, lambda item: resumption.ResumptionDecision(rule) if item.rule is rule else item
     )
 
 
@@ -154,14 +154,16 @@ def resume_blackout_without_all_acceptors(monkeypatch):
 
 
 def resume_without_witnesses(monkeypatch):
-    change_verdicts(
+    change_decisions(
         monkeypatch,
-        lambda item: resumption.Verdict(resumption.Rule.BLACKOUT) if item.restored_sites else item,
+        lambda item: (
+            resumption.ResumptionDecision(resumption.Rule.BLACKOUT) if item.restored_sites else item
+        ),
     )
 
 
 def demand_needless_recovery(monkeypatch):
-    change_verdicts(
+    change_decisions(
         monkeypatch,
         lambda item: item._replace(rule=None) if item.rule is resumption.Rule.BLACKOUT else item,
     )
@@ -185,16 +187,17 @@ def ignore_reported_proposals(monkeypatch):
 
 
 def ignore_forgotten_votes(monkeypatch):
-    for module in (rejoin, core):
+    for module in (rejoin, learning):
         monkeypatch.setattr(module, "has_forgotten_vote", lambda *args: False)
 
 
 def ignore_second_history(monkeypatch):
-    monkeypatch.setattr(core, "record_fork", lambda state, fork: core.Ready(state))
+    for module in (learning, startup):
+        monkeypatch.setattr(module, "record_fork", lambda ready, fork: None)
 
 
 def ignore_recovery_fence(monkeypatch):
-    monkeypatch.setattr(core, "fence_generations", lambda state, generation: core.Ready(state))
+    monkeypatch.setattr(ReplicaState, "is_fenced", property(lambda state: state.fork is not None))
 
 
 def conceal_loss(monkeypatch):

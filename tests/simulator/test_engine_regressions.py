@@ -4,9 +4,11 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.overlay.topology import Advertisement, Topology
-from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Certificate, Kind
+from parallax_walk.protocol.inputs import InstallManifest
+from parallax_walk.protocol.records import Ballot, Kind
+from parallax_walk.protocol.state import observe_proposal
 from parallax_walk.protocol.versions import Version
 from parallax_walk.testbed.simulator.liveness import check_liveness
 from parallax_walk.testbed.simulator.schedule import draw_schedule
@@ -28,8 +30,9 @@ def create_detached_engine():
     return engine
 
 
-def create_chain(entry):
-    return Chain(Certificate(INITIAL_BALLOT, ()), (entry,))
+def commit_entry(replica, entry):
+    """A manifest commits its record without a certificate."""
+    replica.apply_input(InstallManifest(0, entry))
 
 
 def test_children_of_a_losing_closing_record_are_not_committed():
@@ -48,9 +51,9 @@ def test_children_of_a_losing_closing_record_are_not_committed():
         return chain
 
     losing, winning = create_branch(Ballot(1, 1, 1)), create_branch(Ballot(2, 2, 2))
-    replica.observe_proposal(Proposal(Ballot(1, 1, 1), losing))
+    replica.state = observe_proposal(replica.state, Proposal(Ballot(1, 1, 1), losing))
     anchor = create_child(winning.tail, Kind.SKIP, 2, b"")
-    replica.commit_chain(create_chain(anchor))
+    commit_entry(replica, anchor)
     assert committed_records == [anchor.record]
 
 
@@ -58,10 +61,10 @@ def test_version_that_was_staged_and_replaced_is_never_served():
     engine = create_detached_engine()
     abandoned, published = Version(1, b"abandoned", 0), Version(2, b"published", 0)
     first = create_child(engine.replica.anchor, Kind.UPDATE, 0, b"", staged=abandoned)
-    engine.replica.commit_chain(create_chain(first))
+    commit_entry(engine.replica, first)
     engine.publisher.archive.versions = [abandoned]
     second = create_child(first.record, Kind.UPDATE, 0, b"", staged=published, published=published)
-    engine.replica.commit_chain(create_chain(second))
+    commit_entry(engine.replica, second)
     assert engine.publisher.list_published() == []
 
 

@@ -22,7 +22,7 @@ class Context:
     ) -> None:
         self.host = host
         self.site = site
-        self.manifest = manifest
+        self.set_manifest(manifest)
         self.request_poll = request_poll
         self.get_time = host.clock.get_time
         self.holder = Holder(site, host.boot_id)
@@ -47,6 +47,10 @@ class Context:
         """An estimate of the encoded size of complete weights, in bytes."""
         return self.manifest.model.parameter_count
 
+    def set_manifest(self, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self.site_keys = [site.public_keys for site in manifest.sites]
+
     def create_id(self) -> int:
         """Return an increasing id that no earlier process of this site has used."""
         self._last_id += 1
@@ -56,8 +60,7 @@ class Context:
         return self.manifest.sites[site].site_id
 
     def verify_certificate(self, record: Record, certificate: Certificate) -> None:
-        keys = [site.public_keys for site in self.manifest.sites]
-        verify_certificate(record, certificate, keys, self.host.signer.verify_signature)
+        verify_certificate(record, certificate, self.site_keys, self.host.signer.verify_signature)
 
     def log_event(self, event: Event) -> None:
         self.event_counts[event.name] += 1

@@ -1,7 +1,6 @@
 """Exchanging status with neighbors: certificates, manifests, and catching up after a start."""
 
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.ancestry import AncestryCheck
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.manifests import ManifestKeeper
@@ -10,6 +9,7 @@ from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.forks import is_conflict
+from parallax_walk.protocol.inputs import CatchUp
 from parallax_walk.protocol.records import Record
 
 ROUTINE_INTERVAL_S = 2.0
@@ -34,7 +34,6 @@ class Gossip:
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
-        self._ancestry_check = AncestryCheck(context, replica, neighbors)
         context.network.subscribe(NeighborStatus, self._receive_status)
 
     def send_status(self, neighbors: list[int]) -> None:
@@ -50,13 +49,12 @@ class Gossip:
 
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
-        self._ancestry_check.poll()
         if now - self._learned_at >= ROUTINE_INTERVAL_S or not replica.is_caught_up:
             self._learned_at = now
             self._learn_newest_certificate()
         anchor = replica.anchor
         if not replica.is_caught_up and self._has_caught_up():
-            replica.mark_caught_up()
+            replica.apply_input(CatchUp())
         urgent_state = (
             _get_urgent_fields(anchor),
             replica.is_caught_up or anchor.slot,

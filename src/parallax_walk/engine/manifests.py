@@ -16,7 +16,7 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
-from parallax_walk.protocol.chain import create_root_chain
+from parallax_walk.protocol.inputs import InstallManifest
 from parallax_walk.storage.layout import MANIFEST_KEY, RIVAL_MANIFESTS_KEY, get_manifest_key
 
 OFFER_INTERVAL_S = 2.0
@@ -66,9 +66,7 @@ class ManifestKeeper:
         manifest = self._context.manifest
         self._replica.writer.set_value(MANIFEST_KEY, self.signed_manifest)
         self._replica.writer.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
-        self._replica.fence_generations(manifest.generation)
-        if manifest.recovery is not None:
-            self._replica.commit_chain(create_root_chain(manifest.recovery))
+        self._replica.apply_input(InstallManifest(manifest.generation, manifest.recovery))
         self._replica.writer.call_when_stored(self._context.request_poll)
 
     def offer_manifests(self, neighbor: int, status: NeighborStatus) -> None:
@@ -116,7 +114,8 @@ class ManifestKeeper:
 
     def _adopt_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
         context = self._context
-        context.manifest, self.signed_manifest = manifest, signed_manifest
+        context.set_manifest(manifest)
+        self.signed_manifest = signed_manifest
         context.log_event(events.ManifestInstalled(serial=manifest.serial))
         self._update_conflict()
         # Neighbors that the manifest removes get it before their links close.

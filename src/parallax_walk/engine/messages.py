@@ -1,22 +1,16 @@
-"""The messages between sites. Tags and field order are part of the wire protocol."""
+"""The messages between sites, beside `protocol.messages`. Tags and field order are fixed."""
 
 import msgspec
 
 from parallax_walk.config.manifest import ManifestIdentifier
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.topology import Advertisement
-from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.leases import Grant
-from parallax_walk.protocol.records import Ballot, Committee, LedgerRow, Position
-from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.messages import Message, ProtocolMessage
+from parallax_walk.protocol.records import Ballot, LedgerRow, Position
 from parallax_walk.protocol.versions import EvaluationReport, Version
 from parallax_walk.status import PauseCause
-
-
-class Message(msgspec.Struct, frozen=True, array_like=True):
-    pass
 
 
 class Advertisements(Message, frozen=True, tag=1):
@@ -52,21 +46,6 @@ class Propose(Message, frozen=True, tag=4):
     diff_end: DiffEnd | None = None
 
 
-class Votes(Message, frozen=True, tag=5):
-    ballot: Ballot
-    # Pairs of record hash and signature, newest record first.
-    signatures: list[tuple[bytes, bytes]]
-
-
-class Commit(Message, frozen=True, tag=6):
-    committed: Chain
-
-
-class Reject(Message, frozen=True, tag=7):
-    term_id: tuple[int, int]
-    promised_ballot: Ballot
-
-
 class Resign(Message, frozen=True, tag=8):
     """The sender will not extend the chain that contains these records."""
 
@@ -82,19 +61,6 @@ class PreVoteGrant(Message, frozen=True, tag=10):
     attempt_id: int
     voter_id: int
     promised_ballot: Ballot
-
-
-class PromiseRequest(Message, frozen=True, tag=11):
-    """`participants` is empty except in a resumption."""
-
-    committed: Chain
-    ballot: Ballot
-    participants: Committee
-
-
-class Promise(Message, frozen=True, tag=12):
-    voter_id: int
-    state: AcceptorState
 
 
 class WeightsRequest(Message, frozen=True, tag=13):
@@ -135,16 +101,6 @@ class DiffChunk(Message, frozen=True, tag=29):
     data: memoryview
 
 
-class ReadIndexRequest(Message, frozen=True, tag=16):
-    round_id: int
-
-
-class ReadIndexReply(Message, frozen=True, tag=17):
-    round_id: int
-    voter_id: int
-    accepted: Chain
-
-
 class LedgerRequest(Message, frozen=True, tag=18):
     # Ascending ranges of slots, each as start and exclusive stop.
     gaps: list[tuple[int, int]]
@@ -154,15 +110,8 @@ class LedgerRows(Message, frozen=True, tag=19):
     rows: list[LedgerRow]
 
 
-class SurveyRequest(Message, frozen=True, tag=20):
-    survey_id: int
-
-
-class SurveyReply(Message, frozen=True, tag=21):
-    survey_id: int
-    manifest_serial: int
-    manifest_generation: int
-    report: SiteReport
+class AncestryRequest(Message, frozen=True, tag=44):
+    slot: int
 
 
 class PauseNotice(Message, frozen=True, tag=40):
@@ -170,10 +119,6 @@ class PauseNotice(Message, frozen=True, tag=40):
     cause: PauseCause
     missing_sites: list[int]
     restored_sites: list[int]
-
-
-class ForkProof(Message, frozen=True, tag=41):
-    fork: Fork
 
 
 class LeaseRequest(Message, frozen=True, tag=42):
@@ -204,34 +149,26 @@ class EvaluationReports(Message, frozen=True, tag=51):
 
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    Advertisements
+    ProtocolMessage
+    | Advertisements
     | NeighborStatus
     | ManifestUpdate
     | Propose
-    | Votes
-    | Commit
-    | Reject
     | Resign
     | PreVoteRequest
     | PreVoteGrant
-    | PromiseRequest
-    | Promise
     | WeightsRequest
     | WeightsMissing
     | WeightsChunk
     | DiffChunk
-    | ReadIndexRequest
-    | ReadIndexReply
     | LedgerRequest
     | LedgerRows
-    | SurveyRequest
-    | SurveyReply
     | VersionList
     | EvaluationReports
     | PauseNotice
-    | ForkProof
     | LeaseRequest
     | LeaseGrant
+    | AncestryRequest
 )
 encode_message = msgspec.msgpack.Encoder().encode
 

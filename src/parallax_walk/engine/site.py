@@ -6,8 +6,7 @@ timeouts and retries.
 """
 
 from parallax_walk.engine import events, timeouts
-from parallax_walk.engine.consensus.acceptor_role import AcceptorRole
-from parallax_walk.engine.consensus.fork_alarm import ForkAlarm
+from parallax_walk.engine.consensus.fork_checks import ForkChecks
 from parallax_walk.engine.consensus.holder_role import HolderRole
 from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
@@ -25,7 +24,7 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.leases import LeaseKeeper
 from parallax_walk.engine.ledger.sync import LedgerSync
 from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
-from parallax_walk.engine.messages import Commit, Propose
+from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.publisher import Publisher
@@ -34,6 +33,7 @@ from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.inputs import AcceptLatest, ReceiveProposal
 
 
 class SiteEngine:
@@ -50,18 +50,17 @@ class SiteEngine:
         self._is_poll_requested = False
         self._tick_at = float("inf")
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
-        self.replica = replica = Replica(context)
         self.weights = weights = WeightStore(context)
+        self.replica = replica = Replica(context, weights)
         self.neighbors = neighbors = Neighbors()
         self.manifests = ManifestKeeper(context, replica, neighbors, signed_manifest)
         self.publisher = Publisher(context, replica, weights, neighbors, retained_version_count)
         self._quorum_reads = quorum_reads = QuorumReads(context, replica)
-        self._rejoin_read = quorum_reads.open_read(timeouts.REJOIN_RETRY_INTERVAL_S)
         self.reads = Reads(context, replica, self.publisher, quorum_reads)
         self._leases = LeaseKeeper(context, replica)
-        self._surveys = Surveys(context, replica, weights)
+        self._surveys = Surveys(context, replica)
         self.notices = notices = Notices(context, replica)
-        self._fork_alarm = ForkAlarm(context, replica, neighbors)
+        self._fork_checks = ForkChecks(context, replica, neighbors)
         resumer = Resumer(context, replica, self._surveys, notices)
         self.recovery_planner = RecoveryPlanner(
             context, replica, self._surveys, self.publisher.archive
@@ -71,7 +70,6 @@ class SiteEngine:
         self._ledger_sync = LedgerSync(context, replica, neighbors, replica.report_fork)
         self._proposer = proposer = Proposer(context, replica, HandoffSender(context, replica))
         self._watchdog = watchdog = Watchdog(context, replica, weights)
-        self._acceptor = AcceptorRole(context, replica, weights, watchdog)
         self._regenerator = Regenerator(
             context, replica, weights, watchdog, proposer, resumer, notices
         )
@@ -99,8 +97,9 @@ class SiteEngine:
 
     def start(self) -> None:
         self.context.log_event(events.NodeStarted(slot=self.replica.anchor.slot))
-        self.replica.start()
         self.manifests.store_manifest()
+        self.replica.start()
+        self._advertise()
         self.request_poll()
 
     def drain(self) -> None:
@@ -148,18 +147,17 @@ class SiteEngine:
         # Encoding the parent's weights for the disk would compete with the handoff.
         if not self._holder.is_sending_early_update:
             self._receiver.poll()
-        self._acceptor.poll()
+        if self.replica.latest.chain.uncommitted_count:
+            self.replica.apply_input(AcceptLatest())
         self._regenerator.poll()
         self._proposer.poll()
         self.publisher.poll()
         self.weights.poll()
         self._quorum_reads.poll()
-        if self._rejoin_read.confirmed_step is not None and not self.replica.has_rejoined:
-            self.replica.mark_rejoined()
         self.reads.poll()
+        self._fork_checks.poll()
         self._gossip.poll()
         self._ledger_sync.poll()
-        self._fork_alarm.poll()
         self._surveys.poll()
         self.recovery_planner.poll()
         self.replica.writer.poll()
@@ -187,32 +185,27 @@ class SiteEngine:
 
     def _advertise(self) -> None:
         is_available = self.replica.is_caught_up and not self.context.is_draining
-        is_durable = is_available and self.storage_error is None
+        voter_id = self.replica.advertised_voter_id
+        is_durable = is_available and self.storage_error is None and voter_id != 0
         self._link_state.advertise(
             is_trainable=is_durable
             and self._host.trainer.is_ready()
             and not self.context.visit_backoff.is_suspended,
             is_durable=is_durable,
-            voter_id=self.context.voter.voter_id,
+            voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )
 
     def _get_pinned_hashes(self) -> list[bytes]:
         return [
             *self.replica.get_pinned_hashes(),
-            *self._receiver.get_pinned_hashes(),
             *self.publisher.archive.get_pinned_hashes(),
         ]
 
     def _receive_proposal(self, origin: int, message: Propose) -> None:
-        replica, chain = self.replica, message.proposal.chain
-        if not replica.learn_chain(chain):
-            return
-        self.weights.expect_diff(origin, message)
-        proposal = replica.observe_proposal(message.proposal)
-        is_behind = chain.anchor.position < replica.anchor.position
-        if is_behind and (message.is_repeat or proposal is None):
-            self.context.network.send(origin, Commit(replica.committed))
-        if proposal is not None:
-            self.weights.observe_proposal(message, replica.latest.chain)
-            self._acceptor.answer_proposal(origin, proposal, message.is_repeat)
+        replica, proposal = self.replica, message.proposal
+        ready = replica.apply_input(ReceiveProposal(origin, proposal, message.is_repeat))
+        if not ready.is_chain_refused:
+            self.weights.expect_diff(origin, message)
+            if proposal.rebase(replica.committed) is not None:
+                self.weights.observe_proposal(message, replica.latest.chain)

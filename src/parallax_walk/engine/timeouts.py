@@ -39,7 +39,6 @@ IDLE_ELECTION_DELAY_S = 10.0
 SURVEY_RESEND_INTERVAL_S = 0.5
 MIN_REPORT_LIFETIME_S, MAX_REPORT_LIFETIME_S = 5.0, 60.0
 SURVEY_TIMEOUT_S = 5.0
-ANCESTRY_TIMEOUT_S = 2.0
 
 # Quorum reads. Those that arrive within the round interval share one round trip.
 MIN_READ_ROUND_INTERVAL_S = 0.01

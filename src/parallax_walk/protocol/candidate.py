@@ -1,34 +1,16 @@
-"""An election: choosing a ballot, and the chain that it must continue."""
+"""Quorums, and the chain that a new ballot must continue."""
 
 from collections.abc import Iterable, Mapping, Set
 
-from msgspec.structs import replace
-
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.records import Ballot, Record, Voter, get_quorum_size
-from parallax_walk.protocol.replica import Ready, ReplicaState, observe_proposal
+from parallax_walk.protocol.records import Record, Voter, get_quorum_size
 
 
 def has_quorum(anchor: Record, voters: Iterable[Voter]) -> bool:
     """Return whether `voters` include a quorum of the term that follows `anchor`."""
     committee = anchor.child_acceptors
     return len(set(voters).intersection(committee)) >= get_quorum_size(len(committee))
-
-
-def open_ballot(state: ReplicaState, seen_ballots: Iterable[Ballot]) -> Ready:
-    """Create `own_ballot`, above `seen_ballots` and every ballot that `state` knows."""
-    known = (state.own_ballot, state.latest.ballot, state.acceptor.promised_ballot, *seen_ballots)
-    ballot = Ballot(max(item.number for item in known) + 1, *state.holder)
-    return Ready(replace(state, own_ballot=ballot, is_ballot_unused=True))
-
-
-def propose_chain(state: ReplicaState, chain: Chain) -> Ready:
-    """Spend `own_ballot` on `chain`. The proposal to send is `authored` of the new state."""
-    if state.is_fenced or not state.is_ballot_unused:
-        raise ValueError(f"this process may not propose in ballot {state.own_ballot.number}")
-    proposal = Proposal(state.own_ballot, chain)
-    return observe_proposal(replace(state, is_ballot_unused=False, authored=proposal), proposal)
 
 
 def select_chain(committed: Chain, proposals: Iterable[Proposal]) -> Chain:

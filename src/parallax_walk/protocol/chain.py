@@ -35,6 +35,11 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
     def uncommitted_count(self) -> int:
         return len(self.entries) - 1
 
+    @property
+    def closes_term(self) -> bool:
+        """Whether the tail is uncommitted and closes its term."""
+        return self.uncommitted_count > 0 and self.tail.closes_term
+
     def get_prefix(self, entry_count: int) -> "Chain":
         return Chain(self.certificate, self.entries[:entry_count])
 

@@ -10,8 +10,9 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.outputs import Ready
 from parallax_walk.protocol.records import Entry, Kind, Record, compute_hash
-from parallax_walk.protocol.replica import Ready, ReplicaState, observe_proposal
+from parallax_walk.protocol.state import PendingSave, ReplicaState, observe_proposal
 
 
 def has_token(state: ReplicaState) -> bool:
@@ -19,27 +20,37 @@ def has_token(state: ReplicaState) -> bool:
     return state.held_token == state.latest.chain.tail.hash
 
 
-def take_token(state: ReplicaState) -> Ready:
-    """Take the token of the latest proposal, if it names this process and was never taken."""
+def can_take_token(state: ReplicaState) -> bool:
+    """Return whether the latest proposal names this process, which has never taken its token."""
     tail = state.latest.chain.tail
-    if tail.next_holder != state.holder or tail.hash in state.taken_tokens:
-        return Ready(state)
+    return tail.next_holder == state.holder and tail.hash not in state.taken_tokens
+
+
+def take_token(ready: Ready, expects_save: bool) -> None:
+    state = ready.state
+    if not can_take_token(state):
+        return
+    entry, tail = state.latest.chain.entries[-1], state.latest.chain.tail
     # A record before the anchor can never be the tail again.
     taken = {key: item for key, item in state.taken_tokens.items() if item >= state.anchor.position}
-    taken[tail.hash] = tail.position
-    return Ready(replace(state, taken_tokens=taken, held_token=tail.hash))
+    ready.update_state(taken_tokens={**taken, tail.hash: tail.position}, held_token=tail.hash)
+    if expects_save and tail.kind is Kind.UPDATE:
+        save = PendingSave(entry, is_committed=tail.hash == state.anchor.hash)
+        ready.update_state(pending_saves={**state.pending_saves, tail.hash: save})
 
 
-def drop_token(state: ReplicaState) -> Ready:
-    return Ready(replace(state, held_token=None))
-
-
-def propose_child(state: ReplicaState, child: Entry) -> Ready:
-    """Spend the token on `child`. The proposal to send is `authored` of the new state."""
+def propose_child(ready: Ready, child: Entry) -> None:
+    """Spend the token on `child`."""
+    state = ready.state
     if state.is_fenced or not has_token(state) or child.record.parent_hash != state.held_token:
         raise ValueError(f"this process has no token for slot {child.record.slot}")
-    proposal = Proposal(state.latest.ballot, state.latest.chain.append_entry(child))
-    return observe_proposal(replace(state, held_token=None, authored=proposal), proposal)
+    ready.update_state(held_token=None)
+    send_proposal(ready, Proposal(state.latest.ballot, state.latest.chain.append_entry(child)))
+
+
+def send_proposal(ready: Ready, proposal: Proposal) -> None:
+    ready.state = observe_proposal(replace(ready.state, authored=proposal), proposal)
+    ready.proposal = proposal
 
 
 def create_child(

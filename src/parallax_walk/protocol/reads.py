@@ -6,22 +6,46 @@ reader's newest certificate, that certificate names the current published step.
 """
 
 from collections.abc import Mapping
-from typing import NamedTuple
 
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.learning import learn_chain
+from parallax_walk.protocol.messages import ReadIndexReply, ReadIndexRequest
+from parallax_walk.protocol.outputs import Ready
 from parallax_walk.protocol.records import Voter
-from parallax_walk.protocol.replica import ReplicaState
+from parallax_walk.protocol.state import ReplicaState, is_active
 
 
-class Reply(NamedTuple):
-    round_id: int
-    accepted: Chain
+def start_round(ready: Ready, round_id: int) -> None:
+    ready.update_state(read_round_id=round_id)
+    sites = [voter.site for voter in ready.state.anchor.child_acceptors]
+    ready.send_now(sites, ReadIndexRequest(round_id))
 
 
-def is_read_confirmed(state: ReplicaState, arrival_id: int, replies: Mapping[Voter, Reply]) -> bool:
+def receive_request(
+    ready: Ready, environment: Environment, origin: int, request: ReadIndexRequest
+) -> None:
+    state = ready.state
+    if is_active(state, environment) and environment.has_lease:
+        reply = ReadIndexReply(request.round_id, state.identity.voter_id, state.acceptor.chain)
+        ready.send_now([origin], reply)
+
+
+def receive_reply(
+    ready: Ready, environment: Environment, origin: int, reply: ReadIndexReply
+) -> None:
+    state, voter = ready.state, Voter(origin, reply.voter_id)
+    known_round_id = state.read_replies[voter].round_id if voter in state.read_replies else 0
+    is_needed = known_round_id < reply.round_id <= state.read_round_id
+    if is_needed and learn_chain(ready, environment, reply.accepted):
+        ready.update_state(read_replies={**state.read_replies, voter: reply})
+
+
+def is_read_confirmed(state: ReplicaState, arrival_id: int) -> bool:
     """Only the replies to rounds that began after the read's `arrival_id` count."""
-    fresh = {voter: item.accepted for voter, item in replies.items() if item.round_id > arrival_id}
+    replies = state.read_replies.items()
+    fresh = {voter: reply.accepted for voter, reply in replies if reply.round_id > arrival_id}
     return not state.is_fenced and is_published_step_confirmed(state.committed, fresh)
 
 

@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, get_quorum_size
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.replica import ReplicaState
 from parallax_walk.protocol.resumption import SiteReport, classify_acceptors, get_witness_count
+from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.protocol.versions import Version
 
 

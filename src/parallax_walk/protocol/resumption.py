@@ -38,7 +38,7 @@ class Rule(StrEnum):
     BLACKOUT = "blackout"
 
 
-class Verdict(NamedTuple):
+class ResumptionDecision(NamedTuple):
     """`rule` applies once `missing_sites` have reported. If it is None, no report can help."""
 
     rule: Rule | None
@@ -72,14 +72,14 @@ def list_receivers(chain: Chain) -> list[Holder]:
 
 def judge_reports(
     committed: Chain, reports: Mapping[int, SiteReport], members: Set[int], writable_sites: Set[int]
-) -> Verdict:
+) -> ResumptionDecision:
     """Decide whether the term after `committed`, the newest certificate reported, may be closed."""
     committee = committed.anchor.child_acceptors
     acceptors, witness_count = {voter.site for voter in committee}, get_witness_count(committee)
     groups = classify_acceptors(committed, committee, reports)
     witnesses = groups[Continuity.CONTINUOUS] & writable_sites
     if len(witnesses) >= witness_count:
-        return Verdict(Rule.WITNESSES)
+        return ResumptionDecision(Rule.WITNESSES)
     receivers = list_receivers(select_chain(committed, (item.latest for item in reports.values())))
     restored = frozenset(groups[Continuity.RESTORED]).union(
         holder.site
@@ -89,22 +89,24 @@ def judge_reports(
     is_first_term = committed.anchor.kind is Kind.GENESIS
     writable_count = len(acceptors & writable_sites & reports.keys())
     if is_first_term and not restored and writable_count >= get_quorum_size(len(committee)):
-        return Verdict(Rule.FIRST_START)
+        return ResumptionDecision(Rule.FIRST_START)
     needed = acceptors.union(holder.site for holder in receivers)
     if not restored and needed <= members:
         # These cannot promise now, and could still vote in an earlier ballot later.
         unfenced = acceptors - writable_sites
-        return Verdict(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
+        return ResumptionDecision(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
     # This is no plain blackout, so a rebooted disk may be old as well, and proves nothing.
     possible_witnesses = (
         (acceptors & members) - groups[Continuity.REBOOTED] - groups[Continuity.RESTORED]
     )
     if len(possible_witnesses) >= witness_count and not is_first_term:
-        return Verdict(Rule.WITNESSES, frozenset(possible_witnesses - witnesses), restored)
-    return Verdict(None, restored_sites=restored)
+        return ResumptionDecision(
+            Rule.WITNESSES, frozenset(possible_witnesses - witnesses), restored
+        )
+    return ResumptionDecision(None, restored_sites=restored)
 
 
-class Mandate(NamedTuple):
+class ResumptionPlan(NamedTuple):
     """What a candidate takes from the survey into its ballot."""
 
     rule: Rule
@@ -118,13 +120,13 @@ class Mandate(NamedTuple):
         return [max(item.acceptor.promised_ballot, item.latest.ballot) for item in reports]
 
 
-def create_mandate(
+def plan_resumption(
     committed: Chain,
     rule: Rule,
     reports: Mapping[int, SiteReport],
     members: Set[int],
     writable_sites: Set[int],
-) -> Mandate | None:
+) -> ResumptionPlan | None:
     """Return None unless a majority of `members` reported, with a quorum that can write."""
     committee = committed.anchor.child_acceptors
     participants = tuple(
@@ -139,12 +141,12 @@ def create_mandate(
         # Without a spare participant, the certificate needs the vote of every witness.
         ranked = sorted(participants, key=lambda voter: voter not in committee)
         participants = tuple(ranked[:quorum_size])
-    return Mandate(rule, participants, reports)
+    return ResumptionPlan(rule, participants, reports)
 
 
 def select_resumed_chain(
     committed: Chain,
-    mandate: Mandate,
+    plan: ResumptionPlan,
     promises: Mapping[Voter, AcceptorState],
     unobtainable_hashes: Collection[bytes],
 ) -> Chain | None:
@@ -153,11 +155,11 @@ def select_resumed_chain(
     Proposals that other sites have seen count too, because their votes may have been forgotten.
     A promise whose weights are unobtainable is left out if the others intersect every quorum.
     """
-    if not promises.keys() >= set(mandate.participants):
+    if not promises.keys() >= set(plan.participants):
         return None
     committee = committed.anchor.child_acceptors
-    reports = mandate.reports
-    accepted = {voter.site: promises[voter].accepted for voter in mandate.participants}
+    reports = plan.reports
+    accepted = {voter.site: promises[voter].accepted for voter in plan.participants}
     usable = {
         site: proposal
         for site, proposal in accepted.items()
@@ -165,7 +167,7 @@ def select_resumed_chain(
     }
     groups = classify_acceptors(committed, committee, reports)
     witnesses = groups[Continuity.CONTINUOUS]
-    if mandate.rule is not Rule.WITNESSES:
+    if plan.rule is not Rule.WITNESSES:
         witnesses = witnesses | groups[Continuity.REBOOTED]
     if len(witnesses & usable.keys()) >= get_witness_count(committee):
         accepted = usable

@@ -1,19 +1,15 @@
-"""Who may promise and vote, where the votes go, and when they make a certificate."""
-
-from collections.abc import Callable
+"""An acceptor: who may promise and vote, and where the votes go."""
 
 from msgspec.structs import replace
 
 from parallax_walk.protocol.acceptor import AcceptorState, accept_proposal, promise_ballot
-from parallax_walk.protocol.chain import get_term_id
-from parallax_walk.protocol.records import Ballot, Certificate, Committee, Record, Signature
-from parallax_walk.protocol.replica import (
-    AcknowledgeSave,
-    Ready,
-    ReplicaState,
-    SendPromise,
-    SendVotes,
-)
+from parallax_walk.protocol.chain import Proposal, get_term_id
+from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.learning import learn_chain
+from parallax_walk.protocol.messages import Commit, Promise, PromiseRequest, Reject
+from parallax_walk.protocol.outputs import Ready, RecordHeartbeat, Send, SendVotes
+from parallax_walk.protocol.records import Ballot
+from parallax_walk.protocol.state import ReplicaState, is_active, observe_proposal
 
 
 def may_vote(state: ReplicaState, ballot: Ballot) -> bool:
@@ -24,50 +20,81 @@ def may_vote(state: ReplicaState, ballot: Ballot) -> bool:
     )
 
 
-def receive_prepare(state: ReplicaState, ballot: Ballot, participants: Committee) -> Ready:
-    """Promise `ballot` of the open term to its candidate, unless a higher one was promised.
-
-    `participants` is empty except in a resumption, which admits exactly the processes it names.
-    """
-    acceptor = promise_ballot(state.acceptor, ballot)
-    if acceptor is None:
-        return Ready(state)
-    promised = replace(state, acceptor=acceptor)
-    if state.voter in participants:
-        promised = replace(promised, resumption=(get_term_id(state.anchor), ballot))
-    if not may_vote(promised, ballot):
-        return Ready(state)
-    return Ready(promised, outputs=(SendPromise(ballot.site, state.identity.voter_id, acceptor),))
+def can_answer(state: ReplicaState, environment: Environment) -> bool:
+    """Return False also while answers would only pile up behind a failed write."""
+    return environment.can_write and is_active(state, environment)
 
 
-def accept_latest(state: ReplicaState, has_stored_weights: Callable[[bytes], bool]) -> Ready:
+def receive_proposal(
+    ready: Ready, environment: Environment, origin: int, proposal: Proposal, is_repeat: bool
+) -> None:
+    """Remember `proposal`. As an acceptor, reject it if it is fenced, or repeat its votes."""
+    if not learn_chain(ready, environment, proposal.chain):
+        return
+    ready.state = state = observe_proposal(ready.state, proposal)
+    rebased = proposal.rebase(state.committed)
+    if proposal.chain.anchor.position < state.anchor.position and (is_repeat or rebased is None):
+        ready.send_now([origin], Commit(state.committed))
+    if rebased is None or not may_vote(state, rebased.ballot) or not is_active(state, environment):
+        return
+    if rebased.ballot < state.acceptor.promised_ballot:
+        _send_rejection(ready, origin)
+        return
+    ready.immediate_outputs.append(RecordHeartbeat(origin, rebased))
+    if is_repeat and environment.can_write and rebased.ballot == state.acceptor.accepted_ballot:
+        ready.durable_outputs += _create_votes(state.acceptor, 0, origin)
+
+
+def accept_latest(ready: Ready, environment: Environment) -> None:
     """Accept the newest record of the latest proposal whose weights are on disk, and vote."""
-    proposal, old = state.latest, state.acceptor
-    if not may_vote(state, proposal.ballot):
-        return Ready(state)
+    proposal, old = ready.state.latest, ready.state.acceptor
+    if not may_vote(ready.state, proposal.ballot) or not can_answer(ready.state, environment):
+        return
     for index in range(proposal.chain.uncommitted_count, 0, -1):
-        if not has_stored_weights(proposal.chain.entries[index].record.weights_hash):
+        if not environment.has_stored_weights(proposal.chain.entries[index].record.weights_hash):
             continue
         acceptor = accept_proposal(old, proposal, index)
         if acceptor is old:
-            break
+            return
         if acceptor is not None:
             voted_slot = old.chain.tail.slot if old.accepted_ballot == proposal.ballot else 0
-            votes = _create_votes(acceptor, voted_slot, None)
-            return Ready(replace(state, acceptor=acceptor), outputs=votes)
-    return Ready(state)
+            ready.update_state(acceptor=acceptor)
+            ready.durable_outputs += _create_votes(acceptor, voted_slot, None)
+            return
 
 
-def repeat_votes(state: ReplicaState, ballot: Ballot, destination: int) -> Ready:
-    """Send the votes of `ballot` again, all to `destination`."""
-    if ballot != state.acceptor.accepted_ballot or not may_vote(state, ballot):
-        return Ready(state)
-    return Ready(state, outputs=_create_votes(state.acceptor, 0, destination))
+def receive_promise_request(
+    ready: Ready, environment: Environment, origin: int, request: PromiseRequest
+) -> None:
+    """Promise a ballot of the open term to its candidate, unless a higher one was promised.
+
+    A resumption admits exactly the processes that it names as participants.
+    """
+    if request.ballot.site != origin or not learn_chain(ready, environment, request.committed):
+        return
+    state = ready.state
+    # The ballot of a candidate that is behind may belong to a closed term.
+    if request.committed.anchor.position < state.anchor.position:
+        ready.send_now([origin], Commit(state.committed))
+        return
+    if not can_answer(state, environment):
+        return
+    acceptor = promise_ballot(state.acceptor, request.ballot)
+    if acceptor is None:
+        _send_rejection(ready, origin)
+        return
+    ready.immediate_outputs.append(RecordHeartbeat(origin, None))
+    promised = replace(state, acceptor=acceptor)
+    if state.voter in request.participants:
+        promised = replace(promised, resumption=(get_term_id(state.anchor), request.ballot))
+    if may_vote(promised, request.ballot):
+        ready.state = promised
+        ready.durable_outputs.append(Send([origin], Promise(state.identity.voter_id, acceptor)))
 
 
-def acknowledge_save(state: ReplicaState, record: Record, walk_round: int) -> Ready:
-    """Acknowledge the committed `record`, whose weights must already be on disk."""
-    return Ready(state, outputs=() if state.fork else (AcknowledgeSave(record, walk_round),))
+def _send_rejection(ready: Ready, destination: int) -> None:
+    state = ready.state
+    ready.send_now([destination], Reject(get_term_id(state.anchor), state.acceptor.promised_ballot))
 
 
 def _create_votes(
@@ -89,22 +116,3 @@ def _create_votes(
     return tuple(
         SendVotes(site, accepted.ballot, tuple(hashes)) for site, hashes in hashes_by_site.items()
     )
-
-
-class Tally:
-    """The verified votes for one record."""
-
-    def __init__(self, record: Record) -> None:
-        self.record = record
-        self._votes: dict[Ballot, dict[int, Signature]] = {}
-
-    def has_vote(self, ballot: Ballot, site: int) -> bool:
-        return site in self._votes.get(ballot, ())
-
-    def add_vote(self, ballot: Ballot, vote: Signature) -> Certificate | None:
-        """Return the certificate once `ballot` has a quorum."""
-        votes = self._votes.setdefault(ballot, {})
-        votes[vote.site] = vote
-        if len(votes) < self.record.required_vote_count:
-            return None
-        return Certificate(ballot, tuple(votes.values()))

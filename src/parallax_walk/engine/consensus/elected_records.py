@@ -7,8 +7,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Ballot, Kind
-from parallax_walk.protocol.resumption import Mandate
+from parallax_walk.protocol.records import Entry, Kind
+from parallax_walk.protocol.state import Candidacy
 from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.policies import repair_walk
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
@@ -33,18 +33,16 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
     )
 
 
-def extend_chain(
-    context: Context, chain: Chain, ballot: Ballot, stall_s: float, mandate: Mandate | None
-) -> tuple[Chain, tuple[int, ...]] | None:
-    """Return the chain to propose in `ballot` and its route, or None if no site can hold."""
+def create_elected_entry(
+    context: Context, chain: Chain, candidacy: Candidacy, stall_s: float
+) -> tuple[Entry, tuple[int, ...]] | None:
+    """Return the child of the tail of `chain` and its route, or None if no site can hold."""
     topology, parent, walk_state = context.topology, chain.tail, chain.entries[-1].walk_state
     route: tuple[int, ...] = ()
     changes: dict[str, object]
-    if chain.uncommitted_count and parent.closes_term:
-        return chain, route
-    if mandate is not None:
+    if candidacy.plan is not None:
         # The next term elects the holder, so reads resume even if no site can train.
-        kept = [voter.site for voter in mandate.participants]
+        kept = [voter.site for voter in candidacy.plan.participants]
         sites = choose_next_acceptors(topology.get_view(), kept, (), "spread", 0, parent.hash)
         committee = create_committee(context, sites or kept, parent)
         changes = {"next_holder": None, "next_acceptors": committee}
@@ -59,9 +57,9 @@ def extend_chain(
         Kind.REGENERATE if parent.next_holder else Kind.MEMBERSHIP,
         context.site,
         walk_state,
-        ballot=ballot,
+        ballot=candidacy.ballot,
         manifest_serial=max(parent.manifest_serial, context.manifest.serial),
         walk_time_ms=parent.walk_time_ms + (round(1000 * stall_s) if parent.next_holder else 0),
         **changes,
     )
-    return chain.append_entry(entry), route
+    return entry, route

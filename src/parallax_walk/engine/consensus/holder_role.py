@@ -5,7 +5,7 @@ from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Reject, Resign
+from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.turn import Handoff, Turn
@@ -13,6 +13,8 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol import holder
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import get_term_id
+from parallax_walk.protocol.inputs import DropToken, ProposeChild, TakeToken
+from parallax_walk.protocol.messages import Reject
 
 
 class HolderRole:
@@ -49,7 +51,8 @@ class HolderRole:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
-        replica.apply_ready(holder.take_token(replica.state))
+        if holder.can_take_token(replica.state):
+            replica.apply_input(TakeToken(expects_save=not self._receiver.is_quiet))
         if self._turn is None and holder.has_token(replica.state):
             self._start_turn()
         turn = self._turn
@@ -86,7 +89,6 @@ class HolderRole:
             self.poll,
         )
         self._heartbeat_at = turn.received_at
-        self._receiver.expect_save(turn.parent, turn.walk.round)
 
     def _can_commit_soon(self) -> bool:
         settings, chain = self._context.manifest.walk, self._replica.latest.chain
@@ -102,16 +104,14 @@ class HolderRole:
         return replica.latest.chain.uncommitted_count > 0 and stalled_s > timeout_s
 
     def _propose_child(self, turn: Turn, handoff: Handoff) -> None:
-        replica = self._replica
         self._turn, turn.is_ended = None, True
         if handoff.update is not None:
             self._weights.add(handoff.update)
-        replica.apply_ready(holder.propose_child(replica.state, handoff.entry))
-        self._proposer.send_proposal(replica.latest, handoff.route, handoff.update)
+        self._proposer.propose(ProposeChild(handoff.entry), handoff.route, handoff.update)
 
     def _drop_token(self, turn: Turn, cause: str) -> None:
         self._turn, turn.is_ended = None, True
-        self._replica.apply_ready(holder.drop_token(self._replica.state))
+        self._replica.apply_input(DropToken())
         self._context.log_event(events.TokenDropped(slot=turn.parent.slot + 1, cause=cause))
 
     def _resign(self, turn: Turn, cause: str) -> None:

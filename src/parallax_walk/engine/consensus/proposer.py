@@ -9,6 +9,7 @@ from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.inputs import ProposeChild, ProposeElected
 
 MAX_REPEAT_COUNT = 8
 
@@ -28,10 +29,15 @@ class Proposer:
     def is_busy(self) -> bool:
         return self._pending is not None
 
-    def send_proposal(
-        self, proposal: Proposal, route: Sequence[int], update: CachedWeights | None = None
+    def propose(
+        self,
+        event: ProposeChild | ProposeElected,
+        route: Sequence[int],
+        update: CachedWeights | None = None,
     ) -> None:
-        """Send `proposal`, and repeat it until it is committed or superseded."""
+        """Send the proposal that `event` gives, without waiting for it to be stored."""
+        proposal = self._replica.apply_input(event).proposal
+        assert proposal is not None
         context, record = self._context, proposal.chain.tail
         self.sender.send_proposal(proposal, route, update)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0

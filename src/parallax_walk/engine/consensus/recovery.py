@@ -54,17 +54,20 @@ class RecoveryPlanner:
     def poll(self) -> None:
         for request in list(self._requests):
             survey, deadline, callback = request
-            is_complete = self._context.topology.get_view().reachable <= survey.reports.keys()
+            reports = self._surveys.get_reports(survey)
+            is_complete = self._context.topology.get_view().reachable <= reports.keys()
             if is_complete or self._context.get_time() >= deadline:
                 self._requests.remove(request)
                 self._surveys.close_survey(survey)
-                self._finish_request(survey, callback)
+                self._finish_request(survey, reports, callback)
 
-    def _finish_request(self, survey: Survey, callback: PlanCallback) -> None:
+    def _finish_request(
+        self, survey: Survey, reports: dict[int, SiteReport], callback: PlanCallback
+    ) -> None:
         """Deliver the plan, or survey again once no acceptor can have a lease any more."""
-        context, reports = self._context, survey.reports
+        context = self._context
         try:
-            self._check_survey(survey)
+            self._check_survey(survey, reports)
             accepted = [report.acceptor.accepted for report in reports.values()]
             stored = list_obtainable_proposals(self._replica.committed, reports.values())
             newest = select_chain(self._replica.committed, [*accepted, *stored])
@@ -81,11 +84,11 @@ class RecoveryPlanner:
         else:
             callback(plan)
 
-    def _check_survey(self, survey: Survey) -> None:
+    def _check_survey(self, survey: Survey, reports: dict[int, SiteReport]) -> None:
         generation, view = self._context.manifest.generation, self._context.topology.get_view()
         if generation <= self._replica.anchor.generation:
             raise ConfigurationError(f"generation {generation} has already started")
-        report_count = len(survey.reports) if survey.min_generation == generation else 0
+        report_count = len(reports) if survey.min_generation == generation else 0
         if report_count < view.majority_size:
             raise ConfigurationError(
                 f"{report_count} of {len(view.members)} sites have stored generation "

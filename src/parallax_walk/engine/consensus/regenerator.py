@@ -1,4 +1,4 @@
-"""An acceptor's candidacy: a pre-vote or a resumption's mandate, then prepare, then propose."""
+"""Timing a candidacy: a pre-vote or a survey, then the promises, the weights and the proposal."""
 
 from dataclasses import dataclass, field
 
@@ -11,21 +11,16 @@ from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import (
-    PreVoteGrant,
-    PreVoteRequest,
-    Promise,
-    PromiseRequest,
-    Reject,
-)
+from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol import candidate
-from parallax_walk.protocol.acceptor import AcceptorState
-from parallax_walk.protocol.chain import Chain, Proposal, TermId, get_term_id
-from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record, Voter
-from parallax_walk.protocol.resumption import Mandate, select_resumed_chain
+from parallax_walk.protocol.chain import Chain, TermId, get_term_id
+from parallax_walk.protocol.election import select_elected_chain
+from parallax_walk.protocol.inputs import OpenBallot, ProposeElected, RequestPromises
+from parallax_walk.protocol.records import Ballot, Record, Voter
+from parallax_walk.protocol.state import Candidacy
 
 MAX_BACKOFF_EXPONENT = 4
 
@@ -35,11 +30,9 @@ class Attempt:
     attempt_id: int
     term_id: TermId
     progress_at: float
-    mandate: Mandate | None = None
     sent_at: float = float("-inf")
     grants: dict[Voter, Ballot] = field(default_factory=dict)
-    ballot: Ballot | None = None
-    promises: dict[Voter, AcceptorState] = field(default_factory=dict)
+    has_ballot: bool = False
 
 
 class Regenerator:
@@ -61,7 +54,6 @@ class Regenerator:
         self._resumer = resumer
         self._search = WeightSearch(context, resumer.surveys, notices)
         self._attempt: Attempt | None = None
-        self._rejecting_ballot = INITIAL_BALLOT
         self._suspicious_since: float | None = None
         self._retry_at = float("-inf")
         self._attempt_count = 0
@@ -69,8 +61,6 @@ class Regenerator:
         self._unobtainable_hashes: set[bytes] = set()
         replica.add_commit_listener(self._reset_backoff)
         context.network.subscribe(PreVoteGrant, self._receive_grant)
-        context.network.subscribe(Promise, self._receive_promise)
-        context.network.subscribe(Reject, self._receive_rejection)
 
     def poll(self) -> None:
         replica, attempt = self._replica, self._attempt
@@ -82,8 +72,8 @@ class Regenerator:
             self._attempt = self._suspicious_since = None
             self._search.stop_search()
             return
-        if attempt is not None and attempt.ballot is not None:
-            self._continue_prepare(attempt, attempt.ballot)
+        if attempt is not None and attempt.has_ballot:
+            self._continue_prepare(attempt)
         elif is_resumer:
             self._start_resumption()
         elif not self._is_regeneration_needed():
@@ -107,10 +97,9 @@ class Regenerator:
         is_proposed = replica.state.resumption == (term_id, replica.latest.ballot)
         if now < self._retry_at or (is_proposed and self._proposer.is_busy):
             return
-        if mandate := self._resumer.request_mandate():
-            context.log_event(events.ResumptionStarted(replica.anchor.slot, mandate.rule.value))
-            self._attempt = Attempt(context.create_id(), term_id, now, mandate)
-            self._open_ballot(self._attempt, mandate.list_ballots())
+        if self._resumer.open_resumption():
+            self._attempt = Attempt(context.create_id(), term_id, now)
+            self._start_prepare(self._attempt)
 
     def _start_attempt(self) -> Attempt | None:
         context, anchor = self._context, self._replica.anchor
@@ -139,45 +128,50 @@ class Regenerator:
     def _continue_pre_vote(self, attempt: Attempt) -> None:
         context, replica = self._context, self._replica
         if candidate.has_quorum(replica.anchor, attempt.grants):
-            self._open_ballot(attempt, list(attempt.grants.values()))
+            replica.apply_input(OpenBallot(list(attempt.grants.values())))
+            self._start_prepare(attempt)
         elif context.get_time() - attempt.progress_at > self._get_timeout_s():
             self._attempt = None
-        else:
-            request = PreVoteRequest(attempt.attempt_id, replica.committed)
-            self._resend_request(attempt, request, timeouts.PRE_VOTE_RESEND_INTERVAL_S)
+        elif context.get_time() - attempt.sent_at >= timeouts.PRE_VOTE_RESEND_INTERVAL_S:
+            attempt.sent_at = context.get_time()
+            sites = [voter.site for voter in replica.anchor.child_acceptors]
+            context.network.multicast(sites, PreVoteRequest(attempt.attempt_id, replica.committed))
 
-    def _open_ballot(self, attempt: Attempt, seen_ballots: list[Ballot]) -> None:
-        context, replica = self._context, self._replica
-        replica.apply_ready(
-            candidate.open_ballot(replica.state, [self._rejecting_ballot, *seen_ballots])
-        )
-        attempt.ballot = ballot = replica.state.own_ballot
+    def _start_prepare(self, attempt: Attempt) -> None:
+        context, state = self._context, self._replica.state
+        assert state.candidacy is not None
+        attempt.has_ballot = True
         attempt.progress_at, attempt.sent_at = context.get_time(), float("-inf")
         self._attempt_count += 1
-        if attempt.mandate is None:
-            is_first_election = replica.latest.chain.tail.next_holder is None
+        if plan := state.candidacy.plan:
+            context.log_event(events.ResumptionStarted(state.anchor.slot, plan.rule.value))
+        else:
+            is_first_election = state.latest.chain.tail.next_holder is None
             event = events.ElectionStarted if is_first_election else events.RegenerationStarted
-            context.log_event(event(slot=replica.anchor.slot, ballot=ballot.number))
-        self._continue_prepare(attempt, ballot)
+            context.log_event(event(slot=state.anchor.slot, ballot=state.own_ballot.number))
+        self._continue_prepare(attempt)
 
-    def _continue_prepare(self, attempt: Attempt, ballot: Ballot) -> None:
-        context, replica = self._context, self._replica
-        if max(replica.state.acceptor.promised_ballot, replica.latest.ballot) > ballot:
+    def _continue_prepare(self, attempt: Attempt) -> None:
+        replica, state, now = self._replica, self._replica.state, self._context.get_time()
+        candidacy, newest_ballot = (
+            state.candidacy,
+            max(state.acceptor.promised_ballot, state.latest.ballot),
+        )
+        if candidacy is None or newest_ballot > candidacy.ballot:
             self._end_attempt()
             return
-        chain = self._select_chain(attempt)
-        if chain is not None and self._require_weights(attempt, chain):
+        chain = select_elected_chain(state, replica.environment, self._unobtainable_hashes)
+        if chain is not None and self._require_weights(candidacy, chain):
             self._end_attempt()
-            self._propose_chain(chain, ballot, attempt.mandate)
+            self._propose_chain(candidacy, chain)
             return
-        progress_at = max(attempt.progress_at, self._weights.get_progress_time())
         timeout_s = self._get_timeout_s()
         if chain is not None:
             timeout_s += self._weights.get_stall_timeout_s()
-        if context.get_time() - progress_at <= timeout_s:
-            participants = attempt.mandate.participants if attempt.mandate else ()
-            request = PromiseRequest(replica.committed, ballot, participants)
-            self._resend_request(attempt, request, timeouts.PREPARE_RESEND_INTERVAL_S)
+        if now - max(attempt.progress_at, self._weights.get_progress_time()) <= timeout_s:
+            if now - attempt.sent_at >= timeouts.PREPARE_RESEND_INTERVAL_S:
+                attempt.sent_at = now
+                replica.apply_input(RequestPromises())
             return
         if chain is not None:
             if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
@@ -185,29 +179,17 @@ class Regenerator:
             self._unobtainable_hashes.add(chain.tail.hash)
         self._end_attempt()
 
-    def _select_chain(self, attempt: Attempt) -> Chain | None:
-        committed, promises = self._replica.committed, attempt.promises
-        unobtainable = self._unobtainable_hashes - {committed.anchor.hash}
-        if attempt.mandate is not None:
-            return select_resumed_chain(committed, attempt.mandate, promises, unobtainable)
-        avoided_voters = {
-            voter
-            for voter, state in promises.items()
-            if state.chain.tail.hash in unobtainable or not self._context.topology.is_present(voter)
-        }
-        return candidate.select_promised_chain(committed, promises, avoided_voters)
-
-    def _require_weights(self, attempt: Attempt, chain: Chain) -> bool:
+    def _require_weights(self, candidacy: Candidacy, chain: Chain) -> bool:
         weights_hash = chain.tail.weights_hash
 
         def find_sources() -> list[list[int]]:
             likely = [
                 voter.site
-                for voter, state in attempt.promises.items()
+                for voter, state in candidacy.promises.items()
                 if state.chain.tail.weights_hash == weights_hash
             ]
-            if attempt.mandate is not None:
-                reports = attempt.mandate.reports.items()
+            if candidacy.plan is not None:
+                reports = candidacy.plan.reports.items()
                 likely = [s for s, report in reports if weights_hash in report.weights_hashes]
             likely += self._search.list_sources(weights_hash)
             return [likely, get_acceptor_sites(chain) + get_recent_holder_sites(chain)]
@@ -215,23 +197,15 @@ class Regenerator:
         purpose = "regeneration"
         return bool(self._weights.require(purpose, weights_hash, find_sources, TOKEN_PRIORITY))
 
-    def _propose_chain(self, chain: Chain, ballot: Ballot, mandate: Mandate | None) -> None:
-        context, replica = self._context, self._replica
+    def _propose_chain(self, candidacy: Candidacy, chain: Chain) -> None:
+        context = self._context
         self._search.stop_search()
-        stall_s = context.get_time() - replica.committed_at
-        if extended := elected_records.extend_chain(context, chain, ballot, stall_s, mandate):
-            chain, route = extended
-            replica.apply_ready(candidate.propose_chain(replica.state, chain))
-            self._proposer.send_proposal(Proposal(ballot, chain), route)
-
-    def _resend_request(
-        self, attempt: Attempt, message: PreVoteRequest | PromiseRequest, interval_s: float
-    ) -> None:
-        now = self._context.get_time()
-        if now - attempt.sent_at >= interval_s:
-            attempt.sent_at = now
-            committee = self._replica.anchor.child_acceptors
-            self._context.network.multicast([voter.site for voter in committee], message)
+        stall_s = context.get_time() - self._replica.committed_at
+        if chain.closes_term:
+            self._proposer.propose(ProposeElected(None, self._unobtainable_hashes), ())
+        elif elected := elected_records.create_elected_entry(context, chain, candidacy, stall_s):
+            entry, route = elected
+            self._proposer.propose(ProposeElected(entry, self._unobtainable_hashes), route)
 
     def _get_timeout_s(self) -> float:
         return timeouts.ELECTION_TIMEOUT_S * 1.5 ** min(self._attempt_count, MAX_BACKOFF_EXPONENT)
@@ -253,25 +227,3 @@ class Regenerator:
         if self._attempt is not None and self._attempt.attempt_id == grant.attempt_id:
             self._attempt.grants[Voter(origin, grant.voter_id)] = grant.promised_ballot
             self._context.request_poll()
-
-    def _receive_promise(self, origin: int, promise: Promise) -> None:
-        attempt, state = self._attempt, promise.state
-        if (
-            self._replica.learn_chain(state.chain)
-            and attempt is not None
-            and attempt.ballot == state.promised_ballot
-            and attempt.term_id == get_term_id(state.chain.anchor)
-        ):
-            attempt.promises[Voter(origin, promise.voter_id)] = state
-            self._context.request_poll()
-
-    def _receive_rejection(self, origin: int, rejection: Reject) -> None:
-        attempt = self._attempt
-        if (
-            attempt
-            and attempt.ballot
-            and attempt.term_id == rejection.term_id
-            and rejection.promised_ballot > attempt.ballot
-        ):
-            self._rejecting_ballot = rejection.promised_ballot
-            self._end_attempt()

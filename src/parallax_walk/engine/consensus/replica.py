@@ -1,68 +1,75 @@
-"""Owns a site's protocol state. `apply_ready` is the only way to change it."""
+"""Owns a site's protocol state: gives each input to the protocol, and carries out the result."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar, get_args
 
 from msgspec.structs import replace
 
 from parallax_walk.engine import events
-from parallax_walk.engine.consensus.outputs import send_outputs
+from parallax_walk.engine.consensus.environment import SiteEnvironment
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Commit
 from parallax_walk.engine.replica_view import CommitListener
-from parallax_walk.errors import UnknownSiteError
-from parallax_walk.protocol import replica as core
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol import inputs, machine
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal, create_root_chain
-from parallax_walk.protocol.forks import (
-    Fork,
-    is_ancestry_hidden,
-    is_conflict,
-    may_have_other_history,
-)
-from parallax_walk.protocol.records import Entry, Kind, LedgerRow, Record
+from parallax_walk.protocol.forks import Fork, may_have_other_history
+from parallax_walk.protocol.messages import ProtocolMessage, Votes
+from parallax_walk.protocol.outputs import AdvertiseVoter, Output, Ready, Send, SendVotes
+from parallax_walk.protocol.records import Entry, LedgerRow, Record, encode_vote
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
-from parallax_walk.protocol.replica import Ready, ReplicaState
-from parallax_walk.protocol.verification import check_chain
+from parallax_walk.protocol.state import ReplicaState, create_state, is_active
 from parallax_walk.storage import layout
+
+AnyOutput = TypeVar("AnyOutput", bound=Output)
+# A change of one of these fields of the state can give a component something to do.
+_POLLED_FIELDS = (
+    "latest",
+    "committed",
+    "fork",
+    "is_caught_up",
+    "has_checked_ancestry",
+    "ancestry_gaps",
+    "candidacy",
+    "surveys",
+    "read_replies",
+)
 
 
 class Replica:
-    """`anchor`, `committed`, `latest` and `fork` are those of `state`."""
+    """The attributes that `_set_state` assigns are those of `state`."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, weights: WeightStore) -> None:
         self._context = context
-        self._set_state(_load_state(context))
-        self.writer = DurableWriter(context, self.state)
-        self.is_caught_up = self._has_checked_ancestry = False
-        # Whether a quorum of continuous acceptors has confirmed a read of this process.
-        self.has_rejoined = False
+        state, stored_voter_id = _load_state(context)
+        self._set_state(state)
+        self._start_input = inputs.Start(stored_voter_id)
+        self.writer = DurableWriter(context, state)
+        self.environment = SiteEnvironment(context, self.writer, weights)
+        self.advertised_voter_id = 0
         # Whether the last recovery may have chosen another history than the one this site had.
         self.has_left_fork = False
         self.committed_at = context.get_time()
         # The slot of the first certificate that this process saw with the current step.
         self.step_slot = self.anchor.slot
         self._commit_listeners: list[CommitListener] = []
-        context.network.subscribe(Commit, self._receive_commit)
+        self._handlers: dict[type[Output], Callable[[Any], None]] = {
+            Send: lambda output: context.network.multicast(output.destinations, output.message),
+            SendVotes: self._send_votes,
+            AdvertiseVoter: self._advertise_voter,
+        }
+        for message_type in get_args(ProtocolMessage):
+            context.network.subscribe(message_type, self._receive_message)
 
     @property
     def is_active(self) -> bool:
-        """Whether this site takes part in the walk. A minority waits for the others."""
-        context = self._context
-        return (
-            self.is_caught_up
-            and not self.state.is_fenced
-            and context.manifest_conflict is None
-            and context.topology.get_view().has_majority
-            and not (context.lease.is_lapsed(context.get_time()) and self.is_acceptor_site)
-        )
+        return is_active(self.state, self.environment)
 
     @property
     def is_acceptor_site(self) -> bool:
-        """Whether the committee names this site, under its current voter id or an earlier one."""
-        return any(voter.site == self._context.site for voter in self.anchor.child_acceptors)
+        return self.state.is_acceptor_site
 
     @property
     def alarm(self) -> str | None:
@@ -80,113 +87,90 @@ class Replica:
     def add_commit_listener(self, listener: CommitListener) -> None:
         self._commit_listeners.append(listener)
 
+    def subscribe(self, output_type: type[AnyOutput], handler: Callable[[AnyOutput], None]) -> None:
+        self._handlers[output_type] = handler
+
     def start(self) -> None:
         if self._context.host.disk.store.continuity is Continuity.RESTORED:
             cause = "the state directory is a copy, or lacks writes of its last run"
             self._context.log_event(events.RestoreDetected(self.anchor.slot, cause))
         self._log_fork()
+        self.apply_input(self._start_input)
 
-    def apply_ready(self, ready: Ready) -> None:
-        """Adopt `ready.state`, store it with `ready.rows`, and then send `ready.outputs`."""
-        old, state = self.state, ready.state
-        if state is old and not ready.outputs:
-            return
-        self._set_state(state)
-        self.writer.set_state(state)
-        self.writer.add_rows(ready.rows)
-        if ready.outputs:
-            self.writer.call_when_stored(partial(send_outputs, self._context, ready.outputs))
-        if state.identity is not old.identity and state.identity.has_lost_state:
-            cause = "a certificate has a vote of this site that its disk lacks"
-            self._context.log_event(events.RestoreDetected(self.anchor.slot, cause))
-        if state.fork is not old.fork:
-            self._log_fork()
-        if ready.committed_records:
-            if self.anchor.step != old.anchor.step:
-                self.step_slot = self.anchor.slot
-            if self.anchor.generation != old.anchor.generation:
-                self.has_left_fork = may_have_other_history(old.anchor, self.anchor, old.fork)
-            self.committed_at = self._context.get_time()
-            for listener in self._commit_listeners:
-                listener(list(ready.committed_records))
-        if state.latest is not old.latest or ready.committed_records or state.fork is not old.fork:
-            self._context.request_poll()
+    def apply_input(self, event: inputs.Input) -> Ready:
+        """Carry out all of the result except `proposal`, which the caller sends with its diff."""
+        old = self.state
+        ready = machine.apply_input(old, event, self.environment)
+        if ready.state is not old:
+            self._set_state(ready.state)
+            self.writer.set_state(ready.state)
+            self.writer.add_rows(ready.rows)
+            self._report_changes(old, ready)
+        self._handle_outputs(ready.immediate_outputs)
+        if ready.durable_outputs:
+            self.writer.call_when_stored(partial(self._handle_outputs, ready.durable_outputs))
+        return ready
 
     def learn_chain(self, chain: Chain) -> bool:
-        """Adopt the anchor of a peer's `chain` if it is newer.
-
-        Return False if the chain needs a newer manifest, or belongs to another history.
-        """
-        manifest = self._context.manifest
-        if chain.entries and chain.tail.manifest_serial > manifest.serial:
-            return False
-        try:
-            check_chain(chain, len(manifest.sites))
-        except UnknownSiteError:
-            return False
-        anchor = chain.anchor
-        if anchor.position > self.anchor.position or is_conflict(anchor, self.anchor):
-            # Only a manifest commits a recovery record.
-            if anchor.kind is Kind.RECOVER or self.awaits_ancestry_check(anchor):
-                return False
-            # After a fork alarm, only the same election proves the same history.
-            if self.state.fork and anchor.election_id != self.anchor.election_id:
-                return False
-            self._context.verify_certificate(anchor, chain.certificate)
-            self.commit_chain(chain.get_prefix(1))
-        return anchor.position <= self.anchor.position and not is_conflict(anchor, self.anchor)
-
-    def awaits_ancestry_check(self, record: Record) -> bool:
-        """Return whether a starting site must compare ledgers before it adopts `record`."""
-        if self.is_caught_up or self._has_checked_ancestry or self.state.fork:
-            return False
-        return self.anchor.has_walk_started and is_ancestry_hidden(self.anchor, record)
-
-    def finish_ancestry_check(self) -> None:
-        self._has_checked_ancestry = True
-        self._context.request_poll()
-
-    def commit_chain(self, committed: Chain) -> None:
-        """Adopt `committed`, a single entry whose certificate has been verified."""
-        self.apply_ready(core.commit_chain(self.state, committed))
-
-    def observe_proposal(self, proposal: Proposal) -> Proposal | None:
-        """Record `proposal`, whose anchor is learned. Return it rebased, or None if it is stale."""
-        self.apply_ready(core.observe_proposal(self.state, proposal))
-        return proposal.rebase(self.committed)
+        """Return False if `chain` needs a newer manifest, or belongs to another history."""
+        return not self.apply_input(inputs.LearnChain(chain)).is_chain_refused
 
     def report_fork(self, own_row: LedgerRow, other_row: LedgerRow) -> None:
-        """Stop if these committed rows belong to two histories of the current generation."""
-        self.apply_ready(core.record_fork(self.state, Fork(own_row, other_row)))
-
-    def fence_generations(self, min_generation: int) -> None:
-        self.apply_ready(core.fence_generations(self.state, min_generation))
-
-    def mark_caught_up(self) -> None:
-        self.is_caught_up = True
-        self._context.log_event(events.CaughtUp(slot=self.anchor.slot))
-        self._context.request_poll()
-
-    def mark_rejoined(self) -> None:
-        self.has_rejoined = True
-        self.apply_ready(core.finish_rejoin(self.state))
-        self._context.log_event(events.Rejoined(slot=self.anchor.slot, source="quorum"))
+        self.apply_input(inputs.ReportFork(Fork(own_row, other_row)))
 
     def get_pinned_hashes(self) -> Iterator[bytes]:
-        """Yield the weights that a restart or a regeneration may need from this site."""
+        """Yield the weights that a restart, a regeneration or a save may need from this site."""
         chains = [state.acceptor.chain for state in self.writer.list_states()]
         for chain in (self.latest.chain, *chains):
             for entry in chain.entries:
                 yield entry.record.weights_hash
             yield chain.tail.staged.weights_hash
+        for save in self.state.pending_saves.values():
+            yield save.entry.record.weights_hash
 
-    def _receive_commit(self, origin: int, message: Commit) -> None:
-        self.learn_chain(message.committed)
+    def _receive_message(self, origin: int, message: ProtocolMessage) -> None:
+        self.apply_input(inputs.Receive(origin, message))
 
     def _set_state(self, state: ReplicaState) -> None:
         self.state, self.anchor, self.fork = state, state.anchor, state.fork
         self.committed, self.latest = state.committed, state.latest
+        self.is_caught_up, self.has_rejoined = state.is_caught_up, state.has_rejoined
         self._context.voter = state.voter
+
+    def _report_changes(self, old: ReplicaState, ready: Ready) -> None:
+        context, state = self._context, ready.state
+        if state.identity is not old.identity and state.identity.has_lost_state:
+            cause = "a certificate has a vote of this site that its disk lacks"
+            context.log_event(events.RestoreDetected(self.anchor.slot, cause))
+        if state.fork is not old.fork:
+            self._log_fork()
+        if state.is_caught_up != old.is_caught_up:
+            context.log_event(events.CaughtUp(slot=self.anchor.slot))
+        if state.has_rejoined != old.has_rejoined:
+            context.log_event(events.Rejoined(slot=self.anchor.slot, source="quorum"))
+        if ready.committed_records:
+            if self.anchor.step != old.anchor.step:
+                self.step_slot = self.anchor.slot
+            if self.anchor.generation != old.anchor.generation:
+                self.has_left_fork = may_have_other_history(old.anchor, self.anchor, old.fork)
+            self.committed_at = context.get_time()
+            for listener in self._commit_listeners:
+                listener(ready.committed_records)
+        if any(getattr(state, name) is not getattr(old, name) for name in _POLLED_FIELDS):
+            context.request_poll()
+
+    def _handle_outputs(self, outputs: Iterable[Output]) -> None:
+        for output in outputs:
+            self._handlers[type(output)](output)
+
+    def _send_votes(self, output: SendVotes) -> None:
+        sign, ballot = self._context.host.signer.sign, output.ballot
+        signatures = [(item, sign(encode_vote(item, ballot))) for item in output.record_hashes]
+        self._context.network.send(output.destination, Votes(ballot, signatures))
+
+    def _advertise_voter(self, output: AdvertiseVoter) -> None:
+        self.advertised_voter_id = output.voter_id
+        self._context.request_poll()
 
     def _log_fork(self) -> None:
         if self.state.fork is not None and (cause := self.alarm):
@@ -197,7 +181,8 @@ def _describe_record(record: Record) -> str:
     return f"slot {record.slot} with hash {record.hash[:6].hex()}"
 
 
-def _load_state(context: Context) -> ReplicaState:
+def _load_state(context: Context) -> tuple[ReplicaState, int]:
+    """Return the state of this process, and the voter id on the disk."""
     store = context.host.disk.store
 
     def read_value(key: str, value_type: Any) -> Any:
@@ -212,11 +197,12 @@ def _load_state(context: Context) -> ReplicaState:
         if acceptor is None:
             acceptor = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
         acceptor = replace(acceptor, accepted_position=acceptor.chain.tail.position)
-    state = core.create_state(
+    state = create_state(
         context.holder,
         acceptor,
         renew_identity(identity, store.continuity, context.holder.boot_id),
         read_value(layout.AUTHORED_KEY, Proposal | None),
         read_value(layout.FORK_KEY, Fork | None),
+        context.manifest.generation,
     )
-    return core.fence_generations(state, context.manifest.generation).state
+    return state, identity.voter_id

@@ -1,4 +1,4 @@
-"""Gathering the evidence for a resumption, when too few acceptors have kept their voter ids."""
+"""Timing the survey for a resumption, when too few acceptors have kept their voter ids."""
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.notices import Notices
@@ -6,7 +6,8 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.protocol.candidate import has_quorum
-from parallax_walk.protocol.resumption import Mandate, create_mandate, judge_reports
+from parallax_walk.protocol.inputs import OpenResumption, OpenSurvey
+from parallax_walk.protocol.outputs import ReportSurvey
 from parallax_walk.status import PauseCause
 
 
@@ -24,6 +25,7 @@ class Resumer:
         self._opened_at = self._refresh_at = 0.0
         self._judged_inputs: object = None
         self._pending_notice: tuple[PauseCause, frozenset[int], frozenset[int]] | None = None
+        replica.subscribe(ReportSurvey, self._record_decision)
 
     def is_responsible(self) -> bool:
         """Return whether the open term needs a resumption, and this site must lead it."""
@@ -40,47 +42,33 @@ class Resumer:
             self.surveys.close_survey(self._survey)
         self._survey = self._judged_inputs = self._pending_notice = None
 
-    def request_mandate(self) -> Mandate | None:
-        """Return the mandate once the reports allow it. Until then, announce what is missing."""
-        view, anchor = self._context.topology.get_view(), self._replica.anchor
+    def open_resumption(self) -> bool:
+        """Return True once the reports have opened a ballot. Until then, announce the cause."""
+        replica, topology, now = self._replica, self._context.topology, self._context.get_time()
         if self._survey is None:
             self._survey = self.surveys.open_survey()
-            self._opened_at = self._context.get_time()
-            self._refresh_at = self._opened_at + timeouts.MIN_REPORT_LIFETIME_S
-        survey, now = self._survey, self._context.get_time()
+            self._opened_at, self._refresh_at = now, now + timeouts.MIN_REPORT_LIFETIME_S
+        survey_id, old_ballot = self._survey.survey_id, replica.state.own_ballot
         if self._pending_notice and now >= self._refresh_at:
             # Reports go stale: a later vote, for one, would look like a forgotten vote.
             lifetime_s = max(now - self._opened_at, timeouts.MIN_REPORT_LIFETIME_S)
             self._refresh_at = now + min(lifetime_s, timeouts.MAX_REPORT_LIFETIME_S)
-            survey.reports.clear()
-        inputs = (view, dict(survey.reports), anchor)
+            replica.apply_input(OpenSurvey(survey_id, self._survey.min_generation))
+        survey = replica.state.surveys[survey_id]
+        inputs = (topology.digest, topology.get_view(), survey, replica.anchor)
         if inputs != self._judged_inputs:
             self._judged_inputs = inputs
-            if mandate := self._judge_survey(survey):
+            if replica.apply_input(OpenResumption(survey_id)).state.own_ballot != old_ballot:
                 self.stop_survey()
-                return mandate
+                return True
         if self._pending_notice is not None:
             self._notices.announce(*self._pending_notice)
-        return None
+        return False
 
-    def _judge_survey(self, survey: Survey) -> Mandate | None:
-        topology, committed = self._context.topology, self._replica.committed
-        view = topology.get_view()
-        # A report describes one process. A site that has left or rebooted is asked again.
-        reports = survey.reports = {
-            site: report
-            for site, report in survey.reports.items()
-            if site in view.reachable
-            and topology.get_voter(site).voter_id == report.identity.voter_id
-        }
-        if view.reachable - reports.keys():
-            return None
-        verdict = judge_reports(committed, reports, view.members, view.durable)
+    def _record_decision(self, output: ReportSurvey) -> None:
+        rule, missing_sites, restored_sites = output.decision
         self._pending_notice = None
-        if verdict.rule is None:
-            self._pending_notice = PauseCause.NEEDS_RECOVERY, frozenset(), verdict.restored_sites
-        elif verdict.missing_sites:
-            self._pending_notice = PauseCause.NO_EVIDENCE, *verdict[1:]
-        else:
-            return create_mandate(committed, verdict.rule, reports, view.members, view.durable)
-        return None
+        if rule is None:
+            self._pending_notice = PauseCause.NEEDS_RECOVERY, frozenset(), restored_sites
+        elif missing_sites:
+            self._pending_notice = PauseCause.NO_EVIDENCE, missing_sites, restored_sites

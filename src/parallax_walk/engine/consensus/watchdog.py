@@ -3,10 +3,12 @@
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Resign
+from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest, Resign
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.messages import Commit
+from parallax_walk.protocol.outputs import RecordHeartbeat
 from parallax_walk.protocol.records import Ballot, Holder
+from parallax_walk.protocol.voting import can_answer
 
 
 class Watchdog:
@@ -22,6 +24,8 @@ class Watchdog:
         self._silence_timeout_s = timeouts.MIN_SILENCE_TIMEOUT_S
         self._has_timed_out = False
         context.network.subscribe(Resign, self._receive_resignation)
+        context.network.subscribe(PreVoteRequest, self._receive_pre_vote_request)
+        replica.subscribe(RecordHeartbeat, self._record_heartbeat)
 
     def get_candidate_ballot(self) -> Ballot | None:
         """Return the ballot of a candidate that has not yet passed the token to a holder."""
@@ -41,17 +45,6 @@ class Watchdog:
 
     def restart_timeout(self) -> None:
         self._progress_at, self._has_timed_out = self._context.get_time(), False
-
-    def record_heartbeat(self, origin: int, proposal: Proposal | None = None) -> None:
-        """Record a repeat of the current prepare request, or of `proposal`."""
-        watched = self.get_watched()
-        is_current = proposal is None or proposal.rank == self._replica.latest.rank
-        if is_current and watched is not None and watched.site == origin:
-            if self._has_timed_out:
-                self._silence_timeout_s = min(
-                    2 * self._silence_timeout_s, timeouts.MAX_SILENCE_TIMEOUT_S
-                )
-            self.restart_timeout()
 
     def update_suspicion(self) -> bool:
         """Advance the silence timer, and return whether the watched process is suspected."""
@@ -94,6 +87,28 @@ class Watchdog:
             idle_s <= timeouts.STOPPED_GRACE_S
             and replica.state.acceptor.chain.tail != replica.latest.chain.tail
         )
+
+    def _record_heartbeat(self, heartbeat: RecordHeartbeat) -> None:
+        watched, proposal = self.get_watched(), heartbeat.proposal
+        is_current = proposal is None or proposal.rank == self._replica.latest.rank
+        if is_current and watched is not None and watched.site == heartbeat.origin:
+            if self._has_timed_out:
+                self._silence_timeout_s = min(
+                    2 * self._silence_timeout_s, timeouts.MAX_SILENCE_TIMEOUT_S
+                )
+            self.restart_timeout()
+
+    def _receive_pre_vote_request(self, origin: int, request: PreVoteRequest) -> None:
+        replica, network = self._replica, self._context.network
+        if not replica.learn_chain(request.committed):
+            return
+        state, candidate_ballot = replica.state, self.get_candidate_ballot()
+        is_retry = candidate_ballot is not None and candidate_ballot.site == origin
+        if request.committed.anchor.position < replica.anchor.position:
+            network.send(origin, Commit(replica.committed))
+        elif can_answer(state, replica.environment) and (is_retry or self.update_suspicion()):
+            ballot = state.acceptor.promised_ballot
+            network.send(origin, PreVoteGrant(request.attempt_id, state.identity.voter_id, ballot))
 
     def _receive_resignation(self, origin: int, message: Resign) -> None:
         self._resigned_hashes = message.record_hashes

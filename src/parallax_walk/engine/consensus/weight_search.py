@@ -30,13 +30,14 @@ class WeightSearch:
         self._survey, self._is_missing = None, False
 
     def list_sources(self, weights_hash: bytes) -> list[int]:
-        reports = self._survey.reports if self._survey else {}
+        reports = self._surveys.get_reports(self._survey) if self._survey else {}
         return [site for site, report in reports.items() if weights_hash in report.weights_hashes]
 
     def poll(self) -> None:
         if self._survey is None:
             return
-        has_all_reports = self._context.topology.get_view().reachable <= self._survey.reports.keys()
+        reports = self._surveys.get_reports(self._survey)
+        has_all_reports = self._context.topology.get_view().reachable <= reports.keys()
         age_s = self._context.get_time() - self._started_at
         if has_all_reports or age_s > timeouts.SURVEY_TIMEOUT_S:
             self._is_missing = not self.list_sources(self._weights_hash)

@@ -8,7 +8,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import LedgerRow
-from parallax_walk.protocol.replica import ReplicaState
+from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.storage import layout
 
 MAX_UNWRITTEN_ROW_COUNT = 4096
@@ -45,6 +45,16 @@ class DurableWriter:
         """Whether every change is on disk."""
         return not (self._is_writing or self._rows or self._values or self._list_changed_keys())
 
+    @property
+    def is_hung(self) -> bool:
+        age_s = self._context.get_time() - self._write_started_at
+        return self._is_writing and age_s > timeouts.WRITE_TIMEOUT_S
+
+    @property
+    def stored_generation(self) -> int:
+        """A manifest is queued before the state that it fences, so one write stores both."""
+        return self._stored_state.min_generation if self._has_written else 0
+
     def set_state(self, state: ReplicaState) -> None:
         self._state = state
 
@@ -75,7 +85,7 @@ class DurableWriter:
     def poll(self) -> None:
         now = self._context.get_time()
         if self._is_writing:
-            if now - self._write_started_at > timeouts.WRITE_TIMEOUT_S:
+            if self.is_hung:
                 self._set_error(f"a write has not completed within {timeouts.WRITE_TIMEOUT_S:g} s")
             return
         state, stored = self._state, self._stored_state

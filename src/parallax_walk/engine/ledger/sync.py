@@ -17,12 +17,13 @@ from parallax_walk.engine.ledger.stored_rows import (
     find_broken_link,
     read_requested_rows,
 )
-from parallax_walk.engine.messages import LedgerRequest, LedgerRows, Message
+from parallax_walk.engine.messages import LedgerRequest, LedgerRows
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError, ParallaxError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.router import LEDGER_PRIORITY
+from parallax_walk.protocol.messages import Message
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
 from parallax_walk.storage.layout import MANIFEST_KEY

@@ -28,9 +28,7 @@ class LinkState:
         self._context = context
         self._topology = context.topology
         self._neighbors = neighbors
-        self._own = Advertisement(
-            context.site, 1, context.holder.boot_id, context.voter.voter_id, boot_position
-        )
+        self._own = Advertisement(context.site, 1, context.holder.boot_id, 0, boot_position)
         self._topology.merge(self._own)
         # The sites whose advertisements changed, each with the neighbor that sent the change.
         self._unsent: dict[int, int] = {}

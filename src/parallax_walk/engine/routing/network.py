@@ -8,12 +8,13 @@ from typing import Any, TypeVar
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine import events
 from parallax_walk.engine.host import Host
-from parallax_walk.engine.messages import Message, decode_message, encode_message
+from parallax_walk.engine.messages import decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.paths import Path, PathTree, choose_distributor
 from parallax_walk.overlay.router import Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
+from parallax_walk.protocol.messages import Message
 from parallax_walk.walk.link_rates import get_fastest_rate, get_slow_rate
 from parallax_walk.walk.static_view import create_static_view
 

@@ -1,8 +1,8 @@
 """Keeping the neighbors informed of one piece of state."""
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Message
 from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.protocol.messages import Message
 
 # A link that is congested may drop a message.
 REPEAT_INTERVAL_S = 20.0

@@ -1,0 +1,59 @@
+"""The site's manifest, topology and disk, as the protocol's rules read them."""
+
+from collections.abc import Iterable
+
+from parallax_walk.engine.consensus.writer import DurableWriter
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol.environment import Process
+
+
+class SiteEnvironment:
+    """Implements `protocol.environment.Environment`."""
+
+    def __init__(self, context: Context, writer: DurableWriter, weights: WeightStore) -> None:
+        self._context = context
+        self._writer = writer
+        self._weights = weights
+        self.get_membership = context.topology.get_view
+
+    @property
+    def manifest_serial(self) -> int:
+        return self._context.manifest.serial
+
+    @property
+    def site_keys(self) -> list[tuple[bytes, ...]]:
+        return self._context.site_keys
+
+    @property
+    def stored_generation(self) -> int:
+        return self._writer.stored_generation
+
+    @property
+    def is_connected(self) -> bool:
+        return self._context.manifest_conflict is None and self.get_membership().has_majority
+
+    @property
+    def has_lease(self) -> bool:
+        return self._context.lease.is_valid(self._context.get_time())
+
+    @property
+    def has_lapsed_lease(self) -> bool:
+        return self._context.lease.is_lapsed(self._context.get_time())
+
+    @property
+    def can_write(self) -> bool:
+        return self._writer.storage_error is None
+
+    def get_process(self, site: int) -> Process:
+        advertisement = self._context.topology.advertisements[site]
+        return Process(advertisement.boot_id, advertisement.voter_id)
+
+    def verify_signature(self, public_key: bytes, signature: bytes, data: bytes) -> bool:
+        return self._context.host.signer.verify_signature(public_key, signature, data)
+
+    def has_stored_weights(self, weights_hash: bytes) -> bool:
+        return self._weights.is_stored(weights_hash)
+
+    def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
+        return [*self._weights.list_file_hashes(), *filter(self._weights.get, recent_hashes)]

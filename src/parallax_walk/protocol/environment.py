@@ -1,0 +1,65 @@
+"""The facts that the rules read from outside their state. Reading one changes nothing."""
+
+from collections.abc import Iterable, Sequence, Set
+from typing import NamedTuple, Protocol
+
+
+class Process(NamedTuple):
+    """What a site advertises about itself. `voter_id` is 0 until the site has stored it."""
+
+    boot_id: int
+    voter_id: int
+
+
+class Membership(Protocol):
+    """The sites, as the link-state database shows them."""
+
+    @property
+    def members(self) -> Set[int]: ...
+
+    @property
+    def reachable(self) -> Set[int]: ...
+
+    @property
+    def durable(self) -> Set[int]:
+        """The reachable sites that can write."""
+
+
+class Environment(Protocol):
+    @property
+    def manifest_serial(self) -> int: ...
+
+    @property
+    def site_keys(self) -> Sequence[Sequence[bytes]]:
+        """The public keys in the manifest, by site index."""
+
+    @property
+    def stored_generation(self) -> int:
+        """The generation of the newest manifest that this process has written to its disk."""
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether this site reaches a majority of members, and knows no conflicting manifest."""
+
+    @property
+    def has_lease(self) -> bool:
+        """Whether the majority lease of `leases` is valid now."""
+
+    @property
+    def has_lapsed_lease(self) -> bool:
+        """Whether that lease and the grace period of a new acceptor have both ended."""
+
+    @property
+    def can_write(self) -> bool: ...
+
+    def get_membership(self) -> Membership: ...
+
+    def get_process(self, site: int) -> Process:
+        """Return the advertised process of a reachable `site`, or of this one."""
+
+    def verify_signature(self, public_key: bytes, signature: bytes, data: bytes) -> bool: ...
+
+    def has_stored_weights(self, weights_hash: bytes) -> bool: ...
+
+    def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
+        """Return the hashes of the weights on disk, and those of `recent_hashes` in memory."""

@@ -1,0 +1,167 @@
+"""Everything that can happen to a site: a message arrives, or the engine decides to act.
+
+The engine's timers choose when. No choice of theirs can break a promise.
+"""
+
+from collections.abc import Mapping, Sequence, Set
+
+import msgspec
+
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.messages import ProtocolMessage
+from parallax_walk.protocol.records import Ballot, Entry, Record
+
+
+class _Input(msgspec.Struct, frozen=True):
+    pass
+
+
+class Receive(_Input, frozen=True):
+    origin: int
+    message: ProtocolMessage
+
+
+class ReceiveProposal(_Input, frozen=True):
+    """A repeat asks for the votes again, and is a sign of life."""
+
+    origin: int
+    proposal: Proposal
+    is_repeat: bool
+
+
+class LearnChain(_Input, frozen=True):
+    """A message outside consensus carried a certificate."""
+
+    chain: Chain
+
+
+class Start(_Input, frozen=True):
+    """The first input of a process. `stored_voter_id` is the one that it found on its disk."""
+
+    stored_voter_id: int
+
+
+class InstallManifest(_Input, frozen=True):
+    generation: int
+    recovery: Entry | None
+
+
+class ReportFork(_Input, frozen=True):
+    """The copying of the ledger found two committed rows that do not link."""
+
+    fork: Fork
+
+
+class CheckAncestry(_Input, frozen=True):
+    """`anchors` has the anchor of each live neighbor."""
+
+    anchors: Mapping[int, Record]
+
+
+class CatchUp(_Input, frozen=True):
+    """This site's anchor is as new as that of a caught-up neighbor, or of a majority."""
+
+
+class AcceptLatest(_Input, frozen=True):
+    """More weights may be on disk."""
+
+
+class TakeToken(_Input, frozen=True):
+    expects_save: bool
+
+
+class DropToken(_Input, frozen=True):
+    pass
+
+
+class ProposeChild(_Input, frozen=True):
+    child: Entry
+
+
+class AcknowledgeSaves(_Input, frozen=True):
+    """More weights may be on disk, or more records committed."""
+
+
+class OpenBallot(_Input, frozen=True):
+    """Stand for election, in a ballot above `seen_ballots`."""
+
+    seen_ballots: Sequence[Ballot]
+
+
+class OpenResumption(_Input, frozen=True):
+    """Stand for a resumption, if the replies to the survey allow it."""
+
+    survey_id: int
+
+
+class RequestPromises(_Input, frozen=True):
+    pass
+
+
+class ProposeElected(_Input, frozen=True):
+    """Propose the chain of `election.select_elected_chain`, extended by `child`.
+
+    `child` is None exactly if that chain closes the term.
+    """
+
+    child: Entry | None
+    unobtainable_hashes: Set[bytes]
+
+
+class OpenSurvey(_Input, frozen=True):
+    """Start, or start again, to collect reports from the sites that stored `min_generation`."""
+
+    survey_id: int
+    min_generation: int
+
+
+class RequestReports(_Input, frozen=True):
+    survey_id: int
+
+
+class CloseSurvey(_Input, frozen=True):
+    survey_id: int
+
+
+class StartReadRound(_Input, frozen=True):
+    """`round_id` exceeds the arrival id of every open read, and no earlier process used it."""
+
+    round_id: int
+
+
+class FinishReads(_Input, frozen=True):
+    pass
+
+
+class FinishRejoin(_Input, frozen=True):
+    """`arrival_id` is that of a read that this process opened."""
+
+    arrival_id: int
+
+
+Input = (
+    Receive
+    | ReceiveProposal
+    | LearnChain
+    | Start
+    | InstallManifest
+    | ReportFork
+    | CheckAncestry
+    | CatchUp
+    | AcceptLatest
+    | TakeToken
+    | DropToken
+    | ProposeChild
+    | AcknowledgeSaves
+    | OpenBallot
+    | OpenResumption
+    | RequestPromises
+    | ProposeElected
+    | OpenSurvey
+    | RequestReports
+    | CloseSurvey
+    | StartReadRound
+    | FinishReads
+    | FinishRejoin
+)

@@ -1,0 +1,76 @@
+"""Asking every reachable site for its protocol state, and answering such requests."""
+
+from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.learning import learn_chain
+from parallax_walk.protocol.messages import SurveyReply, SurveyRequest
+from parallax_walk.protocol.outputs import Ready
+from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.state import ReplicaState, Survey
+
+
+def get_reports(state: ReplicaState, survey_id: int) -> dict[int, SiteReport]:
+    return {site: reply.report for site, reply in state.surveys[survey_id].replies.items()}
+
+
+def open_survey(ready: Ready, survey_id: int, min_generation: int) -> None:
+    _set_survey(ready, survey_id, Survey(min_generation, {}))
+
+
+def close_survey(ready: Ready, survey_id: int) -> None:
+    surveys = ready.state.surveys.items()
+    ready.update_state(surveys={key: survey for key, survey in surveys if key != survey_id})
+
+
+def request_reports(ready: Ready, environment: Environment, survey_id: int) -> None:
+    replies = ready.state.surveys[survey_id].replies
+    ready.send_now(
+        environment.get_membership().reachable - replies.keys(), SurveyRequest(survey_id)
+    )
+
+
+def drop_stale_replies(ready: Ready, environment: Environment, survey_id: int) -> None:
+    """A report describes one process. A site that has left or restarted is asked again."""
+    survey, reachable = ready.state.surveys[survey_id], environment.get_membership().reachable
+    replies = {
+        site: reply
+        for site, reply in survey.replies.items()
+        if site in reachable and environment.get_process(site) == reply.reporter
+    }
+    if len(replies) != len(survey.replies):
+        _set_survey(ready, survey_id, survey._replace(replies=replies))
+
+
+def receive_request(
+    ready: Ready, environment: Environment, origin: int, request: SurveyRequest
+) -> None:
+    state = ready.state
+    # A recovery relies on the reported generation to fence this site, also after a restart.
+    if state.min_generation > max(state.anchor.generation, environment.stored_generation):
+        return
+    recent_hashes = [entry.record.weights_hash for entry in state.latest.chain.entries]
+    weights_hashes = environment.list_available_weights(recent_hashes)
+    report = SiteReport(state.identity, state.acceptor, state.latest, weights_hashes)
+    reporter = environment.get_process(state.holder.site)
+    reply = SurveyReply(
+        request.survey_id, environment.manifest_serial, state.min_generation, report, reporter
+    )
+    ready.send_now([origin], reply)
+
+
+def receive_reply(ready: Ready, environment: Environment, origin: int, reply: SurveyReply) -> None:
+    survey, report = ready.state.surveys.get(reply.survey_id), reply.report
+    if survey is None:
+        return
+    chains = report.acceptor.chain, report.latest.chain
+    is_learned = all(learn_chain(ready, environment, chain) for chain in chains)
+    # A recovery must hear both histories of a fork.
+    is_usable = is_learned or (ready.state.fork and all(chain.entries for chain in chains))
+    # A site whose reply needs a manifest that has not arrived yet is asked again.
+    has_manifest = reply.manifest_serial <= environment.manifest_serial
+    if is_usable and has_manifest and reply.manifest_generation >= survey.min_generation:
+        replies = {**survey.replies, origin: reply}
+        _set_survey(ready, reply.survey_id, survey._replace(replies=replies))
+
+
+def _set_survey(ready: Ready, survey_id: int, survey: Survey) -> None:
+    ready.update_state(surveys={**ready.state.surveys, survey_id: survey})

@@ -1,0 +1,144 @@
+"""One site of a trace: the protocol's entry point, with a disk and an environment in memory."""
+
+from typing import NamedTuple
+
+from parallax_walk.errors import InvalidMessageError
+from parallax_walk.protocol import inputs, outputs
+from parallax_walk.protocol.environment import Process
+from parallax_walk.protocol.holder import can_take_token
+from parallax_walk.protocol.machine import apply_input
+from parallax_walk.protocol.messages import Commit, Votes
+from parallax_walk.protocol.reads import is_read_confirmed
+from parallax_walk.protocol.records import Holder, encode_vote
+from parallax_walk.protocol.rejoin import renew_identity
+from parallax_walk.protocol.state import ReplicaState, create_state
+from tests.protocol.trace_text import format_sites
+
+
+class Disk(NamedTuple):
+    state: ReplicaState
+    rows: tuple
+    weights_hashes: frozenset
+
+
+class Site:
+    """Is its own `Environment`. A trace changes the attributes of that with `set`."""
+
+    def __init__(self, cluster, index, state):
+        self.cluster, self.index, self.state = cluster, index, state
+        self.disk = self.empty_disk = self.backup = Disk(state, (), frozenset())
+        self.site_keys = cluster.site_keys
+        self.manifest_serial = 0
+        self.is_connected = self.can_write = self.has_lease = True
+        self.has_lapsed_lease = False
+        # While False, durable outputs wait, and a restart loses the changes.
+        self.finishes_writes = True
+        self.stores_weights = self.expects_saves = True
+        self.process = Process(1, state.identity.voter_id)
+        self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
+
+    @property
+    def stored_generation(self):
+        return self.disk.state.min_generation
+
+    def get_membership(self):
+        return self.cluster
+
+    def get_process(self, site):
+        return self.cluster.sites[site].process
+
+    def verify_signature(self, public_key, signature, data):
+        return signature == public_key + data
+
+    def has_stored_weights(self, weights_hash):
+        return weights_hash in self.disk.weights_hashes
+
+    def list_available_weights(self, recent_hashes):
+        return sorted(self.disk.weights_hashes)
+
+    def log(self, line):
+        self.cluster.lines.setdefault(self.index, []).append(line)
+
+    def store_weights(self, records):
+        hashes = self.disk.weights_hashes.union(record.weights_hash for record in records)
+        self.disk = self.disk._replace(weights_hashes=hashes)
+
+    def restart(self, disk, continuity, boot_id):
+        stored = disk.state
+        identity = renew_identity(stored.identity, continuity, boot_id)
+        values = stored.acceptor, identity, stored.authored, stored.fork, stored.min_generation
+        self.disk, self.state = disk, create_state(Holder(self.index, boot_id), *values)
+        self.process = Process(boot_id, 0)
+        self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
+        self.apply_input(inputs.Start(stored.identity.voter_id))
+
+    def poll(self):
+        """Give the inputs that the engine gives after every message."""
+        if can_take_token(self.state):
+            self.apply_input(inputs.TakeToken(self.expects_saves))
+        self.apply_input(inputs.AcceptLatest())
+        self.apply_input(inputs.AcknowledgeSaves())
+        while self.read_ids and is_read_confirmed(self.state, self.read_ids[0]):
+            self.log(
+                f"answers read {self.read_ids.pop(0)} with step {self.state.anchor.published.step}"
+            )
+            if not self.read_ids:
+                self.apply_input(inputs.FinishReads())
+
+    def apply_input(self, event):
+        formatter = self.cluster.formatter
+        try:
+            ready = apply_input(self.state, event, self)
+        except (InvalidMessageError, ValueError) as error:
+            self.log(f"raises {type(error).__name__}: {error}")
+            return
+        for line in formatter.describe_changes(self.state, ready):
+            self.log(line)
+        self.state = ready.state
+        if ready.is_chain_refused:
+            self.log("refuses the chain")
+        if ready.proposal is not None:
+            self.log(f"proposes {formatter.format_proposal(ready.proposal)}")
+            self.cluster.send_proposal(self.index, ready.proposal, is_repeat=False)
+        for output in ready.immediate_outputs:
+            self._handle_output(output, "")
+        self.unwritten_rows += ready.rows
+        self.waiting_outputs += ready.durable_outputs
+        if self.finishes_writes:
+            self.disk = Disk(self.state, (*self.disk.rows, *self.unwritten_rows), self.disk[2])
+            for output in self.waiting_outputs:
+                self._handle_output(output, "after its write, ")
+            self.unwritten_rows, self.waiting_outputs = [], []
+
+    def send(self, destinations, message, prefix=""):
+        text = self.cluster.formatter.format_message(message)
+        self.log(f"{prefix}sends {format_sites(destinations)} {text}")
+        for destination in sorted(destinations):
+            self.cluster.packets.append((destination, inputs.Receive(self.index, message)))
+
+    def _handle_output(self, output, prefix):
+        match output:
+            case outputs.Send(destinations, message):
+                self.send(destinations, message, prefix)
+            case outputs.SendVotes(destination, ballot, record_hashes):
+                key = self.site_keys[self.index][0]
+                signatures = [(item, key + encode_vote(item, ballot)) for item in record_hashes]
+                self.send([destination], Votes(ballot, signatures), prefix)
+            case outputs.AnnounceCommit(committed):
+                self.send(self.cluster.members - {self.index}, Commit(committed), prefix)
+            case outputs.AcknowledgeSave(entry):
+                name = self.cluster.formatter.format_records([entry.record])
+                self.log(f"{prefix}acknowledges {name} as saved")
+            case outputs.AdvertiseVoter(voter_id):
+                self.process = self.process._replace(voter_id=voter_id)
+                self.log(f"{prefix}advertises voter {voter_id}")
+            case outputs.RequestAncestry(neighbors, slot):
+                self.log(f"{prefix}asks {format_sites(neighbors)} for the rows of slot {slot}")
+            case outputs.ReportSurvey((rule, missing_sites, restored_sites)):
+                line = f"finds rule {rule}" if rule else "finds that only `recover` can resume"
+                line += f", restored {format_sites(restored_sites)}" * bool(restored_sites)
+                self.log(line + f", waits for {format_sites(missing_sites)}" * bool(missing_sites))
+            case outputs.RecordHeartbeat(origin, proposal):
+                if self.cluster.shows_heartbeats:
+                    kind = "proposal" if proposal else "request"
+                    self.log(f"counts a {kind} of s{origin} as a heartbeat")
