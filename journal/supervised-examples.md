@@ -76,6 +76,11 @@ That case now has 2,048.
 - **Time.** A wrong guess was that one long prompt is still the slowest example. It takes 1.7 ms, and 32
   messages with the same characters 3.1 ms, so `list_slowest_examples` gives both to the sampler.
 
+Three real local nodes trained SmolLM2-135M-Instruct without privacy on two-turn conversations about
+four diagnoses, half of them with a wrong first answer of weight 0. One run had the model's own
+template (26 visits), and one had Qwen3's with an `eos_token` that ends no turn (27 visits). In both,
+24 of 24 served answers were right, stopped by themselves, and equaled stock PEFT's on the export.
+
 ## The benchmark
 
 docs/supervised.md has the figures. The first version had only labels and plain notes. After 4 private

@@ -14,11 +14,9 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import Note
-from parallax_walk.training.supervised import encode_example
+from parallax_walk.training.supervised import MAX_CHARACTERS_PER_TOKEN, encode_example
 
 IGNORED_LABEL = -100
-# A long note is cut to this many characters per token of a sequence before it is tokenized.
-_MAX_CHARACTERS_PER_TOKEN = 32
 
 
 class Batch(NamedTuple):
@@ -118,10 +116,13 @@ def encode_note(
     note: Note,
     sequence_length: int,
     position: int,
-    characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
+    characters_per_token: int = MAX_CHARACTERS_PER_TOKEN,
     is_single_answer: bool = False,
 ) -> Row:
-    """Tokenize at most `sequence_length` * `characters_per_token` characters of a text."""
+    """Tokenize at most `sequence_length` * `characters_per_token` characters of a text.
+
+    An example that cannot be trained gives a row without tokens.
+    """
     if isinstance(note, str):
         tokens = select_window(tokenizer, note, sequence_length, position, characters_per_token)
         return Row(tokens, tokens[1:])
@@ -143,7 +144,7 @@ def select_window(
     text: str,
     sequence_length: int,
     position: int,
-    characters_per_token: int = _MAX_CHARACTERS_PER_TOKEN,
+    characters_per_token: int = MAX_CHARACTERS_PER_TOKEN,
 ) -> list[int]:
     """Return up to `sequence_length` + 1 tokens. Over the epochs, every part of `text` is drawn."""
     draw = _hash_position(position)
