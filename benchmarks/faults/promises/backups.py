@@ -9,10 +9,9 @@ from pathlib import Path
 
 from benchmarks.faults.promises.cluster import CheckedCluster
 from parallax_walk.storage.ledger_reader import read_ledger
+from parallax_walk.testbed.faults.snapshots import restore_image
 
 LOSS_METHODS = ("file_copy", "disk_image", "wipe")
-# A disk image restores these with their inodes, and the marker with its change time too.
-MARKER_NAME, COUNT_NAME = "restore-marker", "state.db-count"
 
 
 def get_backup_directory(cluster: CheckedCluster, site_id: str) -> Path:
@@ -72,14 +71,3 @@ def discard_state(cluster: CheckedCluster, site_id: str, method: str) -> None:
         shutil.copytree(backup / "state", directory, dirs_exist_ok=True)
     # The inodes have changed, so the backup can no longer serve as a disk image.
     cluster.backed_up_sites.discard(site_id)
-
-
-def restore_image(directory: Path, image_directory: Path) -> None:
-    for path in directory.iterdir():
-        if path.is_dir():
-            shutil.rmtree(path)
-        elif path.name not in (MARKER_NAME, COUNT_NAME):
-            path.unlink()
-    skip_names = shutil.ignore_patterns(MARKER_NAME, COUNT_NAME)
-    shutil.copytree(image_directory, directory, ignore=skip_names, dirs_exist_ok=True)
-    (directory / COUNT_NAME).write_bytes((image_directory / COUNT_NAME).read_bytes())

@@ -1,8 +1,8 @@
 """Evidence of whether a state directory went back since its last write.
 
 A counter in memory-backed storage survives a process, is in no backup, and ends at a reboot.
-Without it, inode numbers and change times still show a restore by file copy, because no program
-can set them. A block-level restore with a reboot leaves no trace here.
+Without it, two empty marker files still show a restore by file copy. A block-level restore with a
+reboot leaves no trace here.
 """
 
 import os
@@ -15,10 +15,21 @@ import msgspec
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage.marker_files import MarkerFiles
 
-MARKER_NAME = "restore-marker"
 KERNEL_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 RUN_ID_SIZE = 16
+# A counter that is ahead of every database.
+_RESTORED_COUNTER = bytes(RUN_ID_SIZE) + b"\xff" * 8
+
+
+class Run(msgspec.Struct, frozen=True, array_like=True):
+    """What the database stores about the last process that wrote it."""
+
+    run_id: bytes
+    fingerprint: list[int] | None
+    # None if release 0.3.0 stored this value.
+    runtime_directory: bytes | None = None
 
 
 def get_runtime_directory() -> Path:
@@ -26,69 +37,76 @@ def get_runtime_directory() -> Path:
     return Path(os.environ.get("RUNTIME_DIRECTORY") or f"/dev/shm/parallax-walk-{os.getuid()}")
 
 
-def get_counter_path(state_directory: Path, store_id: int) -> Path:
-    # The boot id ends the counter at a reboot even if its directory is on a disk.
-    key = KERNEL_BOOT_ID_PATH.read_bytes() + bytes(state_directory.resolve())
-    return get_runtime_directory() / f"{store_id}-{compute_hash(key)[:8].hex()}"
-
-
 class ContinuityMarkers:
-    """`count_path` is a file of the state directory that every write modifies."""
-
     def __init__(self, state_directory: Path, count_path: Path, store_id: int) -> None:
-        self._marker_path = state_directory / MARKER_NAME
-        self._count_path = count_path
-        self._counter_path = get_counter_path(state_directory, store_id)
+        self._files = MarkerFiles(state_directory, count_path)
+        # The boot id ends the counter at a reboot even if its directory is on a disk.
+        key = KERNEL_BOOT_ID_PATH.read_bytes() + bytes(state_directory.resolve())
+        self._path_key = compute_hash(key)[:8].hex()
+        self._counter_path = get_runtime_directory().absolute() / f"{store_id}-{self._path_key}"
+        # The counter of the last run, which may have had another runtime directory.
+        self._previous_counter_path = self._counter_path
         self._run_id = b""
         self._counter_descriptor: int | None = None
 
     def check_continuity(self, marker: bytes | None, write_count: int) -> Continuity:
         """Judge a database that holds `write_count` and `marker`, a result of `create_marker`."""
-        run_id, fingerprint = msgspec.msgpack.decode(marker) if marker else (b"", None)
-        counter = self._counter_path.read_bytes() if self._counter_path.exists() else b""
-        if counter:
-            # The process may have been killed between a commit and the update of the counter.
-            lag = write_count - int.from_bytes(counter[RUN_ID_SIZE:])
-            if counter[:RUN_ID_SIZE] == run_id and lag in (0, 1):
-                self._run_id = run_id
-                self.start_counting(write_count)
-                return Continuity.CONTINUOUS
-        elif marker is None or (
-            fingerprint == self._get_fingerprint() and not self._is_backdated()
-        ):
+        run = msgspec.msgpack.decode(marker, type=Run) if marker else Run(b"", None)
+        if run.runtime_directory is not None:
+            directory = Path(os.fsdecode(run.runtime_directory))
+            self._previous_counter_path = directory / self._counter_path.name
+        counters = {
+            path: (counter[:RUN_ID_SIZE], int.from_bytes(counter[RUN_ID_SIZE:]))
+            for path in (self._counter_path, self._previous_counter_path)
+            if (counter := _read_counter(path))
+        }
+        # The process may have been killed between a commit and the update of the counter.
+        expected_counters = [(run.run_id, write_count), (run.run_id, write_count - 1)]
+        is_counted = counters.get(self._previous_counter_path) in expected_counters
+        # A lower count is left from a run before one that could not see this runtime directory.
+        has_later_write = self._files.is_ahead_of(write_count) or any(
+            counter[1] >= write_count and counter not in expected_counters
+            for counter in counters.values()
+        )
+        if run.runtime_directory is not None:
+            is_original = self._files.check_fingerprint(run.fingerprint)
+        else:
+            is_original = marker is None or is_counted or self._files.check_0_3_0(run.fingerprint)
+        if has_later_write or not is_original:
+            # The result must not change if this process stops before it has acted on it.
+            self._files.delete_files()
+            if counters:
+                self._create_runtime_directory()
+                self._counter_path.write_bytes(_RESTORED_COUNTER)
+            return Continuity.RESTORED
+        if not is_counted:
             return Continuity.REBOOTED
-        # The result must not change if this process stops before it has acted on it.
-        self._marker_path.unlink(missing_ok=True)
-        if counter:
-            self._counter_path.write_bytes(bytes(RUN_ID_SIZE))
-        return Continuity.RESTORED
+        self._run_id = run.run_id
+        self._open_counter(self._previous_counter_path, write_count)
+        return Continuity.CONTINUOUS
 
-    def create_marker(self) -> bytes:
+    def create_marker(self, write_count: int) -> bytes:
         """Start a run, and return the value that the database must store for it."""
         self.close()
         self._counter_path.unlink(missing_ok=True)
         # An earlier store at this path could return with all of its own writes, and none of these.
-        path_key = self._counter_path.name.partition("-")[2]
-        for counter_path in self._counter_path.parent.glob(f"*-{path_key}"):
-            counter_path.write_bytes(bytes(RUN_ID_SIZE))
+        for counter_path in self._counter_path.parent.glob(f"*-{self._path_key}"):
+            counter_path.write_bytes(_RESTORED_COUNTER)
         self._run_id = secrets.token_bytes(RUN_ID_SIZE)
-        # An existing marker stays, so that a power loss here does not look like a restore.
-        descriptor = os.open(self._marker_path, os.O_WRONLY | os.O_CREAT, 0o600)
-        directory_descriptor = os.open(self._marker_path.parent, os.O_RDONLY)
-        for item in (descriptor, directory_descriptor):
-            os.fsync(item)
-            os.close(item)
-        return msgspec.msgpack.encode((self._run_id, self._get_fingerprint()))
+        fingerprint = self._files.create_files(write_count)
+        directory = os.fsencode(self._counter_path.parent)
+        return msgspec.msgpack.encode(Run(self._run_id, fingerprint, directory))
 
     def start_counting(self, write_count: int) -> None:
-        directory = self._counter_path.parent
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if directory.lstat().st_uid != os.getuid():
-            raise StorageError(f"{directory} belongs to another user; set RUNTIME_DIRECTORY")
-        self._counter_descriptor = os.open(self._counter_path, os.O_WRONLY | os.O_CREAT, 0o600)
-        self.record_write_count(write_count)
+        """Count the writes of the run whose marker the database has stored."""
+        if _read_counter(self._previous_counter_path):
+            # A backup of the last run must not match the counter that this one leaves behind.
+            self._open_counter(self._previous_counter_path, write_count)
+        self._create_runtime_directory()
+        self._open_counter(self._counter_path, write_count)
 
     def record_write_count(self, write_count: int) -> None:
+        self._files.record_write_count(write_count)
         if self._counter_descriptor is not None:
             os.pwrite(self._counter_descriptor, self._run_id + write_count.to_bytes(8), 0)
 
@@ -97,14 +115,23 @@ class ContinuityMarkers:
             os.close(self._counter_descriptor)
             self._counter_descriptor = None
 
-    def _get_fingerprint(self) -> list[int] | None:
-        """Include the count file, because a tool such as rsync skips the unchanged marker."""
-        with suppress(FileNotFoundError):
-            marker = self._marker_path.stat()
-            return [marker.st_ino, marker.st_ctime_ns, self._count_path.stat().st_ino]
-        return None
+    def _create_runtime_directory(self) -> None:
+        directory = self._counter_path.parent
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if directory.lstat().st_uid != os.getuid():
+            raise StorageError(f"{directory} belongs to another user; set RUNTIME_DIRECTORY")
 
-    def _is_backdated(self) -> bool:
-        """Return whether a tool overwrote the count file and then set its modification time."""
-        status = self._count_path.stat()
-        return status.st_mtime_ns != status.st_ctime_ns
+    def _open_counter(self, path: Path, write_count: int) -> None:
+        self.close()
+        self._counter_descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        self.record_write_count(write_count)
+
+
+def _read_counter(path: Path) -> bytes:
+    """Return no bytes for a counter that is gone, or that this process could not overwrite."""
+    with (
+        suppress(OSError),
+        open(os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file,
+    ):
+        return file.read(len(_RESTORED_COUNTER))
+    return b""

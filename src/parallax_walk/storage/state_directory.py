@@ -119,7 +119,7 @@ class StateDirectory:
 
     def mark_continuous(self) -> None:
         with self._translate_errors():
-            self.write_batch({_MARKER_KEY: self._markers.create_marker()}, ())
+            self.write_batch({_MARKER_KEY: self._markers.create_marker(self._write_count)}, ())
             self._markers.start_counting(self._write_count)
 
     def close(self) -> None:

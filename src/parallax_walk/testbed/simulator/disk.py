@@ -43,7 +43,7 @@ class SimulatedDisk:
 
     @property
     def continuity(self) -> Continuity:
-        if self.counter.values is self.synced_values:
+        if self.counter.values is self.synced_values and not self.has_changed_marker:
             return Continuity.CONTINUOUS
         is_restored = self.counter.values is not None or self.has_changed_marker
         return Continuity.RESTORED if is_restored else Continuity.REBOOTED
