@@ -1,10 +1,11 @@
 """Writes a fixture with an earlier release. Run it in that release's checkout, never in this one:
 
-    PYTHONPATH=. .venv/bin/python /path/to/write_fixture.py OUTPUT.tar.xz
+    PYTHONPATH=src:. python /path/to/write_fixture.py OUTPUT.tar.xz
 
-Four sites train without privacy, roll back, lose three disks, recover and train with privacy.
-One site is then killed, so that its write-ahead log is part of the fixture. `expected.json` holds
-what the release itself reads from the result. The keys were created for the fixture alone.
+Four sites train without privacy, roll back, lose three disks, recover and train with privacy,
+and from 0.3.0 on with lookahead. One site is then killed, so that its write-ahead log is part of
+the fixture. `expected.json` holds what the release itself reads from the result. The keys were
+created for the fixture alone.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ import json
 import sys
 import tarfile
 import tempfile
+import tomllib
 from contextlib import closing
 from datetime import timedelta
 from importlib import import_module
@@ -30,6 +32,8 @@ from tests.admin.test_live_operations import OperatedCluster, pause_and_roll_bac
 
 NOTE_COUNT = 300
 SPLITS = ("training", "held_out")
+VERSION = tomllib.loads(Path("pyproject.toml").read_text())["project"]["version"]
+IS_BEFORE_0_3_0 = VERSION in ("0.1.0", "0.2.0")
 
 
 def write_notes(site_directory):
@@ -60,8 +64,13 @@ async def run_cluster(directory):
         for site_id in cluster.site_ids[1:]:
             cluster.wipe_state(site_id)
             await cluster.start_node(site_id)
-        await cluster.wait_for_status("s000", lambda s: "lost their" in (s.pause_reason or ""))
-        await cluster.run_recover("s000")
+        if IS_BEFORE_0_3_0:
+            await cluster.wait_for_status("s000", lambda s: "lost their" in (s.pause_reason or ""))
+            await cluster.run_recover("s000")
+        else:
+            await cluster.wait_for_update("s003")
+            await cluster.run_recover("s000", "--force")
+            await cluster.apply_change("set", "training.lookahead_depth=2")
         await cluster.apply_change("set", "training.privacy.enabled=true")
         for site_id in 2 * cluster.site_ids:
             await cluster.wait_for_event(
@@ -75,10 +84,18 @@ async def run_cluster(directory):
     return cluster
 
 
+def get_spent_epsilon(budget_file, split):
+    if IS_BEFORE_0_3_0:
+        budget = import_module("parallax_walk.training.privacy_budget").PrivacyBudget(budget_file)
+        return budget.get_epsilon(split, 1e-7)
+    budget = import_module("parallax_walk.training.privacy.budget").PrivacyBudget(budget_file)
+    stored_data = import_module("tests.releases.test_stored_data")
+    limits = [0.5 * 1.1**power for power in range(40)]
+    return min(stored_data.get_spent_epsilon(budget, split, limit) for limit in limits)
+
+
 def describe_site(site_directory):
-    budget = import_module("parallax_walk.training.privacy_budget").PrivacyBudget(
-        site_directory / "privacy-budget.sqlite"
-    )
+    budget_file = site_directory / "privacy-budget.sqlite"
     with closing(StateDirectory(site_directory / "state")) as store:
         store_id, versions = store.store_id, store.read_value(layout.VERSIONS_KEY)
     with closing(NoteStore(site_directory / "notes")) as notes:
@@ -97,7 +114,7 @@ def describe_site(site_directory):
         "versions": [[v.step, v.weights_hash.hex()] for v in layout.decode_versions(versions)],
         "manifest_count": len(ledger_reader.read_manifests(site_directory / "state")),
         "notes": texts,
-        "epsilon": {split: budget.get_epsilon(split, 1e-7) for split in SPLITS},
+        "epsilon": {split: get_spent_epsilon(budget_file, split) for split in SPLITS},
     }
 
 
