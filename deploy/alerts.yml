@@ -68,6 +68,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "This site cannot train. `parallax status` shows the trainer's error."
+      - alert: ParallaxPrivacyBudgetLow
+        expr: parallax_privacy_spent_share > 0.9 or parallax_privacy_held_out_spent_share > 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of a privacy budget of this site is spent."
+      - alert: ParallaxPrivacySpendingUnknown
+        expr: parallax_privacy_spending_unknown == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The budget file is unreadable or out of date. See `parallax status`."
       - alert: ParallaxCertificateExpiring
         expr: parallax_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

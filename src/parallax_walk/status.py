@@ -6,7 +6,7 @@ from enum import StrEnum
 import msgspec
 
 from parallax_walk.protocol.records import Entry
-from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.contribution import BudgetStatus, Contribution
 
 
 class PauseCause(StrEnum):
@@ -114,3 +114,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     required_site_count: int = 0
     # The walk's own clock at the newest record.
     walk_time_ms: int = 0
+    # None without privacy, and at a site that never trains.
+    privacy_budget: BudgetStatus | None = None

@@ -10,7 +10,7 @@ from parallax_walk.admin.members import get_newest_key
 from parallax_walk.cli.app import app
 from parallax_walk.config.keys import get_certificate_serial, load_certificate
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, PrivacyBudgetError
 from parallax_walk.storage.state_directory import ensure_store_id
 from parallax_walk.training.contribution import Contribution, store_slow_contribution
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
@@ -143,11 +143,20 @@ def test_doctor_reports_the_privacy_budget(enrolled_site):
     (enrolled_site / "notes.csv").write_text("text\na\nb\nc\n")
     run_command("data", "prepare", "a/notes.csv", "--output", "a/notes")
     budget_file = enrolled_site / "privacy-budget.sqlite"
-    assert get_privacy_check()["detail"] == "0.0% of the budget is spent: epsilon 0.00 of 8"
+    assert get_privacy_check()["detail"].startswith(
+        "0.0% of the budget is spent: epsilon 0.00 of 8"
+    )
     assert not budget_file.exists()
     mechanism = Mechanism("training", 1.0, 1.0)
     PrivacyBudget(budget_file).charge_release(mechanism, PrivacySettings())
-    assert get_privacy_check()["detail"] == "59.2% of the budget is spent: epsilon 6.62 of 8"
+    detail = "59.2% of the budget is spent: epsilon 6.62 of 8; 0.0% of the held-out budget"
+    assert get_privacy_check()["detail"] == detail
+    with pytest.raises(PrivacyBudgetError):
+        PrivacyBudget(budget_file).verify_history(data_position=3)
+    assert "site declare-budget" in get_privacy_check(exit_code=1)["detail"]
+    run_command("site", "declare-budget", "a", "--training-percent", 70, "--held-out-percent", 20)
+    detail = "70.0% of the budget is spent: epsilon 6.99 of 8; 20.0% of the held-out budget"
+    assert get_privacy_check()["detail"] == detail
     run_command("consortium", "set", "training.privacy.epsilon=2.5")
     shutil.copy("authority/manifest.json", "a")
     assert "covers no full step" in get_privacy_check()["detail"]

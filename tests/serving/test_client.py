@@ -20,6 +20,7 @@ from parallax_walk.protocol.records import Entry
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
 from parallax_walk.status import RecoveryPlan
+from parallax_walk.training.contribution import BudgetStatus
 from tests.serving.fakes import FakeBackend, create_weights
 
 
@@ -139,6 +140,7 @@ def test_metrics_have_bounded_labels(start_server):
 
 def test_alert_rules_use_only_exported_metrics(start_server):
     server = start_server()
+    server.backend.status_changes["privacy_budget"] = BudgetStatus(0.5, 0.1, 6.3, 8.0)
     server.post_completion()
     pattern = re.compile(r"parallax_\w+")
     exported = set(pattern.findall(server.send_request("GET", "/metrics").data.decode()))

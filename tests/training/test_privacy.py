@@ -1,6 +1,5 @@
 """The accountant, the budget file and each site's plan."""
 
-import shutil
 import sqlite3
 
 import pytest
@@ -20,15 +19,6 @@ from tests.workers.worker_setup import NOTES
 
 PRIVACY = PrivacySettings(planned_visit_count=30)
 SETTINGS = TrainingSettings(steps_per_visit=1, privacy=PRIVACY)
-UNIT_COUNT = 20_000
-
-
-def charge_planned_steps(budget, positions):
-    for position in positions:
-        plan = plan_step(SETTINGS, UNIT_COUNT, budget.get_spent_cost("training", PRIVACY))
-        mechanism = Mechanism("training", plan.noise_multiplier, plan.sample_rate)
-        spent = budget.charge_release(mechanism, PRIVACY, position + 1)
-    return spent
 
 
 def test_privacy_is_on_by_default_and_off_in_the_testbed():
@@ -104,36 +94,9 @@ def test_release_beyond_the_limit_is_refused_and_not_recorded(tmp_path):
     assert (tmp_path / "budget").stat().st_mode & 0o077 == 0
 
 
-@pytest.mark.parametrize("fault", ["none", "deleted", "restored"])
-def test_token_position_restores_a_lost_budget_file(tmp_path, fault):
-    path = tmp_path / "budget"
-    budget = PrivacyBudget(path)
-    charge_planned_steps(budget, range(4))
-    shutil.copy(path, tmp_path / "backup")
-    expected = charge_planned_steps(budget, range(4, 25))
-    if fault == "deleted":
-        path.unlink()
-    elif fault == "restored":
-        shutil.copy(tmp_path / "backup", path)
-    for _ in range(2):
-        budget.charge_unrecorded_steps(SETTINGS, UNIT_COUNT, 25)
-    assert expected <= budget.get_spent_cost("training", PRIVACY) < 1.05 * expected
-    held_out_share = budget.get_spent_cost("held_out", PRIVACY) / create_filter(8.0, 1e-7).limit
-    assert held_out_share == pytest.approx(0 if fault == "none" else 1, abs=0.01)
-
-
-def test_visit_at_an_old_position_does_not_make_the_file_look_restored(tmp_path):
-    budget = PrivacyBudget(tmp_path / "budget")
-    charge_planned_steps(budget, range(5))
-    expected = charge_planned_steps(budget, [1])
-    budget.charge_unrecorded_steps(SETTINGS, UNIT_COUNT, 5)
-    assert budget.get_spent_cost("training", PRIVACY) == pytest.approx(expected)
-    assert budget.get_spent_cost("held_out", PRIVACY) == 0
-
-
 def test_unusable_budget_file_stops_training(tmp_path):
     (tmp_path / "corrupt").write_bytes(b"corrupt" * 100)
-    sqlite3.connect(tmp_path / "newer").execute("PRAGMA user_version = 2")
+    sqlite3.connect(tmp_path / "newer").execute("PRAGMA user_version = 3")
     for name in ("corrupt", "newer", "missing/budget"):
         with pytest.raises(StorageError, match="privacy_budget_file"):
             PrivacyBudget(tmp_path / name).get_spent_cost("training", PRIVACY)

@@ -14,7 +14,7 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import StorageError
-from parallax_walk.notes.dataset import open_notes
+from parallax_walk.notes.dataset import NoteDataset, open_notes
 from parallax_walk.training.calibration import measure_noise_tolerance
 from parallax_walk.training.defaults import create_default_training
 from parallax_walk.training.padding import PassTimer
@@ -24,7 +24,8 @@ from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.visit import PrivateTrainer, create_update
 from parallax_walk.training.replay import evaluate_loss, load_model
-from parallax_walk.training.trainer import VisitRequest
+from parallax_walk.training.trainer import VisitRequest, count_planned_steps
+from tests.training.test_private_step import ListCorpus
 from tests.workers.worker_setup import MODEL
 
 NOTES = NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=20_000))
@@ -128,6 +129,13 @@ def test_every_step_is_charged_before_the_visit_returns(trainer, budget):
     expected = survey_cost + 3 * accountant.compute_cost(sample_rate, contribution.noise_multiplier)
     assert budget.get_spent_cost("training", settings.privacy) == pytest.approx(expected)
     assert contribution.spent_share == pytest.approx(expected / accountant.limit)
+
+
+def test_ledger_shows_two_digits_of_the_unit_count_and_no_note_count():
+    settings = replace(SETTINGS, steps_per_visit=4000, reference_note_count=4000)
+    for unit_count, notes_per_patient in ((4312, 1), (4399, 3)):
+        corpus = ListCorpus(["a"] * unit_count * notes_per_patient, None, notes_per_patient)
+        assert count_planned_steps(settings, NoteDataset(corpus)) == 4300
 
 
 def test_failed_charge_releases_no_update(trainer, tmp_path):

@@ -10,7 +10,7 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.training.batches import IGNORED_LABEL
-from parallax_walk.training.privacy import sampling, step
+from parallax_walk.training.privacy import sampling, step, survey
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, ROW_NORM
 from parallax_walk.training.privacy.layout import Layout, Shape, StepPlan
 from tests.model.checkpoints import save_model
@@ -68,7 +68,8 @@ def test_one_unit_changes_the_sum_by_its_own_clipped_gradient(
     model = create_sensitive_model(tmp_path, architecture, dtype, attention, device)
     steps = create_steps(corpus, model)
     monkeypatch.setattr(step, "plan_layout", lambda *_: Layout(SHAPES, 1e9, packed_length))
-    steps.prepare_step(plan)
+    # A further survey would take random draws from one of the compared steps.
+    monkeypatch.setattr(survey, "_REPEAT_PROBABILITY", 0)
     steps.compute_noisy_sum(plan)
     for unit in range(3):
         indices = [*(index for index in range(UNIT_COUNT) if index != unit), unit]

@@ -87,19 +87,16 @@ def check_budgets(
         charges = read_charges(cluster, site_id, "training")
         charged_count = sum(count for _, _, count in charges)
         charge_count += charged_count
-        restore_times = [time for name, time in history.budget_restores if name == site_id]
-        if restore_times and (not events or events[-1]["time"] < restore_times[-1]):
-            # A restored file is corrected at the site's next visit.
-            continue
-        released_count = max(step_counts[index], 0 if restore_times else len(events))
+        # The releases that a restore lost are declared as a share, which the events show.
+        is_restored = any(name == site_id for name, _ in history.budget_restores)
+        released_count = max(step_counts[index], len(events))
         message = f"{site_id} released {released_count} steps and was charged {charged_count}"
-        check(charged_count >= released_count, "budget", message)
+        check(is_restored or charged_count >= released_count, "budget", message)
         # Release 0.2.0 logged the epsilon of another accountant, and no share.
         events = [event for event in events if "spent_share" in event]
         for earlier, later in pairwise(events):
-            is_restored = any(earlier["time"] < time < later["time"] for time in restore_times)
             is_higher = later["spent_share"] >= earlier["spent_share"]
-            check(is_restored or is_higher, "budget", f"{later} follows {earlier}")
+            check(is_higher, "budget", f"{later} follows {earlier}")
         notes = open_notes(load_node_config(cluster.get_config_path(site_id)).notes)
         plans = Counter((item["noise_multiplier"], item["expected_batch_size"]) for item in events)
         logged = [
@@ -109,9 +106,6 @@ def check_budgets(
         sources = {"file": charges, "held_out": read_charges(cluster, site_id, "held_out")}
         for name, items in (sources | {"log": logged}).items():
             epsilon = compute_epsilon(items, limit.delta)
-            # A restored file loses the uncommitted steps, and the held-out budget is then closed.
-            if restore_times and name != "file":
-                continue
             epsilons.append(epsilon)
             is_within = epsilon <= limit.epsilon + EPSILON_TOLERANCE
             check(is_within, "budget", f"{site_id} has epsilon {epsilon} by its {name} charges")

@@ -13,7 +13,11 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 
 from parallax_walk.admin.example_check import count_outcomes
-from parallax_walk.admin.training_check import predict_contribution, read_spent_cost
+from parallax_walk.admin.training_check import (
+    open_site_budget,
+    predict_contribution,
+    read_spent_cost,
+)
 from parallax_walk.config.keys import (
     get_certificate_serial,
     get_common_name,
@@ -36,7 +40,6 @@ from parallax_walk.serving.listener import create_tls_context, parse_listen_addr
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
-from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.plan import plan_step
 from parallax_walk.training.supervised import Outcome
 
@@ -227,14 +230,12 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     # SQLite creates its journal next to the file.
     if not os.access(budget_file.parent, os.W_OK | os.X_OK):
         raise ConfigurationError(f"{budget_file.parent} is not a writable directory")
-    spent = read_spent_cost(config, manifest)
-    accountant = create_filter(privacy.epsilon, privacy.delta)
-    detail = (
-        f"{spent / accountant.limit:.1%} of the budget is spent: epsilon "
-        f"{accountant.convert_to_epsilon(spent):.2f} of {privacy.epsilon:g}"
-    )
+    status = open_site_budget(config, manifest).read_status(privacy)
+    detail = status.describe_spending()
+    if status.error is not None:
+        return Check("privacy", "failed", detail, "see docs/privacy.md, A lost budget file")
     try:
-        plan_step(manifest.training, 1, spent)
+        plan_step(manifest.training, 1, read_spent_cost(config, manifest))
     except PrivacyBudgetError:
         fix = "the site still votes and serves; it trains again if training.privacy.epsilon rises"
         return Check("privacy", "warning", f"{detail}, and the rest covers no full step", fix)

@@ -10,17 +10,21 @@ from parallax_walk.training.contribution import (
     describe_plain_visit,
     load_slow_contribution,
 )
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import PrivacyBudget, add_budget_copies, open_budget
 from parallax_walk.training.privacy.plan import describe_plan, plan_step
 from parallax_walk.training.privacy.step_size import select_step_size
 
 
+def open_site_budget(config: NodeConfig, manifest: Manifest) -> PrivacyBudget:
+    return open_budget(add_budget_copies(config, manifest.genesis.hash).notes)
+
+
 def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
-    path = Path(config.notes.privacy_budget_file)
-    # Reading a missing file would create it, possibly with another owner than the node's user.
-    if not path.exists():
-        return 0.0
-    return PrivacyBudget(path).get_spent_cost("training", manifest.training.privacy)
+    """Create no file, which might get another owner than the node's user."""
+    privacy = manifest.training.privacy
+    share = open_site_budget(config, manifest).read_status(privacy).spent_share or 0.0
+    return share * create_filter(privacy.epsilon, privacy.delta).limit
 
 
 def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution:

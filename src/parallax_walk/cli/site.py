@@ -1,4 +1,4 @@
-"""`parallax site`: the enrolment steps that run at a site."""
+"""`parallax site`: the enrolment steps that run at a site, and its budget."""
 
 from pathlib import Path
 from typing import Annotated
@@ -8,7 +8,9 @@ import typer
 from parallax_walk.cli.admin_options import ConfigArgument, SiteArgument, print_result
 from parallax_walk.cli.api_options import JsonOption
 
-site_app = typer.Typer(help="Create this site's key and configuration.", no_args_is_help=True)
+site_app = typer.Typer(
+    help="Manage this site's key, configuration and privacy budget.", no_args_is_help=True
+)
 
 
 @site_app.command("init")
@@ -65,6 +67,41 @@ def request_new_key(
         f"When the reply arrives, set key_file to {key_file}, replace certificate_file and "
         "manifest_file, and restart the node.",
     )
+
+
+@site_app.command("declare-budget")
+def declare_budget(
+    config_file: ConfigArgument,
+    training_percent: Annotated[
+        float,
+        typer.Option(min=0, max=100, help="The most that training can have spent of its budget."),
+    ],
+    held_out_percent: Annotated[
+        float, typer.Option(min=0, max=100, help="The same for the reports on held-out notes.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """State what was spent, after the budget file and its copies were lost. It never refunds.
+
+    Take the last values of the metrics parallax_privacy_spent_share and
+    parallax_privacy_held_out_spent_share, and round them up. 100 is always safe.
+    """
+    import math
+
+    from parallax_walk.admin.doctor import load_site_manifest
+    from parallax_walk.admin.training_check import open_site_budget
+    from parallax_walk.config.loading import load_node_config
+
+    if math.isnan(training_percent + held_out_percent):
+        raise typer.BadParameter("--training-percent and --held-out-percent must be numbers")
+    config = load_node_config(config_file)
+    manifest = load_site_manifest(config)
+    budget, privacy = open_site_budget(config, manifest), manifest.training.privacy
+    budget.declare_spending(
+        {"training": training_percent / 100, "held_out": held_out_percent / 100}, privacy
+    )
+    status = budget.read_status(privacy)
+    print_result(as_json, status, f"{status.describe_spending()}.", "Restart the node.")
 
 
 def _print_request(request_file: Path, as_json: bool, next_step: str) -> None:

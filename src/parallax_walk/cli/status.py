@@ -62,7 +62,7 @@ def format_status(status: NodeStatus) -> str:
         "hint": "" if status.live_neighbors else ISOLATION_HINT,
         "trainer": status.trainer_error or status.training_idle_reason or trainer_state,
         "last visit": status.contribution and status.contribution.describe_steps(),
-        "privacy": status.contribution and status.contribution.describe_budget(),
+        "privacy": status.privacy_budget and status.privacy_budget.describe_spending(),
         "storage": status.storage_error or "ok",
         "certificate": status.certificate_error or validity,
         "manifest": f"serial {status.manifest_serial}",

@@ -68,6 +68,10 @@ def load_node_config(path: Path | str) -> NodeConfig:
             f"{path}: notes.privacy_budget_file {budget_path} must be outside state_directory, "
             "which can be wiped or restored"
         )
+    if budget_path in (Path(name).resolve() for name in config.notes.privacy_budget_copies):
+        raise ConfigurationError(
+            f"{path}: notes.privacy_budget_copies must not name privacy_budget_file itself"
+        )
     return config
 
 
@@ -103,6 +107,11 @@ def _validate_node_config(config: NodeConfig) -> None:
     has_one_source = (config.notes.directory is None) != (config.notes.synthetic is None)
     if config.participation.trains and not has_one_source:
         raise ConfigurationError("[notes] must set exactly one of `directory` and `synthetic`")
+    for path in config.notes.privacy_budget_copies:
+        if not Path(path).is_absolute():
+            raise ConfigurationError(
+                f"notes.privacy_budget_copies needs absolute paths, got {path}"
+            )
     for name in ("ledger_retention_slots", "retained_version_count"):
         if getattr(config, name) < 1:
             raise ConfigurationError(f"{name} must be at least 1, got {getattr(config, name)}")

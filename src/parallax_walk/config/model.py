@@ -93,6 +93,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Scales a site's steps by note_count / reference_note_count, within a factor of
     # max_site_weight. It gives large corpora more influence, and is off because sites count
     # equally by default. Set it when notes should count equally: see journal/optimizer.md.
+    # With privacy it counts privacy units, because the ledger shows the number of steps.
     reference_note_count: int | None = None
     max_site_weight: float = 4.0
     privacy: PrivacySettings = PrivacySettings()

@@ -24,3 +24,5 @@ class NotesConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     synthetic: SyntheticNotesConfig | None = None
     # Must be outside the state directory, so that a wipe or a restore does not reset the budget.
     privacy_budget_file: str = "privacy-budget.sqlite"
+    # Absolute paths of further copies, as on a network share. A node adds two local ones.
+    privacy_budget_copies: tuple[str, ...] = ()

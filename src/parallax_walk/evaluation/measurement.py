@@ -9,7 +9,6 @@ import random
 import time
 from collections.abc import Callable, Generator, Sequence
 from importlib import resources
-from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
@@ -32,7 +31,7 @@ from parallax_walk.notes.dataset import NoteDataset, open_notes
 from parallax_walk.protocol.versions import MAX_LOSS, Comparison, Measurement
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.accountant import create_filter
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.budget import open_budget
 from parallax_walk.training.privacy.layout import Shape
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
@@ -128,14 +127,12 @@ class VersionMeasurer:
     def _compare_privately(
         self, request: MeasurementRequest, statistics: Statistics, notes: NoteDataset, size: int
     ) -> Steps[Comparison | None]:
-        settings, privacy = request.settings, request.settings.privacy
-        budget = PrivacyBudget(Path(self._notes_config.privacy_budget_file))
+        privacy = request.settings.privacy
+        budget = open_budget(self._notes_config)
         length = self._get_window_length(request)
         sampler = UnitSampler(self._model.tokenizer, notes, length, _sleep_until, "held_out")
         with notes.hold_snapshot():
-            budget.charge_unrecorded_steps(
-                settings, notes.training_unit_count, request.data_position
-            )
+            budget.verify_history(request.data_position)
             accountant = create_filter(privacy.epsilon, privacy.delta)
             spent_cost = budget.get_spent_cost("held_out", privacy)
             unit_count = notes.held_out_unit_count

@@ -52,6 +52,7 @@ class SiteBackend:
         return msgspec.structs.replace(
             status,
             training_idle_reason=self._host.trainer.consent.get_idle_reason(),
+            privacy_budget=self._host.trainer.get_budget_status(),
             certificate_expiry=self._certificates.get_expiry()[0],
             certificate_error=self._certificates.get_error(),
         )

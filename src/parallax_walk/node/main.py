@@ -22,6 +22,7 @@ from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.allocator import configure_allocator, release_memory_when_idle
 from parallax_walk.workers.trainer_client import TrainerClient
@@ -55,9 +56,12 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         signed_manifest = Path(config.manifest_file).read_bytes()
         site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
+        config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
-        host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest)
+        host.trainer = WorkerTrainer(
+            trainer_client, host.clock, consent, manifest, open_budget(config.notes)
+        )
         host.links = LinkLayer(
             config,
             manifest,

@@ -1,14 +1,20 @@
 """The engine's Trainer on a real training worker."""
 
+import asyncio
+import contextlib
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.errors import ParallaxError, WorkerError
+from parallax_walk.errors import ParallaxError, StorageError, WorkerError
+from parallax_walk.node.budget_monitor import BudgetMonitor
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler
-from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.contribution import BudgetStatus, Contribution
+from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient
 
@@ -17,12 +23,20 @@ class WorkerTrainer:
     """Nothing reaches the worker without the site's consent."""
 
     def __init__(
-        self, client: TrainerClient, scheduler: Scheduler, consent: Consent, manifest: Manifest
+        self,
+        client: TrainerClient,
+        scheduler: Scheduler,
+        consent: Consent,
+        manifest: Manifest,
+        budget: PrivacyBudget,
     ) -> None:
         self.consent = consent
         self._manifest = manifest
         self._client = client
         self._scheduler = scheduler
+        self._budget = budget
+        self._budget_monitor = BudgetMonitor(budget)
+        self._is_plain_training_recorded = False
 
     async def start(self) -> None:
         if self.consent.has_notes:
@@ -43,7 +57,15 @@ class WorkerTrainer:
         return self.consent.get_privacy_objection(self._manifest) or self._client.error
 
     def get_contribution(self) -> Contribution | None:
-        return self._client.contribution
+        contribution, budget = self._client.contribution, self.get_budget_status()
+        if contribution is None or contribution.epsilon is None or budget is None:
+            return contribution
+        return replace(contribution, epsilon=budget.epsilon, spent_share=budget.spent_share)
+
+    def get_budget_status(self) -> BudgetStatus | None:
+        if not self.consent.has_notes:
+            return None
+        return self._budget_monitor.get_status(self._manifest.training.privacy)
 
     def create_initial_weights(self, manifest: Manifest) -> Weights:
         return create_initial_weights(manifest.model, manifest.training)
@@ -76,3 +98,13 @@ class WorkerTrainer:
         self._client.start_visit(
             weights, settings, step, data_position, deadline_s, finish_visit, report_deltas, age
         )
+        if settings.privacy.enabled:
+            self._is_plain_training_recorded = False
+        elif not self._is_plain_training_recorded:
+            asyncio.get_running_loop().run_in_executor(None, self._record_plain_training)
+
+    def _record_plain_training(self) -> None:
+        # A visit without privacy needs no budget file. The next one tries again.
+        with contextlib.suppress(StorageError):
+            self._budget.record_plain_training()
+            self._is_plain_training_recorded = True

@@ -33,12 +33,24 @@ def list_learning_gauges(
             status.consecutive_held_count,
             "Versions that failed their evaluation since the last publication.",
         ),
-        "privacy_epsilon": (visit.epsilon if visit else None, "Epsilon that training has spent."),
         "batch_size": (
             visit.expected_batch_size if visit else None,
             "Mean number of privacy units, or notes, in a step of this site.",
         ),
     }
+    if budget := status.privacy_budget:
+        gauges |= {
+            "privacy_epsilon": (budget.epsilon, "Epsilon that training has spent."),
+            "privacy_spent_share": (budget.spent_share, "Spent share of the training budget."),
+            "privacy_held_out_spent_share": (
+                budget.held_out_spent_share,
+                "Spent share of the held-out budget.",
+            ),
+            "privacy_spending_unknown": (
+                budget.error is not None,
+                "1 while the budget file is unreadable or out of date.",
+            ),
+        }
     return {name: (value, text) for name, (value, text) in gauges.items() if value is not None}
 
 

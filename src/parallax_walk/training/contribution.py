@@ -45,10 +45,22 @@ class Contribution(msgspec.Struct, frozen=True):
             return f"{text}; it helps little, because {cause}"
         return f"{text}; {cause}" if self.is_limited_by_speed else text
 
-    def describe_budget(self) -> str | None:
-        if self.epsilon is None:
-            return None
-        return f"{self.spent_share:.1%} of the budget is spent: epsilon {self.epsilon:.2f}"
+
+class BudgetStatus(msgspec.Struct, frozen=True):
+    """A site's lifetime spending under the current limit. It is None if the file is unreadable."""
+
+    spent_share: float | None
+    held_out_spent_share: float | None
+    epsilon: float | None
+    epsilon_limit: float
+    # Why the spending is unknown. The site then neither trains nor reports.
+    error: str | None = None
+
+    def describe_spending(self) -> str:
+        return self.error or (
+            f"{self.spent_share:.1%} of the budget is spent: epsilon {self.epsilon:.2f} of "
+            f"{self.epsilon_limit:g}; {self.held_out_spent_share:.1%} of the held-out budget"
+        )
 
 
 def describe_plain_visit(settings: TrainingSettings, note_count: int) -> Contribution:

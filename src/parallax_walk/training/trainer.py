@@ -7,9 +7,11 @@ from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import WorkerError
+from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
 from parallax_walk.training.contribution import Contribution
 from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.update import DeltasCallback
 
 
@@ -46,6 +48,13 @@ class TooFewNotesError(WorkerError):
     def __init__(self, contribution: Contribution) -> None:
         super().__init__(f"the site {contribution.describe_steps()}")
         self.contribution = contribution
+
+
+def count_planned_steps(settings: TrainingSettings, notes: NoteDataset) -> int:
+    """The ledger shows the result, so with privacy it follows the public unit count alone."""
+    if settings.privacy.enabled:
+        return settings.get_planned_step_count(get_public_count(notes.training_unit_count))
+    return settings.get_planned_step_count(notes.training_note_count)
 
 
 class SiteTrainer(Protocol):

@@ -2,7 +2,6 @@
 
 import contextlib
 import time
-from pathlib import Path
 
 from parallax_walk.adapter.update import Update
 from parallax_walk.config.model import TrainingSettings
@@ -13,9 +12,14 @@ from parallax_walk.training.contribution import store_slow_contribution
 from parallax_walk.training.loading import load_blocks
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.plain_trainer import PlainTrainer
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.budget import open_budget
 from parallax_walk.training.privacy.visit import PrivateTrainer
-from parallax_walk.training.trainer import SiteTrainer, TooFewNotesError, VisitRequest
+from parallax_walk.training.trainer import (
+    SiteTrainer,
+    TooFewNotesError,
+    VisitRequest,
+    count_planned_steps,
+)
 from parallax_walk.workers.channel import WorkerChannel
 from parallax_walk.workers.messages import (
     Cancel,
@@ -49,7 +53,7 @@ class TrainerWorker:
         # Describes the shared weights if the model's adapter equals them.
         self._loaded: SharedWeights | None = None
         self._written_count = 0
-        self._budget_path = Path(hello.notes.privacy_budget_file)
+        self._budget = open_budget(hello.notes)
         self._plain_trainer = PlainTrainer(model, self._notes)
         self._private_trainer: PrivateTrainer | None = None
 
@@ -81,8 +85,7 @@ class TrainerWorker:
         if not settings.privacy.enabled:
             return self._plain_trainer
         if self._private_trainer is None:
-            budget = PrivacyBudget(self._budget_path)
-            self._private_trainer = PrivateTrainer(self._model, self._notes, budget)
+            self._private_trainer = PrivateTrainer(self._model, self._notes, self._budget)
         return self._private_trainer
 
     def _load_weights(self, shared: SharedWeights) -> None:
@@ -125,13 +128,13 @@ class TrainerWorker:
         # The kernel tends to wake the node on this CPU, so the node's handoff goes first.
         time.sleep(_HANDOFF_DELAY_S)
         if request.settings.privacy.enabled:
-            store_slow_contribution(self._budget_path, reply.contribution)
+            store_slow_contribution(self._budget.path, reply.contribution)
             self._channel.send(Finished(None))
         else:
             self._channel.send(Finished(self._plain_trainer.measure_held_out_loss(request)))
 
     def _run_visit(self, request: VisitRequest) -> Trained:
-        planned_count = request.settings.get_planned_step_count(self._notes.training_note_count)
+        planned_count = count_planned_steps(request.settings, self._notes)
         timer = PassTimer(self._min_visit_s / planned_count, self._wait_until)
         if time.monotonic() + timer.min_step_s > request.deadline:
             self._wait_until(request.deadline)

@@ -53,17 +53,18 @@ function listAlarms(status) {
     heldCount > 0 && `Versions held since the last publication: ${heldCount}. The newest: ${held.at(-1)?.reason}`,
     status.trainer_error && `Trainer of this site: ${status.trainer_error}`,
     status.evaluation_error && `Evaluation at this site: ${status.evaluation_error}`,
+    status.privacy_budget?.error && `Budget of this site: ${status.privacy_budget.error}`,
     status.storage_error && `Storage of this site: ${status.storage_error}`,
     status.certificate_error ?? (isExpiring && `A certificate of this site expires on ${expiry.slice(0, 10)}`),
   ];
 }
 
 // Returns the value and the detail of the figure.
-function describeBudget({ contribution, training_idle_reason: idleReason }, limit) {
+function describeBudget({ privacy_budget: budget, training_idle_reason: idleReason }, limit) {
   if (limit === null) return ["Privacy off", idleReason];
-  if (contribution?.epsilon == null) return ["-", idleReason ?? "known after this site's next visit"];
-  const detail = `epsilon ${contribution.epsilon.toFixed(2)} of ${limit}`;
-  return [`${(100 * contribution.spent_share).toFixed(1)}% spent`, idleReason ? `${detail}; ${idleReason}` : detail];
+  if (!budget || budget.error) return [budget ? "Unknown" : "-", idleReason];
+  const detail = `epsilon ${budget.epsilon.toFixed(2)} of ${budget.epsilon_limit}`;
+  return [`${(100 * budget.spent_share).toFixed(1)}% spent`, idleReason ? `${detail}; ${idleReason}` : detail];
 }
 
 export function showWalkState(label, alerts) {

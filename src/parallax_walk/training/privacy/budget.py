@@ -1,55 +1,53 @@
-"""A site's durable record of the privacy that it has spent. This module does not import torch."""
+"""A site's lifetime privacy budget. This module does not import torch."""
 
-import contextlib
-import functools
-import sqlite3
-from collections.abc import Iterator
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
-from parallax_walk.config.model import TrainingSettings
+from msgspec.structs import replace
+
+from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import StorageError
-from parallax_walk.notes.corpus import Split
-from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
-from parallax_walk.training.privacy.plan import create_budget_error, plan_runs
+from parallax_walk.errors import PrivacyBudgetError
+from parallax_walk.notes.corpus import SPLITS, Split
+from parallax_walk.protocol.records import compute_hash
+from parallax_walk.storage.continuity import get_runtime_directory
+from parallax_walk.training.contribution import BudgetStatus
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.history import History, HistoryFiles, Mechanism
+from parallax_walk.training.privacy.plan import create_budget_error
 
-BUDGET_FORMAT_VERSION = 1
-
-_SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS charges (
-    split TEXT, noise_multiplier REAL, sample_rate REAL, release_count INTEGER NOT NULL,
-    PRIMARY KEY (split, noise_multiplier, sample_rate)
-);
-CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS data_position;
-PRAGMA user_version = {BUDGET_FORMAT_VERSION};
-COMMIT;
-"""
-
-
-class Mechanism(NamedTuple):
-    """A subsampled Gaussian mechanism. The splits share no unit, so each has its own budget."""
-
-    split: Split
-    noise_multiplier: float
-    sample_rate: float
+STATE_COPY_NAME = "privacy-budget-copy"
 
 
 class PrivacyBudget:
-    """Charges are never refunded. A file that cannot be read or written stops training.
+    """Charges are never refunded. A file that cannot be read or written stops all releases.
 
-    The file lists mechanisms rather than costs, so it serves any later (epsilon, delta). Several
-    threads and processes may use it at once.
+    Whichever of `path` and `copy_paths` is newest restores the others.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, copy_paths: Sequence[Path] = ()) -> None:
         self.path = path
+        self.copy_paths = copy_paths
+        self._files = HistoryFiles(path, copy_paths)
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
         """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""
-        with self._open_transaction() as connection:
-            return _sum_costs(connection, split, create_filter(settings.epsilon, settings.delta))
+        with self._files.edit_history() as history:
+            return history.compute_cost(split, create_filter(settings.epsilon, settings.delta))
+
+    def read_status(self, settings: PrivacySettings) -> BudgetStatus:
+        """Unlike the other methods, this one creates no file and waits for no lock."""
+        history = self._files.read_history()
+        accountant = create_filter(settings.epsilon, settings.delta)
+        training, held_out = (history.compute_cost(split, accountant) for split in SPLITS)
+        return BudgetStatus(
+            training / accountant.limit,
+            held_out / accountant.limit,
+            accountant.convert_to_epsilon(training),
+            settings.epsilon,
+            self._describe_missing_steps(history),
+        )
 
     def charge_release(
         self, mechanism: Mechanism, settings: PrivacySettings, end_position: int | None = None
@@ -59,76 +57,71 @@ class PrivacyBudget:
         `end_position` is the site's data position once this release is committed.
         """
         accountant = create_filter(settings.epsilon, settings.delta)
-        with self._open_transaction() as connection:
-            _add_charge(connection, mechanism, 1)
-            spent = _sum_costs(connection, mechanism.split, accountant)
+        with self._files.edit_history() as history:
+            self._check_complete(history)
+            history.charges[mechanism] = history.charges.get(mechanism, 0) + 1
+            spent = history.compute_cost(mechanism.split, accountant)
             if not spent <= accountant.limit:
                 raise create_budget_error(accountant)
             if end_position is not None:
                 # A site with a restored state directory can start a visit at an old position.
-                query = "UPDATE progress SET data_position = max(data_position, ?)"
-                connection.execute(query, (end_position,))
+                positions = (history.data_position, history.token_position, end_position)
+                history.data_position = max(positions)
+                history.expired_waiver_count = history.waiver_count
         return spent
 
-    def charge_unrecorded_steps(
-        self, settings: TrainingSettings, unit_count: int, data_position: int
-    ) -> None:
-        """Charge every committed step that this file does not know of, as `settings` plan it.
+    def verify_history(self, data_position: int) -> None:
+        """Raise PrivacyBudgetError if the token counts steps of this site that no file has.
 
-        The token's `data_position` is ahead of the file if the file was lost or restored. Nothing
-        counts the lost releases of the held-out split, so its whole budget is charged.
+        Their settings and the releases that were never committed are then unknown too.
         """
-        accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
-        with self._open_transaction() as connection:
-            [position] = connection.execute("SELECT data_position FROM progress").fetchone()
-            if data_position <= position:
-                return
-            connection.execute("UPDATE progress SET data_position = ?", (data_position,))
-            held_out_noise = accountant.find_noise_multiplier(1.0, accountant.limit)
-            if _sum_costs(connection, "held_out", accountant) < accountant.limit:
-                _add_charge(connection, Mechanism("held_out", held_out_noise, 1.0), 1)
-            spent = _sum_costs(connection, "training", accountant)
-            for plan, run_length in plan_runs(settings, unit_count, spent):
-                count = min(run_length, data_position - position)
-                mechanism = Mechanism("training", plan.noise_multiplier, plan.sample_rate)
-                _add_charge(connection, mechanism, count)
-                if (position := position + count) == data_position:
-                    break
+        with self._files.edit_history() as history:
+            history.token_position = max(history.token_position, data_position)
+        self._check_complete(history)
 
-    @contextlib.contextmanager
-    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
-        try:
-            if not self.path.exists():
-                self.path.touch(mode=0o600)
-            with contextlib.closing(sqlite3.connect(self.path, isolation_level=None)) as database:
-                # EXTRA also syncs the directory, which makes the commit survive a power loss.
-                database.execute("PRAGMA synchronous = EXTRA")
-                [format_version] = database.execute("PRAGMA user_version").fetchone()
-                if format_version == 0:
-                    database.executescript(_SCHEMA)
-                elif format_version != BUDGET_FORMAT_VERSION:
-                    raise sqlite3.DatabaseError(f"unknown format version {format_version}")
-                with database:
-                    database.execute("BEGIN IMMEDIATE")
-                    yield database
-        except (sqlite3.Error, OSError) as error:
-            raise StorageError(
-                f"cannot use notes.privacy_budget_file {self.path}: {error}"
-            ) from None
+    def declare_spending(self, shares: Mapping[Split, float], settings: PrivacySettings) -> None:
+        """Raise each split's spent share to that in `shares`, which accounts for missing steps."""
+        accountant = create_filter(settings.epsilon, settings.delta)
+        with self._files.edit_history() as history:
+            for split, share in shares.items():
+                cost = share * accountant.limit - history.compute_cost(split, accountant)
+                if cost > 0:
+                    key = (split, accountant.order)
+                    history.declarations[key] = history.declarations.get(key, 0.0) + cost
+            history.waiver_count = history.expired_waiver_count + 1
+
+    def record_plain_training(self) -> None:
+        """Steps without privacy advance the data position, and no budget covers them."""
+        with self._files.edit_history() as history:
+            if not history.missing_step_count:
+                history.waiver_count = history.expired_waiver_count + 1
+
+    def _check_complete(self, history: History) -> None:
+        if message := self._describe_missing_steps(history):
+            raise PrivacyBudgetError(message)
+
+    def _describe_missing_steps(self, history: History) -> str | None:
+        if not history.missing_step_count:
+            return None
+        return (
+            f"the spent privacy budget is unknown: {self.path} and its copies lack "
+            f"{history.missing_step_count} of this site's {history.token_position} committed "
+            "steps, so the site neither trains nor reports; put back a newer budget file or run "
+            "`parallax site declare-budget`, and restart the node"
+        )
 
 
-_compute_cost = functools.lru_cache(maxsize=1 << 14)(RenyiFilter.compute_cost)
-
-
-def _sum_costs(connection: sqlite3.Connection, split: Split, accountant: RenyiFilter) -> float:
-    query = "SELECT sample_rate, noise_multiplier, release_count FROM charges WHERE split = ?"
-    rows = connection.execute(query, (split,))
-    return sum((count * _compute_cost(accountant, rate, noise) for rate, noise, count in rows), 0.0)
-
-
-def _add_charge(connection: sqlite3.Connection, mechanism: Mechanism, count: int) -> None:
-    connection.execute(
-        "INSERT INTO charges VALUES (?, ?, ?, ?) ON CONFLICT (split, noise_multiplier, sample_rate)"
-        " DO UPDATE SET release_count = release_count + excluded.release_count",
-        (*mechanism, count),
+def add_budget_copies(config: NodeConfig, genesis_hash: bytes) -> NodeConfig:
+    """Return `config` with copies in the state directory, and in memory, where no backup goes."""
+    key = compute_hash(genesis_hash + config.notes.privacy_budget_file.encode())[:8].hex()
+    copies = (
+        *config.notes.privacy_budget_copies,
+        str(Path(config.state_directory, STATE_COPY_NAME)),
+        str(get_runtime_directory() / f"budget.{key}"),
     )
+    return replace(config, notes=replace(config.notes, privacy_budget_copies=copies))
+
+
+def open_budget(config: NotesConfig) -> PrivacyBudget:
+    copy_paths = [Path(name) for name in config.privacy_budget_copies]
+    return PrivacyBudget(Path(config.privacy_budget_file), copy_paths)

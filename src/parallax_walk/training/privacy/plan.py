@@ -44,6 +44,11 @@ class SitePlan(NamedTuple):
         return self.expected_batch_size / self.noise_multiplier
 
 
+def get_public_count(unit_count: int) -> int:
+    """Return the first two digits of the count, which are all that a plan reveals of it."""
+    return int(round_significant(max(1, unit_count), 2, math.floor))
+
+
 def plan_step(
     settings: TrainingSettings, unit_count: int, spent: float, max_batch_size: float = math.inf
 ) -> SitePlan:
@@ -54,8 +59,7 @@ def plan_step(
     privacy = settings.privacy
     accountant = create_filter(privacy.epsilon, privacy.delta)
     allowance = _compute_step_allowance(settings, accountant, spent)
-    # The plan reveals no more of the count than its first two digits.
-    public_count = round_significant(unit_count, 2, math.floor)
+    public_count = get_public_count(unit_count)
     batch_size = min(privacy.expected_batch_size, max(1.0, max_batch_size))
     max_rate = min(privacy.max_sample_rate, batch_size / public_count)
     min_noise = privacy.noise_multiplier or 0.0
@@ -73,7 +77,7 @@ def plan_step(
     return SitePlan(sample_rate, noise, sample_rate * public_count)
 
 
-def plan_runs(
+def _plan_runs(
     settings: TrainingSettings, unit_count: int, spent: float
 ) -> Iterator[tuple[SitePlan, int]]:
     """Yield plans with their step counts until the budget is spent, in few runs.
@@ -93,7 +97,7 @@ def plan_runs(
 
 def count_affordable_visits(settings: TrainingSettings, unit_count: int) -> int:
     """Return about how many visits a new budget covers, to two significant digits."""
-    step_count = sum(count for _, count in plan_runs(settings, unit_count, 0.0))
+    step_count = sum(count for _, count in _plan_runs(settings, unit_count, 0.0))
     visit_count = round_significant(max(1, step_count / settings.steps_per_visit), 2, round)
     return max(settings.privacy.planned_visit_count, int(visit_count))
 

@@ -13,14 +13,15 @@ import numpy as np
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.note import Note, PromptCompletion, get_note_text
+from parallax_walk.notes.note import Note, get_note_text
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.layout import MAX_ROW_NOTE_COUNT, Layout, Shape, UnitSize
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_poisson_indices
+from parallax_walk.training.supervised import PRIVATE_CHARACTERS_PER_TOKEN, list_slowest_examples
 
-# Bounds the text that is tokenized for one note. English has 4 to 5 characters per token.
-_CHARACTERS_PER_TOKEN = 6
+# The margin on the measured time of tokenizing.
+_ENCODING_TIME_MARGIN = 1.25
 # The time that is reserved per note and per sample, besides tokenizing and the longest reads.
 _NOTE_READ_S = 1e-4
 _SAMPLE_READ_S = 0.02
@@ -45,7 +46,7 @@ class UnitSampler:
         self._sequence_length = sequence_length
         self._wait_until = wait_until
         # No note tokenizes more than this much text.
-        self._max_character_count = sequence_length * _CHARACTERS_PER_TOKEN
+        self._max_character_count = sequence_length * PRIVATE_CHARACTERS_PER_TOKEN
         self._long_note_s = self._measure_note_s(self._max_character_count)
         self._short_note_s = self._measure_note_s(1)
         padding_text = _create_random_text(self._max_character_count)
@@ -121,13 +122,12 @@ class UnitSampler:
         first_note, first_row = next(notes)
         shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
         free_length = layout.shapes[shape_index].width
-        free_character_count, rows = free_length * _CHARACTERS_PER_TOKEN, []
+        free_character_count, rows = free_length * PRIVATE_CHARACTERS_PER_TOKEN, []
         for note, row in itertools.chain([(first_note, first_row)], notes):
             # A text may be cut anywhere, but an example needs its whole answer.
-            if not row.labels or (len(row.labels) > free_length and not isinstance(note, str)):
-                break
-            rows.append(Row(row.tokens[: free_length + 1], row.labels[:free_length]))
-            free_length -= len(rows[-1].labels)
+            if row.labels and (isinstance(note, str) or len(row.labels) <= free_length):
+                rows.append(Row(row.tokens[: free_length + 1], row.labels[:free_length]))
+                free_length -= len(rows[-1].labels)
             free_character_count -= min(len(get_note_text(note)), self._max_character_count)
             if min(free_length, free_character_count) <= 0:
                 break
@@ -150,7 +150,7 @@ class UnitSampler:
             note,
             self._sequence_length,
             position,
-            _CHARACTERS_PER_TOKEN,
+            PRIVATE_CHARACTERS_PER_TOKEN,
             is_single_answer=True,
         )
 
@@ -166,14 +166,15 @@ class UnitSampler:
         return min(unit_count, mean + _SAMPLE_DEVIATIONS * math.sqrt(mean))
 
     def _measure_note_s(self, character_count: int) -> float:
-        """Time the slowest kind of note: an example, whose prompt is tokenized twice."""
+        """Return the time to reserve for the slowest kind of note."""
         durations = []
         for _ in range(3):
-            note = PromptCompletion(_create_random_text(character_count), "a")
-            start = time.monotonic()
-            encode_note(self._tokenizer, note, self._sequence_length, 0)
-            durations.append(time.monotonic() - start)
-        return min(durations) + _NOTE_READ_S
+            durations.append(0.0)
+            for note in list_slowest_examples(_create_random_text(character_count)):
+                start = time.monotonic()
+                self._encode_note(note)
+                durations[-1] = max(durations[-1], time.monotonic() - start)
+        return _ENCODING_TIME_MARGIN * min(durations) + _NOTE_READ_S
 
 
 def _create_random_text(character_count: int) -> str:

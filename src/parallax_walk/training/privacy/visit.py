@@ -23,7 +23,7 @@ from parallax_walk.training.privacy.plan import SitePlan, describe_plan, plan_st
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import LengthSurveys
 from parallax_walk.training.rounding import convert_to_integers
-from parallax_walk.training.trainer import VisitRequest, VisitResult
+from parallax_walk.training.trainer import VisitRequest, VisitResult, count_planned_steps
 
 # A step is planned to fill at most this share of the time to the deadline.
 _DEADLINE_UTILIZATION = 0.6
@@ -81,10 +81,10 @@ class PrivateTrainer:
         self._executor.submit(lambda: None)
 
     def prepare_visit(self, settings: TrainingSettings, data_position: int, limit_s: float) -> None:
-        """Raise PrivacyBudgetError if the budget is spent."""
+        """Raise PrivacyBudgetError if the budget is spent, or its spending is unknown."""
         self._plan, self._settings = None, settings
         unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
-        self._budget.charge_unrecorded_steps(settings, unit_count, data_position)
+        self._budget.verify_history(data_position)
         spent = self._budget.get_spent_cost("training", settings.privacy)
         site = plan_step(settings, unit_count, spent)
         # Neither the speed nor the shapes depend on a sample, so the batch size reveals nothing.
@@ -116,7 +116,7 @@ class PrivateTrainer:
         rate = plan.size.rate * step_size.get_rate_factor(
             settings, self._count_parameters(), request.step, plan.site.signal, request.age
         )
-        planned_count = settings.get_planned_step_count(self._notes.training_note_count)
+        planned_count = count_planned_steps(settings, self._notes)
         changes: list[torch.Tensor] = []
         while len(changes) < planned_count:
             start = time.monotonic()

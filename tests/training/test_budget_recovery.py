@@ -1,0 +1,122 @@
+"""No loss or restore of the budget files, and no change of the plan, refunds a release."""
+
+import itertools
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.errors import PrivacyBudgetError, StorageError
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from parallax_walk.training.privacy.plan import plan_step
+
+SHORT_PLAN, LONG_PLAN = (PrivacySettings(planned_visit_count=count) for count in (10, 1000))
+REPORT = Mechanism("held_out", 5.0, 1.0)
+FILE_NAMES = ("budget", "state-copy", "runtime-copy")
+
+
+@pytest.fixture
+def budget(tmp_path):
+    path, *copy_paths = (tmp_path / "site" / name for name in FILE_NAMES)
+    path.parent.mkdir()
+    return PrivacyBudget(path, copy_paths)
+
+
+def charge_step(budget, position, privacy=SHORT_PLAN):
+    budget.verify_history(position)
+    settings = TrainingSettings(steps_per_visit=1, privacy=privacy)
+    plan = plan_step(settings, 20_000, budget.get_spent_cost("training", privacy))
+    mechanism = Mechanism("training", plan.noise_multiplier, plan.sample_rate)
+    budget.charge_release(mechanism, privacy, position + 1)
+
+
+def run_site(budget, backup_directory):
+    """Take a backup, then commit steps up to position 5, with uncommitted ones and reports."""
+    charge_step(budget, 0)
+    shutil.copytree(budget.path.parent, backup_directory)
+    for position in (1, 2, 2, 3, 4, 5):
+        charge_step(budget, position)
+        budget.charge_release(REPORT, SHORT_PLAN)
+    return budget.read_status(LONG_PLAN)
+
+
+def damage_files(budget, names, fault, backup_directory):
+    for name in names:
+        (budget.path.parent / name).unlink()
+        if fault == "restored":
+            shutil.copy(backup_directory / name, budget.path.parent)
+
+
+@pytest.mark.parametrize("fault", ["deleted", "restored"])
+@pytest.mark.parametrize("names", list(itertools.combinations(FILE_NAMES, 2)))
+def test_one_remaining_file_restores_every_charge(budget, tmp_path, names, fault):
+    expected = run_site(budget, tmp_path / "backup")
+    damage_files(budget, names, fault, tmp_path / "backup")
+    assert budget.read_status(LONG_PLAN) == expected
+    budget.verify_history(5)
+    damage_files(budget, set(FILE_NAMES) - set(names), fault, tmp_path / "backup")
+    assert budget.read_status(LONG_PLAN) == expected
+    assert expected.spent_share > 0.5 and expected.held_out_spent_share > 0.1
+
+
+@pytest.mark.parametrize("fault", ["deleted", "restored"])
+def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
+    budget, tmp_path, fault
+):
+    expected = run_site(budget, tmp_path / "backup")
+    damage_files(budget, FILE_NAMES, fault, tmp_path / "backup")
+    with pytest.raises(PrivacyBudgetError, match="site declare-budget"):
+        charge_step(budget, 5, LONG_PLAN)
+    budget.record_plain_training()
+    with pytest.raises(PrivacyBudgetError, match="of this site's 5 committed steps"):
+        budget.charge_release(REPORT, LONG_PLAN)
+    assert "is unknown" in budget.read_status(LONG_PLAN).error
+    budget.declare_spending({"training": expected.spent_share, "held_out": 1.0}, LONG_PLAN)
+    budget.declare_spending({"training": 0.0, "held_out": 0.0}, LONG_PLAN)
+    assert budget.read_status(LONG_PLAN).spent_share == pytest.approx(expected.spent_share)
+    charge_step(budget, 5, LONG_PLAN)
+    with pytest.raises(PrivacyBudgetError, match="budget is spent"):
+        budget.charge_release(REPORT, LONG_PLAN)
+    with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
+        budget.verify_history(7)
+
+
+def test_declared_share_bounds_no_lower_epsilon(budget):
+    budget.declare_spending({"training": 0.1}, LONG_PLAN)
+    assert budget.read_status(replace(LONG_PLAN, epsilon=12)).spent_share < 0.1
+    assert budget.read_status(replace(LONG_PLAN, epsilon=4)).spent_share >= 1
+
+
+def test_steps_without_privacy_are_not_missing(budget):
+    budget.record_plain_training()
+    charge_step(budget, 400)
+    charge_step(budget, 401)
+    with pytest.raises(PrivacyBudgetError, match="lack 2 of"):
+        charge_step(budget, 404)
+
+
+def test_visit_at_an_old_position_does_not_make_the_file_look_restored(budget):
+    for position in (0, 1, 2, 1, 3):
+        charge_step(budget, position)
+    assert budget.read_status(SHORT_PLAN).error is None
+
+
+def test_corrupt_copy_is_replaced_and_an_unwritable_one_stops_releases(budget):
+    charge_step(budget, 0)
+    budget.copy_paths[0].write_bytes(b"corrupt")
+    charge_step(budget, 1)
+    assert budget.copy_paths[0].read_bytes() == budget.copy_paths[1].read_bytes()
+    with pytest.raises(StorageError, match="copies"):
+        PrivacyBudget(budget.path, [budget.path / "copy"]).charge_release(REPORT, SHORT_PLAN)
+
+
+def test_status_is_read_while_a_writer_holds_the_lock(budget):
+    charge_step(budget, 0)
+    expected = budget.read_status(SHORT_PLAN)
+    with closing(sqlite3.connect(budget.path)) as database:
+        database.execute("BEGIN EXCLUSIVE")
+        assert budget.read_status(SHORT_PLAN) == expected
