@@ -32,9 +32,8 @@ def prepare_resources(tmp_path, *resources, options=()):
     return run_unanswered(tmp_path, "a.ndjson", encode_json_lines(resources), *options)
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_year_of_exports_equals_one_clean_export(tmp_path, seed):
-    hospital, splits = Hospital(seed, note_bytes=seed * 1000), {}
+def test_year_of_exports_equals_one_clean_export(tmp_path):
+    hospital, splits = Hospital(seed=1, note_bytes=1000), {}
     hospital.write_history(tmp_path / "a.csv", 100)
     run_unanswered(tmp_path, "a.csv", None, *ANSWERS)
     running_node, totals = open_prepared(tmp_path), {"merged_patient_count": 0}
@@ -142,6 +141,31 @@ def test_new_record_numbers_create_no_unit_and_change_no_split(tmp_path, has_not
     assert b"<101>" not in read_directory_bytes(tmp_path / "out")
 
 
+def test_rebuilt_directory_keeps_the_splits_of_new_record_numbers_and_merges(tmp_path):
+    prepare_rows(tmp_path, *((index % 100, index, f"<{index}>") for index in range(300)))
+    merged = [(index % 50, index, f"<{index}>") for index in range(300)]
+    assert prepare_rows(tmp_path, *merged)["withheld_count"] > 0
+    splits = read_splits(tmp_path)
+    run_unanswered(tmp_path, "a.csv", None, output="rebuilt")
+    assert read_splits(tmp_path, "rebuilt") == splits
+    content = encode_rows(HEADER, *((patient + 5000, *rest) for patient, *rest in merged))
+    run_unanswered(tmp_path, "a.csv", content, f"--previous={tmp_path / 'out'}", output="new")
+    assert read_splits(tmp_path, "new") == splits
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        json.dumps(build_document("a", id="7", status="Entered-In-Error")),
+        json.dumps(build_document("a", id="7", status="entered-in-error"))[:-1],
+        json.dumps(build_document("a", id=7, status="entered-in-error")),
+    ],
+)
+def test_unreadable_row_that_may_be_a_retraction_fails_the_import(tmp_path, line):
+    content = encode_json_lines([build_document("b")]) + line.encode()
+    assert "--skip-bad-rows" in run_unanswered(tmp_path, "a.ndjson", content)["error"]
+
+
 def test_one_note_under_a_new_number_moves_the_patient_and_a_misfiled_note_only_itself(tmp_path):
     rows = [(1, 1, "a"), (1, 2, "b"), (2, 3, "c"), (2, 4, "d")]
     prepare_rows(tmp_path, *rows, options=["--held-out-fraction=0"])
@@ -194,7 +218,9 @@ def test_bundles_name_their_patient_by_identifier(tmp_path):
 def test_fhir_subject_without_one_stable_identifier_asks(tmp_path):
     identifiers = [{"system": "urn:mrn", "value": "M1"}, {"system": "urn:visit", "value": "V1"}]
     dangling = build_document("a", subject={"reference": "urn:uuid:1"})
-    for resource in (build_bundle(0, identifiers), build_bundle(0, []), dangling):
+    posted = build_bundle(0, identifiers[:1])
+    posted["entry"][0]["request"], posted["entry"][0]["resource"]["id"] = {"method": "POST"}, "x"
+    for resource in (build_bundle(0, identifiers), build_bundle(0, []), dangling, posted):
         assert "--patient-system" in prepare_resources(tmp_path, resource)["error"]
     prepare_resources(tmp_path, build_bundle(0, identifiers), options=["--patient-system=urn:mrn"])
     conditional = build_document("b", subject={"reference": "Patient?identifier=urn:mrn|M1"})

@@ -110,7 +110,8 @@ def test_bad_json_rows_are_reported_by_position(tmp_path):
         build_document(SECRET, f"text/plain; charset={SECRET}"),
     ]
     content = encode_json_lines(records) + b"[" * 100_000 + b'\n{"text": "valid"}\n'
-    report = run_prepare(tmp_path, "a.jsonl", content)
+    assert "--skip-bad-rows" in run_prepare(tmp_path, "a.jsonl", content)["error"]
+    report = run_prepare(tmp_path, "a.jsonl", content, "--skip-bad-rows")
     assert get_positions(report) == [f"line {number}" for number in range(1, 10)]
     assert read_all_notes(tmp_path) == ["valid"]
 

@@ -148,6 +148,14 @@ def test_import_into_a_version_2_store_keeps_removals_and_repairs_it(tmp_path, v
     assert b"<lower>" in data and not any(text in data for text in (b"<upper>", b"<note 1>"))
 
 
+def test_version_2_notes_of_two_patients_with_one_identifier_are_asked_about(
+    tmp_path, version_2_units
+):
+    splits = read_splits(tmp_path)
+    assert "--note-id-prefix" in run_prepare(tmp_path, "radiology.csv", None)["error"]
+    assert read_splits(tmp_path) == splits
+
+
 def test_removals_of_a_version_2_store_reach_the_list_of_the_site(
     tmp_path_factory, tmp_path, version_2_units
 ):

@@ -20,6 +20,9 @@ SOURCES = {
     "unlinked.csv": ["text", *(f"<note {index}>" for index in range(100)), "<no patient>"],
     "export.csv": ["mrn,note_id,text", *ROWS, "eAbC3,N-a,<upper>", "eaBc3,N-b,<lower>"],
     "amendment.csv": ["mrn,note_id,text", "MRN-1,N-1,<amended>"],
+    # Another system's note with the identifier of a stored one.
+    "letters.csv": ["mrn,note_id,text", "L-1,L-1,<letter 1>"],
+    "radiology.csv": ["mrn,note_id,text", "L-2,L-1,<letter 2>"],
 }
 
 

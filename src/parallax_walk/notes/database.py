@@ -44,6 +44,8 @@ SCHEMA = (
     # A BLOB, because the sqlite3 module quotes a corrupt TEXT value in its exception.
     "CREATE TABLE IF NOT EXISTS texts (note_id INTEGER PRIMARY KEY, text BLOB NOT NULL)",
     "CREATE TABLE retractions (digest BLOB PRIMARY KEY, version REAL) WITHOUT ROWID",
+    # The notes that the previous directory withheld. Their split is not that of their patient.
+    "CREATE TABLE withheld_texts (text_digest BLOB PRIMARY KEY) WITHOUT ROWID",
     f"CREATE TABLE withdrawal_entries {WITHDRAWAL_COLUMNS}",
     f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",
 )

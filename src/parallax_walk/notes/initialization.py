@@ -89,6 +89,9 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
             units = previous.read_rows(f"{_SELECT_VERSION_2_UNITS} units")
             writer.execute_many(_INSERT_UNIT, units)
             _copy_version_2_withdrawals(writer, key, previous)
+            source = "notes CROSS JOIN units USING (unit_id)"
+            selection = f"is_held_out != is_withheld, is_withheld FROM {source}"
+            _inherit_note_splits(writer, previous, selection)
         case _:
             units = previous.read_rows("SELECT * FROM units")
             writer.execute_many(_INSERT_UNIT, (unit[:6] for unit in units))
@@ -96,6 +99,19 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
                 rows = previous.read_rows(f"SELECT * FROM {table}")
                 writer.execute_many(f"INSERT INTO {table} VALUES ({values})", rows)
             writer.write_setting("answers", previous.read_setting("answers", b"{}"))
+            _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
+
+
+def _inherit_note_splits(writer: StoreWriter, previous: NotesDatabase, selection: str) -> None:
+    """Record each text that one note has as a unit, so it keeps its split under any patient."""
+    query = f"SELECT text_digest, {selection} GROUP BY text_digest HAVING count(*) = 1"
+    for text_digest, is_held_out, is_withheld in previous.read_rows(query):
+        writer.execute(
+            "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out) VALUES (?, 0, ?)",
+            (text_digest, is_held_out),
+        )
+        if is_withheld:
+            writer.execute("INSERT INTO withheld_texts VALUES (?)", (text_digest,))
 
 
 def _copy_version_2_withdrawals(writer: StoreWriter, key: DigestKey, store: NotesDatabase) -> None:

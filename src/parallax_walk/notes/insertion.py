@@ -60,7 +60,7 @@ class NoteImporter:
         tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
-        stored = self._find_by_id(record, id_digest, text_digest)
+        stored = self._find_by_id(record, id_digest)
         if stored and _is_newer(stored.version, record.version):
             counts.outdated_count += 1
         elif record.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED):
@@ -72,31 +72,24 @@ class NoteImporter:
         else:
             self._store_note(record, stored, id_digest, text_hash, text_digest)
 
-    def _find_by_id(
-        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
-    ) -> StoredNote | None:
+    def _find_by_id(self, record: NoteRecord, id_digest: bytes | None) -> StoredNote | None:
         tables = self._tables
         if record.note_id is None:
             return None
-        if tables.last_folded_note_id:
-            # Format version 2 ignored the case of the identifier, and kept every amendment.
-            folded_digest = tables.key.digest_folded_note_id(record.note_id)
-            unit = self._patients.find_patient(record.patient_id)
-            tables.execute(
-                """UPDATE notes SET id_digest = ? WHERE id_digest = ? AND (
-                    text_digest = ? OR ? OR unit_id = ?
-                    OR NOT (SELECT is_patient FROM units WHERE unit_id = notes.unit_id))""",
-                (
-                    id_digest,
-                    folded_digest,
-                    text_digest,
-                    not record.patient_id,
-                    unit and unit.unit_id,
-                ),
-            )
-            newest = tables.find_note("id_digest = ? ORDER BY note_id DESC", id_digest)
-            condition = "id_digest = ? AND note_id < ?"
-            for note in tables.drain_notes(condition, id_digest, newest and newest.note_id):
+        if not tables.last_folded_note_id:
+            return tables.find_note("id_digest = ?", id_digest)
+        # Format version 2 ignored the identifier's case, and kept every amended or moved copy.
+        folded_digest = tables.key.digest_folded_note_id(record.note_id)
+        query = "UPDATE notes SET id_digest = ? WHERE id_digest = ?"
+        tables.execute(query, (id_digest, folded_digest))
+        if newest := tables.find_note("id_digest = ? ORDER BY note_id DESC", id_digest):
+            for note in tables.drain_notes(
+                "id_digest = ? AND note_id < ?", id_digest, newest.note_id
+            ):
+                source, target = tables.get_unit(note.unit_id), tables.get_unit(newest.unit_id)
+                if source != target and target.is_patient:
+                    is_amended = note.text_digest != newest.text_digest
+                    self._patients.record_move(record, source, target, is_amended)
                 tables.delete_note(note)
                 self._counts.amended_count += 1
         return tables.find_note("id_digest = ?", id_digest)

@@ -26,7 +26,8 @@ _NEW_PATIENT_SPLITS = """
 CREATE TEMPORARY TABLE splits AS
 SELECT unit_id, min(notes.is_held_out) AS lowest, max(notes.is_held_out) AS highest
 FROM pending CROSS JOIN notes USING (note_id)
-WHERE unit_id > ? AND notes.is_held_out IS NOT NULL GROUP BY unit_id"""
+WHERE unit_id > ? AND notes.is_held_out IS NOT NULL AND text_digest NOT IN withheld_texts
+GROUP BY unit_id"""
 
 
 class PatientTracker:
@@ -96,8 +97,6 @@ class PatientTracker:
     ) -> None:
         """Call it for a patient's new note. `holder` is any stored note with the same text."""
         tables, withdrawals = self._tables, self._withdrawals
-        if self._answers.same_text == SameText.OTHER_PATIENT:
-            return
         if holder is None:
             entry = (Kind.TEXT_WITHOUT_PATIENT, tables.key.encrypt_hashes(text_hash))
             if not withdrawals.is_empty and withdrawals.is_withdrawn(entry):
@@ -157,6 +156,8 @@ class PatientTracker:
         if note_count == 0 or match_count < min(2, note_count):
             return False
         is_certain = match_count >= max(2, note_count)
+        if not is_certain and self._answers.same_text == SameText.OTHER_PATIENT:
+            return False
         if not is_certain and self._answers.same_text is None:
             raise UncertainSourcesError(
                 location,

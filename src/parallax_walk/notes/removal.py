@@ -73,11 +73,14 @@ def erase_directory(directory: Path, config_file: Path | None = None) -> str | N
 def complete_removal(writer: StoreWriter, list_path: Path) -> str | None:
     """Call it after each commit. Return what is still incomplete, if anything."""
     errors = []
-    for step in (lambda: update_list(writer, list_path), writer.erase_deleted_notes):
-        try:
-            step()
-        except StorageError as error:
-            errors.append(str(error))
+    try:
+        update_list(writer, list_path)
+    except StorageError as error:
+        errors.append(f"{error}; repeat the command with --config naming the site's node.toml")
+    try:
+        writer.erase_deleted_notes()
+    except StorageError as error:
+        errors.append(str(error))
     return "; ".join(errors) or None
 
 

@@ -17,7 +17,8 @@ MAX_BUNDLE_DEPTH = 4
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
-_DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)")
+_DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)(?:/_history/.*)?")
+_OTHER_RESOURCE = re.compile(r"(?!DocumentReference)[A-Z]\w+[/?]")
 _CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
 
 
@@ -121,7 +122,8 @@ def read_resource(
         else:
             yield BadRow(position, "resourceType is not DocumentReference")
     except (msgspec.ValidationError, ValueError):
-        yield BadRow(position, f"not a valid {resource_type}; check content[].attachment")
+        reason = f"not a valid {resource_type}; check content[].attachment and meta.lastUpdated"
+        yield BadRow(position, reason, is_uncertain=True)
 
 
 def _read_bundle(
@@ -133,7 +135,12 @@ def _read_bundle(
     for entry in bundle.entry:
         if entry.resource.get("resourceType") == "Patient":
             patient = msgspec.convert(entry.resource, Patient)
-            patients |= dict.fromkeys((entry.full_url or "", f"Patient/{patient.id}"), patient)
+            references = (entry.full_url or "", f"Patient/{patient.id}")
+            # A server ignores the id of a POST, so the sender need not keep it between Bundles.
+            is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
+            if is_doubtful and options.answers.patient_system is None:
+                patient = Patient()
+            patients |= dict.fromkeys(references, patient)
     for number, entry in enumerate(bundle.entry, 1):
         entry_position = f"{position}, entry {number}"
         if entry.request.method == "DELETE":
@@ -148,7 +155,9 @@ def _retract_reference(position: str, reference: str) -> Iterator[Row]:
     if match := _DOCUMENT_REFERENCE.fullmatch(reference):
         yield SourceNote(position, "", note_id=match[1], status=NoteStatus.RETRACTED)
     else:
-        yield BadRow(position, "deletes or replaces something other than DocumentReference/ID")
+        reason = "deletes or replaces something other than DocumentReference/ID"
+        is_other_type = _OTHER_RESOURCE.match(reference) is not None
+        yield BadRow(position, reason, is_uncertain=not is_other_type)
 
 
 def _read_document(
@@ -164,7 +173,10 @@ def _read_document(
     is_current = row.status in (NoteStatus.CURRENT, NoteStatus.ADMITTED)
     is_final = document.doc_status in _FINAL_DOCUMENT_STATUSES
     if is_current and not (is_final and document.status in (None, "current")):
-        yield BadRow(position, "status is not current or docStatus is not final")
+        # An unknown code may be a retraction.
+        is_draft = document.doc_status in ("preliminary", "partial", "registered")
+        reason = "status is not current or docStatus is not final"
+        yield BadRow(position, reason, is_uncertain=not is_draft)
         return
     is_retracted_by_id = not is_current and row.note_id is not None
     try:
@@ -182,7 +194,8 @@ def _read_document(
     yield row
     for relation in document.relates_to if is_current else ():
         reference = relation.target.reference or ""
-        if relation.code == "replaces" and reference.rpartition("/")[2] != document.id:
+        is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
+        if relation.code == "replaces" and not is_itself:
             yield from _retract_reference(position, reference)
 
 
@@ -234,7 +247,7 @@ def _get_patient_id(
         return value
     raise ValueError(
         "the subject does not identify one patient; pass --patient-system URL with the system of "
-        "the record number, or --patient-system '' if subject.reference is the same in every export"
+        "the record number, or --patient-system '' if the patient's id is the same in every export"
     )
 
 

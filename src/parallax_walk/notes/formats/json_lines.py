@@ -31,7 +31,9 @@ def read_json_lines(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         if isinstance(record, list):
             yield BadRow(position, "an array, not a JSON object; for an array, pass --format json")
         elif record is None:
-            yield BadRow(position, "not a JSON object on one line; check the syntax and --encoding")
+            # The line may be a retraction.
+            reason = "not a JSON object on one line; check the syntax and --encoding"
+            yield BadRow(position, reason, is_uncertain=True)
         else:
             yield from parser.parse_record(position, record)
 
