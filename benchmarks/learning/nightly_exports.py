@@ -26,7 +26,7 @@ class Hospital:
     def __init__(self, seed: int, note_bytes: int) -> None:
         self._random = random.Random(seed)
         self._padding = " stable" * (note_bytes // 7)
-        self._last_number = 0
+        self._numbers: list[str] = []
         # The record number and the revision of each note that is not retracted.
         self._notes: dict[int, tuple[str, int]] = {}
         self._note_ids: list[int] = []
@@ -82,14 +82,16 @@ class Hospital:
                 writer.writerow((patient, note_id, "signed", text))
 
     def _add_patient(self) -> str:
-        self._last_number += 1
-        self._patients[patient := f"E{self._last_number}"] = set()
+        self._numbers.append(patient := f"E{len(self._numbers) + 1}")
+        self._patients[patient] = set()
         return patient
 
     def _add_note(self) -> int:
-        """A patient with many notes is more likely to get another."""
-        is_new = len(self._notes) < 10 or self._random.random() < 0.1
-        patient = self._add_patient() if is_new else self._draw_patient()
+        """Half of the notes go to a patient in proportion to the notes that they have."""
+        if len(self._notes) < 10 or (draw := self._random.random()) < 0.1:
+            patient = self._add_patient()
+        else:
+            patient = self._notes[self._draw_note()][0] if draw < 0.6 else self._draw_patient()
         self._note_ids.append(note_id := len(self._note_ids) + 1)
         self._notes[note_id] = (patient, 0)
         self._patients[patient].add(note_id)
@@ -109,7 +111,9 @@ class Hospital:
         return note_id
 
     def _draw_patient(self) -> str:
-        return self._notes[self._draw_note()][0]
+        while not self._patients.get(patient := self._random.choice(self._numbers)):
+            pass
+        return patient
 
     def _draw_count(self, mean: float) -> int:
         return int(mean + self._random.random())
