@@ -46,7 +46,26 @@ The medians are 25 to 29% slower. A row now has a second unique index, a keyed d
 checks, and a profile shows no single large item. Parsing in several processes would be the next step;
 it was not built, because a site imports its whole history once.
 
+## Asking instead of guessing
+
+A second audit found what the rules above could not see: a patient column named `EMPI_ID`, parts
+numbered by `BLOB_SEQ_NUM`, and a title `Format,Text,Rows` above a header without a known name. All
+three have columns that the reader ignored. Longer lists of names would fail at the next hospital, so
+four patterns that matched hundreds of names became seven names, and any other column stops the run
+until someone explains it.
+
+- **The answer is stored for the set of column names,** not for each name. Otherwise one
+  `--patient-column ''` would make every later export's `mrn` meaningless.
+- **A table with fewer columns reuses an answer,** because JSON objects omit fields. The first version
+  also reused it when the missing column was the patient; it now records the columns that had a role.
+- **A quoted line break in a table of one column is asked about,** unless every row is quoted. No other
+  column can contradict a stray pair of quotes.
+- **A row that cannot be parsed now fails the run.** Among 151 machine-made variants of a CSV file, JSON
+  Lines and a Bundle with statuses and versions, five lost a row with exit status 0: a trailing comma in
+  a line, and four spellings of a FHIR status. Such a row could be a retraction. Versions in a local
+  date format are refused, because the order of day and month is not known.
+
 ## What stays undetectable
 
-In a table with one column, a stray pair of quotes is valid CSV with no other column to contradict it.
-A patient column with an unusual name is not recognized; the report counts the notes without a patient.
+Two exports without patients that reuse one note identifier look like an amendment. A patient whose
+record number changes is not recognized if no stored note arrives under the new number.

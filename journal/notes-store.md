@@ -1,7 +1,8 @@
 # The notes store and the data order
 
-This entry describes store version 1. [stable-split.md](stable-split.md) and
-[certain-imports.md](certain-imports.md) replace its split, its duplicates and its batches.
+This entry describes store version 1. [stable-split.md](stable-split.md) replaces its split,
+[certain-imports.md](certain-imports.md) its batches, and [note-identity.md](note-identity.md) its
+duplicates.
 
 ## Problem
 

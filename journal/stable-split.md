@@ -1,5 +1,8 @@
 # A stable split, patients as units, and removal
 
+This entry describes store version 2. [note-identity.md](note-identity.md) replaces its indices, its
+erasing and where withdrawals are kept.
+
 ## Problem
 
 Training and evaluation have separate privacy budgets, which is sound only while no unit is ever in
@@ -48,6 +51,21 @@ side of their notes if those agree, and otherwise the side of their digest. On a
 | 1 | 0 | 400 | 0 |
 | 10 | 708 | 39 | 0 |
 | 100 | 1,832 | 15 | 0 |
+
+That rule was wrong for small sites: five upgraded sites kept 0 to 12 of their 15 to 98 held-out notes.
+Nearly every patient with a held-out note also has training notes, so only a tenth of them stayed.
+Now those patients are held out until the split has its share of all patients, or up to 2.5 times that
+to reach 32. Still no note changes sides. With 2% held out and patients assigned at random:
+
+| Notes | Patients | Held-out patients, before | Now | Training notes, before | Now |
+|---|---|---|---|---|---|
+| 750 | 75 | 1 | 13 | 725 | 610 |
+| 2,000 | 200 | 2 | 32 | 1,942 | 1,637 |
+| 4,900 | 490 | 7 | 49 | 4,742 | 4,290 |
+| 4,900 | 100 | 4 | 25 | 4,619 | 3,559 |
+
+A store that 0.3.0 has already linked is not repaired: its patients have been trained on as units, so
+holding them out would charge them to both budgets. `doctor` reports a split of fewer than 32 units.
 
 Duplicates are found per patient. With one digest per text, as before, the presence of one patient's
 "No show" would decide whether another patient has that note.

@@ -1,0 +1,81 @@
+# Note identity, the site's withdrawals and erasing in place
+
+## Problem
+
+Store version 2 knew a note by its text and its patient. An audit imported what hospitals export each
+night, and every case ended with exit status 0: an amendment was trained beside the text that it
+corrected, a document that was entered in error stayed in training, new record numbers doubled the
+units and put 175 of 1,000 texts in both splits, and a removed patient returned in a rebuilt
+directory. Every import renumbered all notes, and every removal rewrote the file.
+
+## Identity
+
+A note is known by its identifier, and by its text and patient only if it has none.
+
+| Question | Options | Choice |
+|---|---|---|
+| Scope of an identifier | Per patient cannot show a move. Per site turns two systems' equal numbers into amendments | Per site. If both the text and the patient differ, the import asks, unless other notes of the run show a merge |
+| An old export after an amendment | Remembering replaced texts would refuse a correction back to an earlier text | The last import prevails, unless rows have versions |
+| An old export after a retraction | The same rule would bring back a wrong note | A retraction stays until a later version |
+| One patient, one text, two identifiers | One row would lose the note when either is retracted | Two notes |
+| A note moves to another patient | A merge, or a note that was filed wrongly | A merge if the old number is left empty, or is absent while the new one is new. A wrong merge makes one unit of two people, which keeps the guarantee; a missed one does not |
+| A merge across the splits | Moving notes would spend one unit's data from both budgets | The notes of the other split are withheld |
+
+Without identifiers, only texts that exactly one other patient has are evidence. A single match cannot
+be a merge: the first patient with "No show" would absorb every later one.
+
+A rebuilt directory first inherited only the splits of patients. A test with new record numbers
+showed notes crossing, so it now inherits the split of each unique text. The second attempt let
+withheld notes decide their patient's split, which moved trained patients to the held-out split.
+
+## Numbering
+
+Readers need numbers without gaps. Rebuilding them took time in proportion to the store. Now a deleted
+row gives its number to the last row, within the split and within the unit, and new rows are numbered
+at the end of the transaction, when their unit's split is known. A unit's notes are no longer
+consecutive, so their indices are looked up one at a time.
+
+The import decides row by row in Python, with about ten statements for each. Set-based SQL was faster
+in version 2, but two changes of one note within a run then need a rule for every pair of changes.
+
+## Erasing
+
+`secure_delete` zeroes freed cells, but SQLite does not promise that it covers the copies that moving
+cells between pages leaves. Version 2 therefore ran `VACUUM`. The table of texts is now only appended
+to, and a text is overwritten with zeros at its own length, so no cell moves. The cost is that erased
+space is not reused. A counter of deletions is committed with them, and a second one follows only
+after the write-ahead log is truncated; `data status` shows the difference. A converted store is
+rewritten once, because its free pages may hold copies.
+
+## The site's list
+
+| Option | Assessment |
+|---|---|
+| Refuse a directory that was not prepared with the list | Safe, but stops training for a mistake that the node can correct |
+| Filter while reading | Counts and indices would have gaps, and the text would stay |
+| The node applies the list to the directory (chosen) | One code path for `remove`, `prepare` and the node |
+
+Each directory has its own key, so the list needs values that do not depend on one. A store's digest of
+an identifier is now the encrypted hash, which the key converts both ways. The withdrawals of version 2
+are one-way digests. They are listed with their key, which suffices for an import but not for a
+directory that already exists under another key; the node refuses that one.
+
+## Measurements
+
+2,000,000 notes of 1,500 bytes with 200,000 patients and note identifiers, from CSV. One run each, on
+a machine that other jobs loaded heavily.
+
+| Operation | Version 2 | Version 3 |
+|---|---|---|
+| First import | 96 s, 308 MB | FIRST |
+| Remove one patient | 29 s, 1,040 MB | 0.5 s, 62 MB |
+| Convert from version 2 | | 39 s, 264 MB |
+| First removal after that, with the rewrite | | 20 s, 93 MB |
+
+The first import is slower by two more indices and the lookups of each row. A profile shows no single
+large item: SQLite takes a third, in ten statements. It was left, because a site runs it once.
+
+YEAR
+
+The first simulation drew merged patients in proportion to their notes. One patient then grew to a
+fifth of the store, and a night had 368,690 rows. Merges are now drawn uniformly.
