@@ -67,15 +67,13 @@ a machine that other jobs loaded heavily.
 
 | Operation | Version 2 | Version 3 |
 |---|---|---|
-| First import | 96 s, 308 MB | FIRST |
+| First import | 96 s, 308 MB | 207 s, 263 MB |
 | Remove one patient | 29 s, 1,040 MB | 0.5 s, 62 MB |
 | Convert from version 2 | | 39 s, 264 MB |
 | First removal after that, with the rewrite | | 20 s, 93 MB |
 
 The first import is slower by two more indices and the lookups of each row. A profile shows no single
 large item: SQLite takes a third, in ten statements. It was left, because a site runs it once.
-
-YEAR
 
 The first simulation drew merged patients in proportion to their notes. One patient then grew to a
 fifth of the store, and a night had 368,690 rows. Merges are now drawn uniformly.

@@ -82,7 +82,9 @@ def test_doctor_names_each_fix(enrolled_site, tmp_path):
     assert "data prepare" in get_problems(enrolled_site, 1)["notes"]["fix"]
     (tmp_path / "notes.csv").write_text("text\n" + "".join(f"note {i}\n" for i in range(50)))
     run_command("data", "prepare", "notes.csv", "--output", "a/notes")
-    assert "few notes" in get_problems(enrolled_site, 0)["training"]["detail"]
+    problems = get_problems(enrolled_site, 0)
+    assert "few notes" in problems["training"]["detail"]
+    assert "held-out split is too small" in problems["notes"]["detail"]
     (tmp_path / "notes.csv").write_text("text\n" + "".join(f"note {i}\n" for i in range(1000)))
     run_command("data", "prepare", "notes.csv", "--output", "a/notes")
     assert get_problems(enrolled_site, 0) == {}

@@ -13,6 +13,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 
 from parallax_walk.admin.example_check import count_outcomes
+from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.admin.training_check import (
     open_site_budget,
     predict_contribution,
@@ -164,10 +165,13 @@ def _check_api(config: NodeConfig) -> str:
     return f"{scheme}://{config.api.listen_address}, {len(config.api.keys)} API keys"
 
 
-def _check_notes(config: NodeConfig) -> str:
+def _check_notes(config: NodeConfig) -> Check | str:
     notes = open_notes(config.notes)
     notes.get_training_note(0)
-    return f"{notes.training_note_count:,} training, {notes.held_out_note_count:,} held out"
+    detail = f"{notes.training_note_count:,} training, {notes.held_out_note_count:,} held out"
+    if problem := find_notes_problem(config.notes, notes):
+        return Check("notes", "warning", f"{detail}; {problem[0]}", problem[1])
+    return detail
 
 
 def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
