@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 LOWER := .venv/lower-bounds
 
-.PHONY: install demo test test-lower-bounds lint
+.PHONY: install demo test test-lower-bounds lint mutate
 
 install: .venv/installed
 
@@ -38,3 +38,9 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# Takes several CPU hours, nearly all for the engine. mutate.py extends this version's operators.
+mutate: install
+	$(BIN)/pip install --quiet 'mutmut==3.10.*'
+	$(BIN)/python -m benchmarks.faults.mutate protocol
+	$(BIN)/python -m benchmarks.faults.mutate engine
