@@ -79,6 +79,13 @@ def test_node_copies_a_removal_into_the_list_of_its_site(tmp_path):
     assert read_training_notes(open_site_notes(site, "out")) == ["<kept>"]
 
 
+def test_list_in_a_shared_directory_does_not_apply_to_the_sites_below_it(tmp_path):
+    tmp_path.chmod(0o1777)
+    run_prepare(tmp_path, "a.csv", EXPORT)
+    run_remove(tmp_path, "--patient=eAbC3")
+    assert run_prepare(tmp_path, "a.csv", None, output="other-site/notes")["added_count"] == 2
+
+
 def test_removal_that_cannot_erase_reports_it_until_it_is_finished(tmp_path, monkeypatch):
     run_prepare(tmp_path, "a.csv", EXPORT)
     monkeypatch.setattr(database, "BUSY_TIMEOUT_S", 0.01)

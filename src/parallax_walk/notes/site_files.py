@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import stat
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,10 +25,12 @@ def find_site(directory: Path, config_file: Path | None) -> Site:
         return _load_site(config_file)
     default_path = get_withdrawals_path(NotesConfig(str(directory)))
     for parent in directory.parents:
+        # The files in a shared directory such as /tmp need not belong to this site.
+        if parent.exists() and parent.stat().st_mode & stat.S_ISVTX:
+            break
         if (parent / "node.toml").is_file():
             return _load_site(parent / "node.toml")
-        path = parent / default_path.name
-        if path.is_file() and path.stat().st_uid == os.getuid():
+        if (path := parent / default_path.name).is_file():
             return Site(path)
     return Site(default_path)
 
