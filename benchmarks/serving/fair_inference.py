@@ -4,6 +4,7 @@
     python -m benchmarks.serving.fair_inference --model HuggingFaceTB/SmolLM2-135M-Instruct
 
 The walk is paused, so that only inference is measured. The worker has one thread.
+`api.target_latency_s` is an hour, so that the scheduler gets every request.
 """
 
 import argparse
@@ -109,7 +110,8 @@ async def run_benchmark(directory, arguments):
 
     def edit_config(node):
         worker = WorkerConfig(device="cpu", thread_count=1)
-        return replace(node, api=replace(node.api, keys=keys), worker=worker)
+        api = replace(node.api, keys=keys, target_latency_s=3600.0)
+        return replace(node, api=api, worker=worker)
 
     options = ClusterOptions(is_enrolled=True, edit_config=edit_config)
     async with (

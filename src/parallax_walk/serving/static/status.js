@@ -91,6 +91,8 @@ export function showStatus(status, network, versions, failure) {
   };
   syncChildren(getElement("figures"), "div", Object.entries(figures), (figure, [name, [value, detail]]) => {
     if (!figure.firstChild) figure.append(createElement("dt", name), createElement("dd"), createElement("dd"));
+    figure.dataset.name = name;
+    figure.children[1].title = value;
     setText(figure.children[1], value);
     setText(figure.children[2], detail || "");
   });
