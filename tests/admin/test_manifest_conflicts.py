@@ -69,10 +69,10 @@ def test_reconciliation_keeps_what_no_manifest_may_undo(authorities):
     sign_new_site(copy, "third")
     changed = changes.append_public_key(copy.load_manifest(), "s1", bytes(32))
     changed = changes.revoke_certificates(changes.remove_site(changed, "s2"), ["ab"])
-    rival = copy.sign_successor(changed)
-    merged, warnings = sign_reconciliation(authority, [own, rival])
+    conflicting = copy.sign_successor(changed)
+    merged, warnings = sign_reconciliation(authority, [own, conflicting])
     check_successor(own, merged)
-    check_successor(rival, merged)
+    check_successor(conflicting, merged)
     assert merged.walk.publish_interval_s == 5
     assert merged.sites[1].public_keys[-1] == bytes(32)
     assert [site.site_id for site in merged.sites if site.removed] == ["s2", "first"]
@@ -80,7 +80,7 @@ def test_reconciliation_keeps_what_no_manifest_may_undo(authorities):
     for text in ("publish_interval_s = 9.0 of", "first and second", "differs in its links"):
         assert any(text in warning for warning in warnings)
     with pytest.raises(ConfigurationError, match="already replaces"):
-        sign_reconciliation(authority, [rival])
+        sign_reconciliation(authority, [conflicting])
 
 
 def test_revocation_covers_a_certificate_that_another_copy_issued(authorities):

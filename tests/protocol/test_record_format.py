@@ -3,7 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.overlay.link_messages import (
-    Hello,
+    LinkHello,
     LinkRefusedError,
     create_hello,
     verify_hello,
@@ -87,7 +87,7 @@ def test_record_of_a_later_format_is_refused():
 @pytest.mark.parametrize(("wire_version", "release"), [(1, "0.2.0"), (2, "0.3.0")])
 def test_hello_of_an_earlier_wire_version_is_refused(wire_version, release):
     with pytest.raises(LinkRefusedError, match=f"{release} or earlier.*upgrade"):
-        verify_hello(Hello(1, b"", 0.0, wire_versions=(wire_version,)), b"")
+        verify_hello(LinkHello(1, b"", 0.0, wire_versions=(wire_version,)), b"")
 
 
 def test_hello_of_a_later_release_that_also_offers_this_wire_version_is_accepted():

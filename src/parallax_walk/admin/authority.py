@@ -89,26 +89,26 @@ class Authority:
         self.check_genesis_unsigned()
         self._store_manifest(manifest.serial, sign_manifest(manifest, self.ca_key))
 
-    def sign_successor(self, changed: Manifest, rivals: Sequence[Manifest] = ()) -> Manifest:
+    def sign_successor(self, changed: Manifest, conflicting: Sequence[Manifest] = ()) -> Manifest:
         """Sign `changed`, an edited copy of the newest manifest, with the next serial.
 
-        The result also replaces `rivals`, which other copies of the authority signed.
+        The result also replaces `conflicting`, which other copies of the authority signed.
         """
         newest = self.load_manifest()
-        parents = [changed, *rivals]
+        parents = [changed, *conflicting]
         if not newest.ancestors:
             archived = [path.read_bytes() for path in self._list_manifest_files()]
             parents += map(self.verify_manifest, archived)
         ancestors = {item for parent in parents for item in (*parent.ancestors, parent.identifier)}
-        serial = max(parent.serial for parent in (changed, *rivals)) + 1
+        serial = max(parent.serial for parent in (changed, *conflicting)) + 1
         successor = msgspec.structs.replace(
             changed, serial=serial, ancestors=tuple(sorted(ancestors))
         )
-        if changed.identifier not in [item.identifier for item in (newest, *rivals)]:
+        if changed.identifier not in [item.identifier for item in (newest, *conflicting)]:
             raise ConfigurationError(
                 f"serial {newest.serial} was signed during this change; run the command again"
             )
-        for parent in (newest, *rivals):
+        for parent in (newest, *conflicting):
             check_successor(parent, successor)
         self._store_manifest(serial, sign_manifest(successor, self.ca_key))
         return self.load_manifest()

@@ -17,7 +17,7 @@ def is_descendant(new: Manifest, old: Manifest) -> bool:
     return not old.ancestors and is_unlisted and new.serial > old.serial
 
 
-def is_conflict(first: Manifest, second: Manifest) -> bool:
+def has_diverged(first: Manifest, second: Manifest) -> bool:
     """Return whether two manifests of one consortium belong to different histories."""
     return not (
         first.identifier == second.identifier
@@ -40,7 +40,7 @@ def check_successor(old: Manifest, new: Manifest) -> None:
         raise ConfigurationError("the manifest has another genesis record")
     if new.model != old.model:
         raise ConfigurationError("the manifest changes the model, which is fixed at genesis")
-    if is_conflict(old, new):
+    if has_diverged(old, new):
         raise ConfigurationError(describe_conflict(old, new))
     if new.serial <= old.serial:
         raise ConfigurationError(

@@ -6,7 +6,7 @@ from parallax_walk.config.manifest import Manifest, ManifestIdentifier
 from parallax_walk.config.manifest_lineage import (
     check_successor,
     describe_conflict,
-    is_conflict,
+    has_diverged,
     is_descendant,
 )
 from parallax_walk.engine import events
@@ -17,13 +17,13 @@ from parallax_walk.engine.messages import ManifestUpdate, NeighborStatus
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import ConfigurationError, InvalidMessageError
 from parallax_walk.protocol.inputs import InstallManifest
-from parallax_walk.storage.layout import MANIFEST_KEY, RIVAL_MANIFESTS_KEY, get_manifest_key
+from parallax_walk.storage.layout import CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY, get_manifest_key
 
 OFFER_INTERVAL_S = 2.0
 
 
 class ManifestKeeper:
-    """A rival is a manifest of another history, until the current one descends from it."""
+    """A manifest of another history conflicts until the current one descends from it."""
 
     def __init__(
         self,
@@ -38,17 +38,22 @@ class ManifestKeeper:
         self._stored_serial = context.manifest.serial
         self._offered_at: dict[int, float] = {}
         self.signed_manifest = signed_manifest
-        stored = context.host.disk.store.read_value(RIVAL_MANIFESTS_KEY)
-        signed_rivals = msgspec.msgpack.decode(stored, type=list[bytes]) if stored else []
+        stored = context.host.disk.store.read_value(CONFLICTING_MANIFESTS_KEY)
+        signed_manifests = msgspec.msgpack.decode(stored, type=list[bytes]) if stored else []
         # By their signed form.
-        self.rivals = {item: context.host.signer.verify_manifest(item) for item in signed_rivals}
+        self.conflicting_manifests = {
+            item: context.host.signer.verify_manifest(item) for item in signed_manifests
+        }
         context.network.subscribe(ManifestUpdate, self._receive_manifest)
         self._update_conflict()
 
     @property
     def identifiers(self) -> tuple[ManifestIdentifier, ...]:
-        """The current manifest, followed by its rivals."""
-        return tuple(item.identifier for item in (self._context.manifest, *self.rivals.values()))
+        """The current manifest, followed by those that conflict with it."""
+        return tuple(
+            item.identifier
+            for item in (self._context.manifest, *self.conflicting_manifests.values())
+        )
 
     def get_stored_serial(self) -> int:
         if self._replica.writer.is_value_stored(MANIFEST_KEY):
@@ -74,9 +79,9 @@ class ManifestKeeper:
         context, known = self._context, status.manifests
         if not known:
             raise InvalidMessageError("a neighbor's status names no manifest")
-        if known[0].serial > context.manifest.serial and not self.rivals:
+        if known[0].serial > context.manifest.serial and not self.conflicting_manifests:
             return
-        held = {self.signed_manifest: context.manifest, **self.rivals}
+        held = {self.signed_manifest: context.manifest, **self.conflicting_manifests}
         missing = [signed for signed, item in held.items() if item.identifier not in known]
         now = context.get_time()
         if missing and now - self._offered_at.get(neighbor, float("-inf")) >= OFFER_INTERVAL_S:
@@ -91,22 +96,22 @@ class ManifestKeeper:
 
     def _receive_manifest(self, origin: int, message: ManifestUpdate) -> None:
         current, signed_manifest = self._context.manifest, message.signed_manifest
-        if signed_manifest == self.signed_manifest or signed_manifest in self.rivals:
+        if signed_manifest == self.signed_manifest or signed_manifest in self.conflicting_manifests:
             return
         try:
             manifest = self._context.host.signer.verify_manifest(signed_manifest)
-            if manifest.genesis == current.genesis and is_conflict(current, manifest):
-                self._add_rival(manifest, signed_manifest)
+            if manifest.genesis == current.genesis and has_diverged(current, manifest):
+                self._add_conflicting_manifest(manifest, signed_manifest)
             elif manifest.serial > current.serial:
                 check_successor(current, manifest)
                 self._adopt_manifest(manifest, signed_manifest)
         except ConfigurationError as error:
             raise InvalidMessageError(str(error)) from error
 
-    def _add_rival(self, manifest: Manifest, signed_manifest: bytes) -> None:
+    def _add_conflicting_manifest(self, manifest: Manifest, signed_manifest: bytes) -> None:
         if manifest.identifier in self.identifiers:
             return
-        self.rivals[signed_manifest] = manifest
+        self.conflicting_manifests[signed_manifest] = manifest
         self._replica.writer.set_value(get_manifest_key(*manifest.identifier), signed_manifest)
         self._update_conflict()
         self._offer_to_all()
@@ -126,17 +131,17 @@ class ManifestKeeper:
         context.request_poll()
 
     def _update_conflict(self) -> None:
-        if not self.rivals:
+        if not self.conflicting_manifests:
             return
-        context, rivals = self._context, self.rivals.items()
-        self.rivals = {
-            key: item for key, item in rivals if not is_descendant(context.manifest, item)
+        context, items = self._context, self.conflicting_manifests.items()
+        self.conflicting_manifests = {
+            key: item for key, item in items if not is_descendant(context.manifest, item)
         }
         self._replica.writer.set_value(
-            RIVAL_MANIFESTS_KEY, msgspec.msgpack.encode(list(self.rivals))
+            CONFLICTING_MANIFESTS_KEY, msgspec.msgpack.encode(list(self.conflicting_manifests))
         )
-        rival = next(iter(self.rivals.values()), None)
-        cause = None if rival is None else describe_conflict(context.manifest, rival)
+        other = next(iter(self.conflicting_manifests.values()), None)
+        cause = None if other is None else describe_conflict(context.manifest, other)
         if cause is not None and cause != context.manifest_conflict:
             context.log_event(events.ManifestConflictDetected(cause))
         context.manifest_conflict = cause

@@ -44,7 +44,7 @@ class SiteBackend:
         return self._site.context.manifest
 
     def list_signed_manifests(self) -> list[bytes]:
-        return [self._site.manifests.signed_manifest, *self._site.manifests.rivals]
+        return [self._site.manifests.signed_manifest, *self._site.manifests.conflicting_manifests]
 
     def get_status(self) -> NodeStatus:
         status = reporting.get_node_status(self._site)

@@ -1,6 +1,6 @@
 """The exchange that turns a new connection into a link, or answers a probe.
 
-After TLS the dialer sends a Hello and the listener replies with its own. The site with the lower
+After TLS the dialer sends a hello and the listener replies with its own. The site with the lower
 index then decides alone whether the connection becomes the link, and says so with an Accept, so
 simultaneous dials cannot leave the two ends on different connections.
 """
@@ -15,7 +15,7 @@ from parallax_walk.overlay.connection import Connection, ConnectionHandler, Link
 from parallax_walk.overlay.dialing import open_connection
 from parallax_walk.overlay.link_messages import (
     Accept,
-    Hello,
+    LinkHello,
     LinkMessage,
     verify_hello,
 )
@@ -28,10 +28,10 @@ class HandshakeOwner(Protocol):
     def authorize_identity(self, identity: PeerIdentity) -> int:
         """Return the peer's site index, or raise LinkRefusedError."""
 
-    def create_hello(self, peer: int) -> Hello: ...
+    def create_hello(self, peer: int) -> LinkHello: ...
 
     def handle_hello(self, handshake: "Handshake") -> None:
-        """Both Hellos of a connection that is not an inbound probe have been exchanged."""
+        """Both hellos of a connection that is not an inbound probe have been exchanged."""
 
     def handle_accept(self, handshake: "Handshake") -> None: ...
 
@@ -41,7 +41,7 @@ class Handshake(ConnectionHandler):
 
     identity: PeerIdentity
     peer: int
-    peer_hello: Hello
+    peer_hello: LinkHello
 
     def __init__(
         self,
@@ -98,7 +98,7 @@ class Handshake(ConnectionHandler):
     def handle_link_message(self, message: LinkMessage) -> None:
         # The manifest can change between two messages.
         self._owner.authorize_identity(self.identity)
-        if isinstance(message, Hello) and not self._has_hello:
+        if isinstance(message, LinkHello) and not self._has_hello:
             verify_hello(message, self._owner.genesis_hash)
             self.peer_hello, self._has_hello = message, True
             if self.is_dialer:

@@ -8,7 +8,7 @@ import msgspec
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.overlay.tls import LinkRefusedError
 
-# The layout of Hello. Every release reads it, so that a refusal can explain the other versions.
+# The layout of LinkHello. Every release reads it, so that a refusal can explain the other versions.
 HANDSHAKE_VERSION = 1
 # The version of the messages between sites. Relays pass messages on unchanged, so it cannot differ
 # from link to link.
@@ -16,7 +16,7 @@ WIRE_VERSION = 3
 _LAST_RELEASES_BY_WIRE_VERSION = {1: "0.2.0", 2: "0.3.0"}
 
 
-class Hello(msgspec.Struct, frozen=True, tag="hello"):
+class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
     """The first message of the dialer, and the listener's reply.
 
     `boot_id` identifies the sender's process, and `link_count` is the number of connections to
@@ -42,7 +42,7 @@ class Refusal(msgspec.Struct, frozen=True, tag="refusal"):
     cause: str
 
 
-LinkMessage = Hello | Accept | Refusal
+LinkMessage = LinkHello | Accept | Refusal
 
 _decoder: msgspec.msgpack.Decoder[LinkMessage] = msgspec.msgpack.Decoder(LinkMessage)
 
@@ -54,13 +54,13 @@ def decode_link_message(data: bytes) -> LinkMessage:
         raise InvalidMessageError(f"link message of {len(data)} bytes is malformed") from error
 
 
-def create_hello(genesis_hash: bytes, **fields: Any) -> Hello:
-    return Hello(
+def create_hello(genesis_hash: bytes, **fields: Any) -> LinkHello:
+    return LinkHello(
         HANDSHAKE_VERSION, genesis_hash, time.time(), wire_versions=(WIRE_VERSION,), **fields
     )
 
 
-def verify_hello(hello: Hello, genesis_hash: bytes) -> None:
+def verify_hello(hello: LinkHello, genesis_hash: bytes) -> None:
     if hello.version != HANDSHAKE_VERSION:
         raise LinkRefusedError(f"handshake version {hello.version} is not {HANDSHAKE_VERSION}")
     if WIRE_VERSION not in hello.wire_versions:

@@ -18,7 +18,7 @@ from parallax_walk.errors import ConfigurationError, InvalidMessageError, Parall
 from parallax_walk.overlay.connection import Connection, ConnectionHandler, LinkLostError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.handshake import Handshake
-from parallax_walk.overlay.link_messages import Accept, Hello, create_hello
+from parallax_walk.overlay.link_messages import Accept, LinkHello, create_hello
 from parallax_walk.overlay.liveness import HEARTBEAT_TICK_COUNT, TICK_INTERVAL_S, FailureDetector
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.pacing import MIN_BULK_LIMIT, RateLimit, Scheduler, SendQueue
@@ -52,7 +52,7 @@ class _Neighbor:
         self.detector = FailureDetector()
         self.link: _Link | None = None
         self.link_count = 0
-        self.last_hello: Hello | None = None
+        self.last_hello: LinkHello | None = None
         self.dial_task: asyncio.Task[None] | None = None
 
 
@@ -179,7 +179,7 @@ class LinkLayer:
     def authorize_identity(self, identity: PeerIdentity) -> int:
         return authorize_peer(identity, self._manifest, self._neighbor_indexes)
 
-    def create_hello(self, peer: int) -> Hello:
+    def create_hello(self, peer: int) -> LinkHello:
         neighbor = self._neighbors[peer]
         return create_hello(
             self.genesis_hash,

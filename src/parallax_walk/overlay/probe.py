@@ -9,7 +9,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.overlay.handshake import Handshake
-from parallax_walk.overlay.link_messages import Hello, create_hello
+from parallax_walk.overlay.link_messages import LinkHello, create_hello
 from parallax_walk.overlay.neighbors import list_neighbors
 from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity, authorize_peer
 
@@ -37,7 +37,7 @@ class _Prober:
     def authorize_identity(self, identity: PeerIdentity) -> int:
         return authorize_peer(identity, self._manifest, self._neighbors)
 
-    def create_hello(self, peer: int) -> Hello:
+    def create_hello(self, peer: int) -> LinkHello:
         return create_hello(self.genesis_hash, is_probe=True)
 
     def handle_hello(self, handshake: Handshake) -> None:

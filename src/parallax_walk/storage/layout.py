@@ -15,7 +15,7 @@ AUTHORED_KEY = "authored"
 FORK_KEY = "fork"
 VERSIONS_KEY = "versions"
 MANIFEST_KEY = "manifest"
-RIVAL_MANIFESTS_KEY = "rival_manifests"
+CONFLICTING_MANIFESTS_KEY = "rival_manifests"
 MANIFEST_HISTORY_PREFIX = "manifest/"
 
 
