@@ -20,7 +20,7 @@ class ReducedSteps(PrivateSteps):
     The noisy sum has the mean and the Gaussian noise of the full batch, and more sampling noise.
     """
 
-    def __init__(self, model, notes, surveys, patient_count, token_s):
+    def __init__(self, model, notes, surveys, patient_count, token_s, **_):
         super().__init__(model, notes, surveys, wait_until=lambda _: None)
         self._reduced_steps = PrivateSteps(model, notes, None)
         self._share = min(1.0, patient_count / VISIT_ROW_COUNT)
