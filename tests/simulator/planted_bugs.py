@@ -121,10 +121,8 @@ def never_suspect_holder(monkeypatch):
 
 
 def misread_continuity(monkeypatch, actual, assumed):
-    def renew_identity(stored, continuity, new_id):
-        return rejoin.renew_identity(
-            stored, assumed if continuity is actual else continuity, new_id
-        )
+    def renew_identity(stored, continuity, *ids):
+        return rejoin.renew_identity(stored, assumed if continuity is actual else continuity, *ids)
 
     monkeypatch.setattr(replica, "renew_identity", renew_identity)
 

@@ -93,3 +93,16 @@ def test_stored_rows_that_do_not_link_raise_the_alarm():
     disk.rows[record.slot] = LedgerRow(record.replace_fields(walk_time_ms=0), None)
     with pytest.raises(ViolationError, match="reports a fork"):
         simulation.loop.run_for(8)
+
+
+def test_row_of_another_history_is_found_although_its_site_restarted_before_the_scan(monkeypatch):
+    simulation = ScriptedSimulation(7)
+    simulation.loop.run_for(12)
+    simulation.stop_sites([6])
+    disk, chosen = simulation.machines[6].disk, simulation.checker.chosen
+    assert disk.ledger_end > 10
+    disk.rows[9] = LedgerRow(chosen[9].replace_fields(kind=Kind.SKIP), disk.rows[9].certificate)
+    monkeypatch.setattr(stored_rows, "PRUNING_ROW_COUNT", 4)
+    with pytest.raises(ViolationError, match="site 6 reports a fork"):
+        simulation.start_site(6)
+        simulation.loop.run_for(15)

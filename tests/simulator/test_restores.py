@@ -2,6 +2,8 @@
 
 import pytest
 
+from parallax_walk.engine.messages import Propose
+from parallax_walk.protocol.rejoin import MAX_FORMER_ID_COUNT
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import AUTHORED_KEY
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -10,6 +12,13 @@ from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
 
 LINK_OFFSETS = (1, 2, 5, 9)
+
+
+def get_route(simulation):
+    """Return the holder and the sites that follow it."""
+    holder = simulation.checker.chosen[-1].next_holder.site
+    entry = simulation.hosts[holder].engine.replica.latest.chain.entries[-1]
+    return decode_walk_state(entry.walk_state).route
 
 
 def restore_beside_stale_sites(simulation, stale, restored, method, has_power_loss):
@@ -141,11 +150,8 @@ def test_nearly_all_sites_restored_wait_for_the_three_that_are_off(method):
 
 def test_saves_of_an_island_that_is_then_restored_are_lost_only_by_recover():
     simulation = ScriptedSimulation(24, link_offsets=None)
-    backups, tail = simulation.create_backups(), simulation.checker.chosen[-1]
-    entry = simulation.hosts[tail.next_holder.site].engine.replica.latest.chain.entries[-1]
-    island = list(
-        {*simulation.list_acceptors()[:4], *decode_walk_state(entry.walk_state).route[:6]}
-    )
+    backups = simulation.create_backups()
+    island = list({*simulation.list_acceptors()[:4], *get_route(simulation)[:6]})
     simulation.set_isolated(island, True)
     simulation.wait_for_saves(4, timeout_s=3)
     simulation.restore_sites(island, backups, "file_copy")
@@ -254,3 +260,50 @@ def test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwa
     read_count = simulation.event_counts["read"]
     simulation.loop.run_for(5)
     assert simulation.event_counts["read"] == read_count
+
+
+def test_acceptor_that_reboots_again_and_again_in_a_blackout_counts_as_no_restore():
+    simulation = ScriptedSimulation(9)
+    simulation.cut_power(simulation.sites)
+    site = simulation.list_acceptors()[0]
+    for _ in range(MAX_FORMER_ID_COUNT + 5):
+        simulation.start_site(site)
+        simulation.loop.run_for(0.1)
+        simulation.cut_power([site])
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+
+
+def test_acceptor_killed_before_a_slow_disk_stored_its_voter_id_counts_as_no_restore():
+    simulation = ScriptedSimulation(7)
+    machine = simulation.machines[3]
+    simulation.cut_power([3])
+    machine.disk_slowdown = 1e5
+    simulation.start_site(3)
+    simulation.wait_for_saves(8)
+    simulation.cut_power(simulation.sites)
+    machine.disk_slowdown = 1
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+
+
+@pytest.mark.parametrize("is_file_listed", [False, True])
+def test_loss_of_the_weights_of_several_uncommitted_records_is_reported_soon(is_file_listed):
+    simulation = ScriptedSimulation(24, link_offsets=LINK_OFFSETS)
+    acceptors = simulation.list_acceptors()
+    while set(get_route(simulation)[:5]) & set(acceptors):
+        simulation.wait_for_saves(1)
+    # The acceptors miss proposals from different slots on, so that they have four tails.
+    for sites in (acceptors[:4], acceptors[4:5], acceptors[5:6]):
+        for site in sites:
+            simulation.hosts[site].engine.context.network._handlers[Propose].clear()
+        simulation.loop.run_for(0.45)
+    simulation.stop_sites(simulation.sites)
+    engines = [simulation.hosts[site].engine for site in acceptors]
+    assert len({engine.replica.state.acceptor.chain.tail for engine in engines}) == 4
+    for machine in simulation.machines:
+        machine.disk.blobs = dict.fromkeys(machine.disk.blobs, b"damaged") if is_file_listed else {}
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(25)
+    pauses = list(map(simulation.get_pause, simulation.sites))
+    assert all(pause and pause.cause is PauseCause.NO_WEIGHTS for pause in pauses)

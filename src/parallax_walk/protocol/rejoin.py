@@ -5,7 +5,7 @@ new id, which no committee names yet. A voter therefore never forgets: it only s
 sites are restored. The next term names the new id.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from enum import StrEnum
 
 import msgspec
@@ -13,7 +13,7 @@ import msgspec
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Holder, Position, Voter
 
-# A committee entry that is older than this many reboots counts as lost.
+# The number of former ids that are kept although no known committee names them.
 MAX_FORMER_ID_COUNT = 32
 
 
@@ -40,13 +40,20 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     has_lost_state: bool = False
 
 
-def renew_identity(stored: Identity, continuity: Continuity, new_id: int) -> Identity:
-    """Return the identity of a process whose disk has `continuity` since its last write."""
+def renew_identity(
+    stored: Identity, continuity: Continuity, new_id: int, named_ids: Collection[int] = ()
+) -> Identity:
+    """Return the identity of a process whose disk has `continuity` since its last write.
+
+    `named_ids` are the voter ids in the committees that the disk knows.
+    """
     if continuity is Continuity.CONTINUOUS:
         return stored
     if continuity is Continuity.RESTORED:
         return Identity(new_id, (), has_lost_state=True)
-    former_ids = (*stored.former_ids, stored.voter_id)[-MAX_FORMER_ID_COUNT:]
+    ids = (*stored.former_ids, stored.voter_id)
+    older_ids = [item for item in ids[:-MAX_FORMER_ID_COUNT] if item in named_ids]
+    former_ids = (*older_ids, *ids[-MAX_FORMER_ID_COUNT:])
     return Identity(new_id, former_ids, stored.has_lost_state)
 
 

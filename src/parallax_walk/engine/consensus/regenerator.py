@@ -160,6 +160,10 @@ class Regenerator:
         if candidacy is None or newest_ballot > candidacy.ballot:
             self._end_attempt()
             return
+        tails = [acceptor.chain.tail for acceptor in candidacy.promises.values()]
+        self._unobtainable_hashes.update(
+            tail.hash for tail in tails if self._search.is_missing(tail.weights_hash)
+        )
         chain = select_elected_chain(state, replica.environment, self._unobtainable_hashes)
         if chain is not None and self._require_weights(candidacy, chain):
             self._end_attempt()
@@ -174,8 +178,9 @@ class Regenerator:
                 replica.apply_input(RequestPromises())
             return
         if chain is not None:
+            self._search.start_search()
             if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
-                self._search.start_search(chain.tail.weights_hash)
+                self._search.required_hash = chain.tail.weights_hash
             self._unobtainable_hashes.add(chain.tail.hash)
         self._end_attempt()
 

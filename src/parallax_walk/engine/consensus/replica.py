@@ -197,10 +197,11 @@ def _load_state(context: Context) -> tuple[ReplicaState, int]:
         if acceptor is None:
             acceptor = AcceptorState(create_root_chain(Entry(context.manifest.genesis, b"")))
         acceptor = replace(acceptor, accepted_position=acceptor.chain.tail.position)
+    named_ids = [voter.voter_id for voter in acceptor.chain.get_voters()]
     state = create_state(
         context.holder,
         acceptor,
-        renew_identity(identity, store.continuity, context.holder.boot_id),
+        renew_identity(identity, store.continuity, context.holder.boot_id, named_ids),
         read_value(layout.AUTHORED_KEY, Proposal | None),
         read_value(layout.FORK_KEY, Fork | None),
         context.manifest.generation,

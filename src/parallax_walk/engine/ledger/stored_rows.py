@@ -26,7 +26,10 @@ class LedgerScanner:
         self._recovery: Record | None = None
         # The oldest record that is known to lead to `_recovery`.
         self._ancestor: Record | None = None
+        # Rows from here on have yet to be compared with their children, and so have those of
+        # `_earlier_slots`, because the last process may have stopped before it reached them.
         self._linked_slot = store.get_ledger_end()
+        self._earlier_slots = range(1, self._linked_slot + 1)
         # Set if the last scan found another branch: the slots that it may also occupy.
         self.suspect_slots: range | None = None
 
@@ -44,13 +47,17 @@ class LedgerScanner:
         return self._gaps
 
     def find_unlinked_rows(self) -> tuple[LedgerRow, LedgerRow] | None:
-        """Return adjacent rows that do not link, among those that the prefix has gained.
+        """Return adjacent rows that do not link, among the next ones of the ledger's prefix.
 
         Rows also arrive with certificates, and are then not compared with the stored ones.
         """
         stop = min(self._store.get_ledger_end(), self._linked_slot + PRUNING_ROW_COUNT) + 1
         slots, self._linked_slot = range(self._linked_slot, stop), stop - 1
-        for parent, child in pairwise(read_slots(self._store, slots)):
+        earlier_rows = read_slots(self._store, self._earlier_slots, PRUNING_ROW_COUNT)
+        is_last_batch = len(earlier_rows) < PRUNING_ROW_COUNT
+        stop = self._earlier_slots.stop
+        self._earlier_slots = range(stop if is_last_batch else earlier_rows[-1].record.slot, stop)
+        for parent, child in (*pairwise(read_slots(self._store, slots)), *pairwise(earlier_rows)):
             is_adjacent = child.record.slot == parent.record.slot + 1
             if is_adjacent and child.record.parent_hash != parent.record.hash:
                 return parent, child
