@@ -36,12 +36,15 @@ mtype continuity[COMMITTEE_SIZE] = CONTINUOUS;
 byte accepted[COMMITTEE_SIZE];
 byte promised[COMMITTEE_SIZE];
 /* Bit sets of ballots: those that name the running process, and the messages that it has sent. */
-byte mandates[COMMITTEE_SIZE];
+byte admissions[COMMITTEE_SIZE];
 byte votes[COMMITTEE_SIZE];
 byte promises[COMMITTEE_SIZE];
 bool is_surveyed[COMMITTEE_SIZE];
-/* No site knows this: whether a restore took a vote or a promise from the acceptor. */
-bool has_forgotten[COMMITTEE_SIZE];
+/*
+ * No site knows this: 1 once a restore took a vote or a promise from the acceptor, and 2 once a
+ * restore that looks like a power loss has hidden that.
+ */
+byte loss_level[COMMITTEE_SIZE];
 
 /* Ballots, with 0 for the holder's. */
 byte proposed[4];
@@ -52,29 +55,26 @@ byte missing_promise_count[4];
 
 /* The open survey, for ballot `survey`. Its counts are of the acceptors that have reported. */
 byte survey;
-byte asked_count, report_count, participant_count, witness_count, remembering_count;
-bool has_unfenced_voter;
+byte asked_count, report_count, participant_count, witness_count;
+bool has_restored_voter;
 
 byte chosen;
 /* The record that `recover` adopted when it reported no loss, or NO_RECORD. */
 byte recovered;
 /* The holder has stored its proposal and the receiver its save, and neither is ever restored. */
 bool is_saved;
-bool has_hidden_loss;
-/* A resumption went on although a quorum knew that it was restored. */
-bool has_trusted_members;
 
 /* Zero between atomic steps. */
 byte site, number, kept;
 short answering;
 bool knows_new_manifest;
 
-hidden int i, j, swapped, voter_count, forgetful_count;
+hidden int i, j, swapped, voter_count, hidden_count;
 
 #define is_recovery(b) (HAS_RECOVERY && b == BALLOT_COUNT)
 
 #define get_sort_key(s) (is_surveyed[s] << 24 | continuity[s] << 22 | accepted[s] << 19 | \
-    promised[s] << 16 | mandates[s] << 12 | votes[s] << 8 | promises[s] << 4 | has_forgotten[s])
+    promised[s] << 16 | admissions[s] << 12 | votes[s] << 8 | promises[s] << 4 | loss_level[s])
 #define swap_adjacent(array) swapped = array[j]; array[j] = array[j - 1]; array[j - 1] = swapped
 
 /* Symmetry reduction. Nothing refers to an acceptor by its index, so they can be kept sorted. */
@@ -84,8 +84,8 @@ inline sort_sites() {
         do
         :: j > 0 && get_sort_key(j) < get_sort_key(j - 1) ->
             swap_adjacent(continuity); swap_adjacent(accepted); swap_adjacent(promised);
-            swap_adjacent(mandates); swap_adjacent(votes); swap_adjacent(promises);
-            swap_adjacent(is_surveyed); swap_adjacent(has_forgotten);
+            swap_adjacent(admissions); swap_adjacent(votes); swap_adjacent(promises);
+            swap_adjacent(is_surveyed); swap_adjacent(loss_level);
             j--
         :: else -> break
         od
@@ -94,18 +94,17 @@ inline sort_sites() {
 }
 
 /*
- * Two records are chosen, or `recover` drops one and reports no loss, only if all of these hold:
- * 1. A quorum of acceptors lost a vote or a promise in a restore. At the first start, one is enough.
- * 2. A restore looked like a power loss, or every member was asked and had no trace.
- * 3. The holder or the receiver has lost its copy too.
+ * Two records are chosen, or `recover` drops one and reports no loss, only if both of these hold:
+ * 1. A quorum of acceptors lost a vote or a promise in restores that looked like a power loss. At
+ *    the first start, one is enough.
+ * 2. The holder or the receiver has lost its copy too.
  */
 inline check_conflict() {
-    forgetful_count = 0;
+    hidden_count = 0;
     for (i : 0 .. COMMITTEE_SIZE - 1) {
-        forgetful_count = forgetful_count + has_forgotten[i]
+        hidden_count = hidden_count + (loss_level[i] == 2)
     };
-    assert(forgetful_count >= (IS_FIRST_START -> 1 : QUORUM_SIZE));
-    assert(has_hidden_loss || has_trusted_members);
+    assert(hidden_count >= (IS_FIRST_START -> 1 : QUORUM_SIZE));
     assert(!is_saved)
 }
 
@@ -118,7 +117,7 @@ inline check_recovery() {
 
 /* Only the processes that a resumption names may vote in it, and in any other only old voters. */
 #define may_accept(s, b) (proposed[b] && !is_recovery(b) && b + 1 >= promised[s] && \
-    (is_resumption[b] -> has_bit(mandates[s], b) : continuity[s] == CONTINUOUS))
+    (is_resumption[b] -> has_bit(admissions[s], b) : continuity[s] == CONTINUOUS))
 
 /* acceptor.accept_proposal and handoff.Tally */
 inline accept_proposal(s, b) {
@@ -143,13 +142,16 @@ inline accept_proposal(s, b) {
 /* rejoin.renew_identity: the process is a new voter, which no committee or ballot names. */
 inline reboot_site(s) {
     continuity[s] = (continuity[s] == RESTORED -> RESTORED : REBOOTED);
-    mandates[s] = 0
+    admissions[s] = 0
 }
 
 /* The backup holds no vote, or the vote in ballot `kept` minus one. */
 inline restore_site(s, is_detected) {
-    has_forgotten[s] = has_forgotten[s] || accepted[s] != kept || promised[s] != kept;
-    has_hidden_loss = has_hidden_loss || has_forgotten[s] && !is_detected;
+    if
+    :: loss_level[s] != 2 && (loss_level[s] || accepted[s] != kept || promised[s] != kept) ->
+        loss_level[s] = (is_detected -> 1 : 2)
+    :: else
+    fi;
     accepted[s] = kept;
     promised[s] = kept;
     reboot_site(s);
@@ -161,7 +163,7 @@ inline restore_site(s, is_detected) {
 
 #define may_promise(s, b) (missing_promise_count[b] && !has_bit(promises[s], b) && \
     b + 1 > promised[s] && \
-    (is_resumption[b] -> has_bit(mandates[s], b) : continuity[s] == CONTINUOUS))
+    (is_resumption[b] -> has_bit(admissions[s], b) : continuity[s] == CONTINUOUS))
 
 /* acceptor.promise_ballot */
 inline promise_ballot(s, b) {
@@ -171,11 +173,11 @@ inline promise_ballot(s, b) {
     raise_best_ballot(s, b)
 }
 
-/* A candidate is an acceptor that promises first, and `mandates` marks its process. */
+/* A candidate is an acceptor that promises first, and `admissions` marks its process. */
 inline start_regeneration(s, b) {
     is_started[b] = true;
     missing_promise_count[b] = QUORUM_SIZE;
-    mandates[s] = mandates[s] | bit(b);
+    admissions[s] = admissions[s] | bit(b);
     promise_ballot(s, b)
 }
 
@@ -199,10 +201,9 @@ inline propose_record(b) {
 inline add_report(s, is_writable) {
     report_count++;
     participant_count = participant_count + is_writable;
-    mandates[s] = mandates[s] | is_writable << survey;
+    admissions[s] = admissions[s] | is_writable << survey;
     witness_count = witness_count + (continuity[s] == CONTINUOUS && is_writable);
-    remembering_count = remembering_count + (continuity[s] != RESTORED && is_writable);
-    has_unfenced_voter = has_unfenced_voter || !is_writable;
+    has_restored_voter = has_restored_voter || continuity[s] == RESTORED;
     raise_best_ballot(s, survey);
     /* `recover` surveys once the reachable sites have stored its fence. */
     promised[s] = (is_recovery(survey) && is_writable -> survey + 1 : promised[s])
@@ -214,14 +215,14 @@ inline add_report(s, is_writable) {
 #define get_receivers (has_holder_trace -> RECEIVER : HOLDER)
 #define has_witnesses (witness_count >= WITNESS_COUNT && \
     (is_recovery(survey) || participant_count == QUORUM_SIZE))
-#define is_first_start (IS_FIRST_START && remembering_count >= QUORUM_SIZE)
-#define is_blackout (remembering_count == COMMITTEE_SIZE && includes(answering, get_receivers))
-#define has_all_members (report_count == COMMITTEE_SIZE && includes(answering, get_other_members))
-#define may_resume (has_witnesses || is_first_start || \
-    !has_unfenced_voter && (is_blackout || has_all_members))
+#define is_first_start (IS_FIRST_START && participant_count >= QUORUM_SIZE)
+/* An acceptor that cannot write could still vote in an earlier ballot later. */
+#define is_blackout (participant_count == COMMITTEE_SIZE && includes(answering, get_receivers))
+#define may_resume (has_witnesses || \
+    !is_recovery(survey) && !has_restored_voter && (is_first_start || is_blackout))
 
-/* resumption.create_mandate. A recovery needs no quorum, because nobody votes in it. */
-#define has_mandate (may_resume && (is_recovery(survey) || participant_count >= QUORUM_SIZE) && \
+/* resumption.plan_resumption, or recovery.explain_loss. Nobody votes in a recovery. */
+#define has_plan (may_resume && (is_recovery(survey) || participant_count >= QUORUM_SIZE) && \
     2 * (report_count + count_bits(answering & get_other_members)) > \
     COMMITTEE_SIZE + count_bits(get_other_members))
 
@@ -234,18 +235,16 @@ inline start_resumption() {
     :: is_saved && (answering & RECEIVER) && !best_ballot[survey] -> best_ballot[survey] = 1
     :: else
     fi;
-    has_trusted_members = has_trusted_members ||
-        has_all_members && remembering_count < WITNESS_COUNT;
     for (i : 0 .. COMMITTEE_SIZE - 1) {
         is_surveyed[i] = false
     };
     survey = 0; asked_count = 0; report_count = 0; participant_count = 0; witness_count = 0;
-    remembering_count = 0; has_unfenced_voter = false
+    has_restored_voter = false
 }
 
 /*
  * A reboot or a restore enables nothing before the site's next report, so it happens just before
- * one. A survey that yields no mandate changes no site, and ends the search of its branch.
+ * one. A survey that yields no plan changes no site, and ends the search of its branch.
  * The sort order keeps an acceptor that has not been asked at index 0.
  */
 inline survey_acceptor() {
@@ -276,7 +275,7 @@ inline finish_survey() {
     answering = answering << COMMITTEE_SIZE;
     select(knows_new_manifest : 0 .. 1);
     if
-    :: d_step { has_mandate -> start_resumption() }
+    :: d_step { has_plan -> start_resumption() }
     :: else
     fi
 }
@@ -293,7 +292,7 @@ inline run_ballot() {
        }
     :: d_step {
         is_started[number] && !proposed[number] && !missing_promise_count[number] &&
-        (is_resumption[number] || has_bit(mandates[site], number)) -> propose_record(number)
+        (is_resumption[number] || has_bit(admissions[site], number)) -> propose_record(number)
        }
     :: !is_started[number] && site == 0 -> survey = number
     :: true

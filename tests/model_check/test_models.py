@@ -26,8 +26,7 @@ VERSIONS = VersionsSize()
 # A commit that is about to be overwritten can lose its weights first.
 FORK = "lineage|copy_count"
 STALE_READ = "confirmation_count"
-MINORITY_RESTORED = "forgetful_count"
-DETECTED_LOSS = "has_hidden_loss"
+DETECTABLE_LOSS = "hidden_count"
 LOST_SAVE = "is_saved"
 
 # Name: size, original text, replacement, and a variable of the assertion that must fail.
@@ -103,15 +102,21 @@ MUTANTS = {
     ),
     "blackout_needs_only_a_quorum": (
         RestoresSize(),
-        "(remembering_count == COMMITTEE_SIZE &&",
-        "(remembering_count >= QUORUM_SIZE &&",
-        MINORITY_RESTORED,
+        "(participant_count == COMMITTEE_SIZE &&",
+        "(participant_count >= QUORUM_SIZE &&",
+        DETECTABLE_LOSS,
     ),
     "blackout_ignores_detected_restores": (
         DETECTED_RESTORES,
-        "(remembering_count == COMMITTEE_SIZE &&",
-        "(report_count == COMMITTEE_SIZE &&",
-        DETECTED_LOSS,
+        "&& !has_restored_voter &&",
+        "&&",
+        DETECTABLE_LOSS,
+    ),
+    "rebooted_acceptors_count_as_witnesses": (
+        RestoresSize(),
+        "(continuity[s] == CONTINUOUS && is_writable)",
+        "(continuity[s] != RESTORED && is_writable)",
+        LOST_SAVE,
     ),
     "blackout_without_the_receiver": (
         RestoresSize(),
@@ -119,35 +124,29 @@ MUTANTS = {
         "HOLDER",
         LOST_SAVE,
     ),
-    "members_of_an_old_manifest": (
-        DETECTED_RESTORES,
-        "knows_new_manifest || has_holder_trace",
-        "knows_new_manifest",
-        LOST_SAVE,
-    ),
     "too_few_witnesses": (
         DETECTED_RESTORES,
         "(witness_count >= WITNESS_COUNT &&",
         "(witness_count >= WITNESS_COUNT - 1 &&",
-        MINORITY_RESTORED,
+        DETECTABLE_LOSS,
     ),
     "acceptor_that_cannot_write_is_left_unfenced": (
-        TWO_RESUMPTIONS,
-        "has_unfenced_voter || !is_writable",
-        "has_unfenced_voter || !is_writable && continuity[s] == CONTINUOUS",
-        MINORITY_RESTORED,
+        RestoresSize(ballot_count=2),
+        "(participant_count == COMMITTEE_SIZE &&",
+        "(report_count == COMMITTEE_SIZE &&",
+        DETECTABLE_LOSS,
     ),
-    "first_start_counts_acceptors_that_cannot_write": (
+    "first_start_ignores_detected_restores": (
         FIRST_START,
-        "!= RESTORED && is_writable",
-        "!= RESTORED",
-        DETECTED_LOSS,
+        "!has_restored_voter && (is_first_start || is_blackout)",
+        "is_first_start",
+        DETECTABLE_LOSS,
     ),
     "recover_trusts_any_majority": (
         RECOVERY,
         "(may_resume && (is_recovery",
         "((may_resume || is_recovery(survey)) && (is_recovery",
-        MINORITY_RESTORED,
+        DETECTABLE_LOSS,
     ),
     "rollback_compared_with_the_certificate": (
         VERSIONS,
