@@ -103,10 +103,11 @@ def test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone():
 
 def test_record_without_a_certificate_outlives_the_restore_of_its_voters():
     simulation = ScriptedSimulation(16)
-    backups, acceptors = simulation.create_backups(), simulation.list_acceptors()
+    backups, acceptors = [], simulation.list_acceptors()
 
     def drop_votes(now, site, event, fields):
-        if event == "proposed" and int(fields["receiver"][1:]) not in acceptors:
+        if event == "proposed" and {site, int(fields["receiver"][1:])}.isdisjoint(acceptors):
+            backups.extend(simulation.create_backups())
             simulation.links.message_faults.update(
                 dict.fromkeys(acceptors, MessageFaults(1, 0, 0, 0))
             )
