@@ -1,17 +1,21 @@
 from itertools import combinations
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from parallax_walk.protocol import state as replica_state
 from parallax_walk.protocol.acceptor import (
     AcceptorState,
     accept_proposal,
     learn_commit,
     promise_ballot,
 )
-from parallax_walk.protocol.candidate import has_quorum, select_promised_chain
+from parallax_walk.protocol.candidate import has_quorum, select_chain, select_promised_chain
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.reads import is_published_step_confirmed
-from parallax_walk.protocol.records import INITIAL_BALLOT, Kind, Voter, get_quorum_size
+from parallax_walk.protocol.records import INITIAL_BALLOT, Holder, Kind, Voter, get_quorum_size
+from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.versions import Version
 from tests.protocol.chains import (
     FIRST_BALLOT,
@@ -90,6 +94,76 @@ def test_commit_discards_a_conflicting_accepted_chain():
     committed = commit_entry(append_record(base, Kind.REGENERATE, ballot=SECOND_BALLOT))
     state = learn_commit(create_state(create_started_chain(3)), committed)
     assert state == create_state(committed, SECOND_BALLOT)
+
+
+@pytest.mark.parametrize(("site", "is_active"), [(0, False), (9, True)])
+def test_lapsed_lease_stops_only_an_acceptor(site, is_active):
+    state = replica_state.create_state(
+        Holder(site, 1), create_state(create_started_chain()), Identity(1)
+    )
+    environment = SimpleNamespace(is_connected=True, has_lapsed_lease=True)
+    assert replica_state.is_active(replace(state, is_caught_up=True), environment) == is_active
+
+
+def test_promise_can_be_repeated():
+    state = create_state(create_started_chain())
+    assert promise_ballot(state, FIRST_BALLOT) is state
+
+
+def test_proposal_on_another_anchor_is_refused():
+    chain = create_started_chain(2)
+    state = AcceptorState(commit_entry(chain, 1))
+    assert accept_proposal(state, Proposal(FIRST_BALLOT, chain), 2) is None
+
+
+def test_second_closing_record_gets_no_vote_in_the_first_ones_term():
+    chain = append_record(create_started_chain(), next_acceptors=NEXT_VOTERS)
+    chain = append_record(chain, next_acceptors=VOTERS)
+    assert not Proposal(FIRST_BALLOT, chain).is_votable(chain.tail)
+
+
+def test_commit_of_an_older_record_changes_nothing():
+    chain = append_record(create_started_chain(1), next_acceptors=NEXT_VOTERS)
+    state = create_state(commit_entry(chain), INITIAL_BALLOT)
+    assert learn_commit(state, commit_entry(chain, 1)) is state
+    assert learn_commit(state, commit_entry(chain)) is state
+
+
+def test_commit_in_a_higher_ballot_raises_the_promise():
+    chain = append_record(create_started_chain(), Kind.REGENERATE, ballot=SECOND_BALLOT)
+    assert learn_commit(create_state(chain), commit_entry(chain)).promised_ballot == SECOND_BALLOT
+
+
+@pytest.mark.parametrize("changes", [{}, {"next_acceptors": NEXT_VOTERS}])
+def test_commit_accepts_no_descendant_and_keeps_the_newest_accepted_position(changes):
+    base = create_started_chain()
+    chain = append_record(base, Kind.SKIP, **changes)
+    committed = append_record(commit_entry(chain))
+    state = learn_commit(AcceptorState(append_record(base), accepted_position=(0, 2)), committed)
+    assert (state.chain, state.accepted_position) == (commit_entry(chain), (0, 2))
+
+
+def test_chain_of_another_history_or_without_records_is_not_selected():
+    base = create_started_chain()
+    committed = append_record(commit_entry(append_record(base)))
+    other = append_record(commit_entry(append_record(base, Kind.SKIP)))
+    proposals = [Proposal(SECOND_BALLOT, chain) for chain in (other, committed.get_prefix(1))]
+    assert select_chain(committed, proposals) == committed.get_prefix(1)
+    assert select_chain(committed, [*proposals, Proposal(FIRST_BALLOT, committed)]) == committed
+
+
+def test_child_records_the_start_of_its_term():
+    chain = append_record(create_started_chain(1), next_acceptors=NEXT_VOTERS, hop_count=2)
+    child = append_record(append_record(chain)).tail
+    assert (child.term_start_slot, child.hop_count) == (chain.tail.slot, 0)
+
+
+def test_read_is_confirmed_by_acceptors_whose_records_are_committed_or_displaced():
+    base = create_started_chain()
+    committed = commit_entry(append_record(base, next_acceptors=VOTERS))
+    displaced = append_record(base, published=Version(1, b"", 0))
+    for accepted in (committed, displaced):
+        assert is_published_step_confirmed(committed, dict.fromkeys(VOTERS[:4], accepted))
 
 
 def test_every_quorum_finds_a_committed_record():

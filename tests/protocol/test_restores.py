@@ -5,8 +5,7 @@ from msgspec.structs import replace
 
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, Proposal
-from parallax_walk.protocol.forks import is_conflict
-from parallax_walk.protocol.records import Certificate, Holder, Kind, Signature
+from parallax_walk.protocol.records import Certificate, Holder, Signature
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.resumption import (
     Rule,
@@ -17,7 +16,6 @@ from parallax_walk.protocol.resumption import (
 )
 from tests.protocol.chains import (
     FIRST_BALLOT,
-    SECOND_BALLOT,
     append_record,
     commit_entry,
     create_started_chain,
@@ -117,13 +115,3 @@ def test_resumption_continues_a_proposal_that_only_its_receiver_remembers():
     assert select_resumed_chain(COMMITTED, plan, promises, ()) == chain
     promises.popitem()
     assert select_resumed_chain(COMMITTED, plan, promises, ()) is None
-
-
-def test_conflict_is_found_between_distant_records_and_never_within_one_history():
-    first = create_started_chain(6)
-    second = append_record(first.get_prefix(3), Kind.REGENERATE, ballot=SECOND_BALLOT)
-    for _ in range(8):
-        second = append_record(second)
-    records = [entry.record for entry in second.entries]
-    assert not any(is_conflict(a, b) for a in records for b in records)
-    assert all(is_conflict(entry.record, b) for entry in first.entries[3:] for b in records[3:])

@@ -1,11 +1,29 @@
+import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from parallax_walk.errors import InvalidMessageError
+from parallax_walk.errors import InvalidMessageError, UnknownSiteError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Certificate, Entry, Kind, Record, Signature, encode_vote
-from parallax_walk.protocol.verification import check_chain, verify_certificate
-from tests.protocol.chains import FIRST_BALLOT, SECOND_BALLOT, append_record, create_started_chain
+from parallax_walk.protocol.record_format_1 import wrap_records
+from parallax_walk.protocol.records import (
+    Certificate,
+    Entry,
+    Holder,
+    Kind,
+    Record,
+    Signature,
+    Voter,
+    _decode_attributes,
+    encode_vote,
+)
+from parallax_walk.protocol.verification import check_chain, check_child, verify_certificate
+from tests.protocol.chains import (
+    FIRST_BALLOT,
+    SECOND_BALLOT,
+    VOTERS,
+    append_record,
+    create_started_chain,
+)
 
 PRIVATE_KEYS = [Ed25519PrivateKey.from_private_bytes(bytes([site] * 32)) for site in range(8)]
 PUBLIC_KEYS = [[key.public_key().public_bytes_raw()] for key in PRIVATE_KEYS]
@@ -19,8 +37,24 @@ def sign_votes(sites, ballot=FIRST_BALLOT, record=RECORD):
 
 @pytest.mark.parametrize(
     "fourth_vote",
-    [(), sign_votes([0]), sign_votes([7]), sign_votes([4], SECOND_BALLOT), (Signature(-1, b""),)],
-    ids=["missing", "repeated", "not an acceptor", "other ballot", "unknown site"],
+    [
+        (),
+        sign_votes([0]),
+        sign_votes([7]),
+        sign_votes([4], SECOND_BALLOT),
+        (Signature(-1, b""),),
+        (Signature(8, b""),),
+        sign_votes([4], record=RECORD.replace_fields(step=9)),
+    ],
+    ids=[
+        "missing",
+        "repeated",
+        "not an acceptor",
+        "other ballot",
+        "negative site",
+        "unknown site",
+        "other record",
+    ],
 )
 def test_certificate_needs_four_distinct_acceptors_in_one_ballot(fourth_vote):
     verify_certificate(RECORD, Certificate(FIRST_BALLOT, sign_votes(range(4))), PUBLIC_KEYS)
@@ -46,6 +80,60 @@ def test_child_must_follow_from_its_parent(field, value):
         check_chain(append_record(create_started_chain(1), Kind.SKIP, **{field: value}), 7)
 
 
+def test_vote_is_valid_under_an_earlier_key_of_its_site():
+    keys = [[*site_keys, *PUBLIC_KEYS[7]] for site_keys in PUBLIC_KEYS]
+    verify_certificate(RECORD, Certificate(FIRST_BALLOT, sign_votes(range(4))), keys)
+
+
+def test_certificate_of_a_single_acceptor_needs_one_vote():
+    record = RECORD.replace_fields(acceptors=VOTERS[:1])
+    votes = sign_votes([0], record=record)
+    verify_certificate(record, Certificate(FIRST_BALLOT, votes), PUBLIC_KEYS)
+    with pytest.raises(InvalidMessageError, match="needs 1"):
+        verify_certificate(record.replace_fields(acceptors=()), Certificate(FIRST_BALLOT, ()), [])
+
+
+@pytest.mark.parametrize(
+    ("has_holder", "kind", "changes", "broken_rule"),
+    [
+        (True, Kind.UPDATE, {"author": 5}, "author"),
+        (False, Kind.UPDATE, {}, "author"),
+        (False, Kind.SKIP, {"ballot": SECOND_BALLOT}, "ballot"),
+        (True, Kind.MEMBERSHIP, {}, None),
+        (True, Kind.MEMBERSHIP, {"ballot": SECOND_BALLOT}, "ballot"),
+        (False, Kind.MEMBERSHIP, {"ballot": SECOND_BALLOT}, None),
+        (True, Kind.REGENERATE, {}, "ballot"),
+        (True, Kind.RECOVER, {"generation": 1, "weights_hash": b"older"}, None),
+        (True, Kind.RECOVER, {}, "generation"),
+        (True, Kind.RECOVER, {"generation": 1, "step": 0}, "step"),
+        (True, Kind.RECOVER, {"generation": 1, "slot": 9}, "slot"),
+    ],
+)
+def test_only_the_holder_an_election_or_a_recovery_creates_a_child(
+    has_holder, kind, changes, broken_rule
+):
+    chain = append_record(create_started_chain(), next_holder=Holder(2, 1) if has_holder else None)
+    child = append_record(chain, kind).tail.replace_fields(**changes)
+    if broken_rule is None:
+        check_child(chain.tail, child)
+    else:
+        with pytest.raises(InvalidMessageError, match=broken_rule):
+            check_child(chain.tail, child)
+
+
+@pytest.mark.parametrize("site", [-1, 7])
+@pytest.mark.parametrize("field", ["next_holder", "next_acceptors"])
+def test_chain_names_only_sites_of_the_manifest(field, site):
+    value = Holder(site, 1) if field == "next_holder" else (*VOTERS, Voter(site, 1))
+    with pytest.raises(UnknownSiteError, match="outside the manifest"):
+        check_chain(append_record(create_started_chain(), **{field: value}), 7)
+
+
+def test_chain_needs_an_entry():
+    with pytest.raises(InvalidMessageError, match="no entries"):
+        check_chain(Chain(create_started_chain().certificate, ()), 7)
+
+
 def test_walk_state_must_match_its_hash():
     chain = create_started_chain()
     with pytest.raises(InvalidMessageError, match="walk state"):
@@ -60,7 +148,12 @@ def test_record_of_format_1_keeps_its_hash_fields_and_quorum():
         "499bcb25c9adc112b7cc9a93cae41f326200009400c4077765696768747300c09400c4077765696768747300"
         "c0c00000c00000"
     )
+    _decode_attributes.cache_clear()
     record = Record(data)
+    assert (record.diff_size, record.replace_fields().get_fields()) == (0, record.get_fields())
+    other_values = [b"", list(range(25)), ["text"] * 5]
+    stored = [[msgspec.msgpack.decode(data)], *other_values]
+    assert wrap_records(stored) == [[[data]], *other_values]
     assert record.hash.hex() == "fd5a30b3993e35644467c12e9a4d76518facb02143bc712e2f7243612ec9f316"
     assert (record.format_version, record.slot, record.next_holder) == (1, 2, RECORD.next_holder)
     assert (record.acceptors, record.published) == (RECORD.acceptors, RECORD.published)

@@ -8,14 +8,17 @@ from parallax_walk.protocol import inputs
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, create_root_chain
 from parallax_walk.protocol.election import select_elected_chain
+from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.messages import AncestryReply, ForkProof
+from parallax_walk.protocol.outputs import SendVotes
 from parallax_walk.protocol.records import (
     Ballot,
     Certificate,
     Entry,
     Holder,
     Kind,
+    LedgerRow,
     Signature,
     Voter,
     create_genesis_record,
@@ -93,9 +96,10 @@ class Cluster:
             site.backup = site.disk
             site.poll()
 
-    def run_deliver(self, *kinds, keep=False, **filters):
+    def run_deliver(self, *kinds, keep=False, order="sent", **filters):
         """Deliver the messages in flight that match. With keep=yes they can be delivered again."""
-        for packet in self._select_packets(kinds, keep, **filters):
+        packets = self._select_packets(kinds, keep, **filters)
+        for packet in packets[::-1] if order == "reversed" else packets:
             site, event = self.sites[packet[0]], packet[1]
             if site.index in self.reachable:
                 if isinstance(event, inputs.ReceiveProposal) and site.stores_weights:
@@ -132,6 +136,53 @@ class Cluster:
     def run_site_show(self, site):
         for line in self.formatter.describe_state(site.state):
             site.log(line)
+
+    def run_site_show_fork(self, site):
+        for row in (site.state.fork.own_row, site.state.fork.other_row):
+            name = self.formatter.format_records([row.record])
+            site.log(f"has {name} {'with' if row.certificate else 'without'} a certificate")
+
+    def run_site_show_ledger(self, site):
+        site.log(f"has the rows {self.formatter.format_records(r.record for r in site.disk.rows)}")
+
+    def run_site_show_identity(self, site):
+        site.log(
+            f"is voter {site.state.identity.voter_id}, formerly {site.state.identity.former_ids}"
+        )
+
+    def run_site_show_reports(self, site):
+        for index, reply in site.state.surveys[1].replies.items():
+            names = " ".join(item.decode() for item in reply.report.weights_hashes)
+            site.log(f"has a report of s{index} with the weights of {names}")
+
+    def run_site_show_reads(self, site):
+        rounds = {f"s{v.site}": reply.round_id for v, reply in site.state.read_replies.items()}
+        site.log(f"is in round {site.state.read_round_id}, and has replies {rounds}")
+
+    def run_site_cache_weights(self, site, *names):
+        site.cached_hashes |= {self.entries[name].record.weights_hash for name in names}
+
+    def run_site_vote(self, site, destination, *names, ballot="1"):
+        """Send votes that the site's state does not justify."""
+        hashes = tuple(self.entries[name].record.hash for name in names)
+        site.handle_output(
+            SendVotes(*parse_sites(destination), Ballot(int(ballot), 0, 1), hashes), ""
+        )
+
+    def run_site_forward(self, site, kind, by):
+        """Make this site the origin of the messages that `by` has in flight."""
+        for destination, event in self._select_packets([kind], False, by=by):
+            self.packets.append((destination, replace(event, origin=site.index)))
+
+    def run_site_report_fork(self, site, *names):
+        rows = [LedgerRow(self.entries[name].record, None) for name in names]
+        site.apply_input(inputs.ReportFork(Fork(*rows)))
+
+    def run_site_forget_sites(self, site, site_count):
+        site.site_keys = self.site_keys[: int(site_count)]
+
+    def run_site_lose_key(self, site):
+        site.signing_key = b"another key"
 
     def run_site_set(self, site, **values):
         for name, value in values.items():
@@ -248,9 +299,11 @@ class Cluster:
         anchors = {index: self.sites[index].state.anchor for index in parse_sites(neighbors)}
         site.apply_input(inputs.CheckAncestry(anchors))
 
-    def run_site_send_ancestry(self, site, destination, slot, rows="yes", votes=None):
-        slots = (int(slot), int(slot) + 1) if rows == "yes" else ()
-        found = [_cut_votes(row, votes) for row in site.disk.rows if row.record.slot in slots]
+    def run_site_send_ancestry(self, site, destination, slot, rows="2", votes=None):
+        """Send up to `rows` rows from `slot` on. `votes` applies to the first."""
+        slots = range(int(slot), int(slot) + int(rows))
+        found = [row for row in site.disk.rows if row.record.slot in slots]
+        found[:1] = [_cut_votes(row, votes) for row in found[:1]]
         site.send(parse_sites(destination), AncestryReply(int(slot), found))
 
     def run_site_send_fork_proof(self, site, destinations, votes=None):

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import msgspec
+
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol import inputs, outputs
 from parallax_walk.protocol.environment import Process
@@ -13,6 +15,21 @@ from parallax_walk.protocol.records import Holder, encode_vote
 from parallax_walk.protocol.rejoin import renew_identity
 from parallax_walk.protocol.state import ReplicaState, create_state
 from tests.protocol.trace_text import format_sites
+
+
+def copy_value(value):
+    """Encode and decode `value`, as the network or the disk would."""
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(value), type=type(value))
+
+
+def check_state(state):
+    assert state.committed == state.acceptor.chain.get_prefix(1)
+    assert state.latest.chain.anchor == state.anchor
+    assert state.latest.rank >= state.acceptor.accepted.rank
+    assert all(entry.record.hash in state.uncommitted for entry in state.latest.chain.entries[1:])
+    assert all(copy_value(value) == value for value in (state.acceptor, state.identity))
+    assert state.fork is None or copy_value(state.fork) == state.fork
+    return state
 
 
 class Disk(NamedTuple):
@@ -36,6 +53,8 @@ class Site:
         self.stores_weights = self.expects_saves = True
         self.process = Process(1, state.identity.voter_id)
         self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
+        self.signing_key = self.site_keys[index][0]
+        self.cached_hashes = set()
 
     @property
     def stored_generation(self):
@@ -54,7 +73,7 @@ class Site:
         return weights_hash in self.disk.weights_hashes
 
     def list_available_weights(self, recent_hashes):
-        return sorted(self.disk.weights_hashes)
+        return sorted(self.disk.weights_hashes | self.cached_hashes.intersection(recent_hashes))
 
     def log(self, line):
         self.cluster.lines.setdefault(self.index, []).append(line)
@@ -94,34 +113,36 @@ class Site:
             return
         for line in formatter.describe_changes(self.state, ready):
             self.log(line)
-        self.state = ready.state
+        self.state = check_state(ready.state)
         if ready.is_chain_refused:
             self.log("refuses the chain")
         if ready.proposal is not None:
             self.log(f"proposes {formatter.format_proposal(ready.proposal)}")
-            self.cluster.send_proposal(self.index, ready.proposal, is_repeat=False)
+            self.cluster.send_proposal(self.index, copy_value(ready.proposal), is_repeat=False)
         for output in ready.immediate_outputs:
-            self._handle_output(output, "")
+            self.handle_output(output, "")
         self.unwritten_rows += ready.rows
         self.waiting_outputs += ready.durable_outputs
         if self.finishes_writes:
             self.disk = Disk(self.state, (*self.disk.rows, *self.unwritten_rows), self.disk[2])
             for output in self.waiting_outputs:
-                self._handle_output(output, "after its write, ")
+                self.handle_output(output, "after its write, ")
             self.unwritten_rows, self.waiting_outputs = [], []
 
     def send(self, destinations, message, prefix=""):
         text = self.cluster.formatter.format_message(message)
         self.log(f"{prefix}sends {format_sites(destinations)} {text}")
         for destination in sorted(destinations):
-            self.cluster.packets.append((destination, inputs.Receive(self.index, message)))
+            self.cluster.packets.append(
+                (destination, inputs.Receive(self.index, copy_value(message)))
+            )
 
-    def _handle_output(self, output, prefix):
+    def handle_output(self, output, prefix):
         match output:
             case outputs.Send(destinations, message):
                 self.send(destinations, message, prefix)
             case outputs.SendVotes(destination, ballot, record_hashes):
-                key = self.site_keys[self.index][0]
+                key = self.signing_key
                 signatures = [(item, key + encode_vote(item, ballot)) for item in record_hashes]
                 self.send([destination], Votes(ballot, signatures), prefix)
             case outputs.AnnounceCommit(committed):
@@ -142,3 +163,5 @@ class Site:
                 if self.cluster.shows_heartbeats:
                     kind = "proposal" if proposal else "request"
                     self.log(f"counts a {kind} of s{origin} as a heartbeat")
+            case _:
+                raise AssertionError(f"unknown output {output!r}")

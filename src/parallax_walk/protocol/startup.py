@@ -45,11 +45,13 @@ def receive_ancestry(
     if state.is_caught_up or reply.slot != anchor.slot:
         return
     ready.update_state(ancestry_gaps=state.ancestry_gaps | {(origin, reply.slot)})
-    for row in reply.rows:
+    # Only a row with a certificate proves the fork to other sites, so those come first.
+    for row in sorted(reply.rows, key=lambda row: row.certificate is None):
         if anchor.hash in (row.record.hash, row.record.parent_hash):
             ready.update_state(has_checked_ancestry=True)
-        elif row.certificate is not None and is_conflict(anchor, row.record):
-            check_certificate(environment, row.record, row.certificate)
+        elif is_conflict(anchor, row.record):
+            if row.certificate is not None:
+                check_certificate(environment, row.record, row.certificate)
             record_fork(ready, Fork(LedgerRow(anchor, state.committed.certificate), row))
 
 
