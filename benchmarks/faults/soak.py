@@ -18,9 +18,6 @@ import msgspec
 import psutil
 import uvloop
 
-from parallax_walk.admin.authority import Authority
-from parallax_walk.admin.changes import set_settings
-from parallax_walk.serving.client import Client
 from parallax_walk.testbed.checks.history import Read
 from parallax_walk.testbed.checks.ledger import merge_ledgers
 from parallax_walk.testbed.cluster.events import Event, encode_lines
@@ -77,15 +74,6 @@ def sample_resources(cluster: LocalCluster) -> dict[str, Any]:
     }
 
 
-def disable_damage_pause(cluster: LocalCluster) -> None:
-    """At its constant rate, the built-in model gets worse after tens of thousands of visits."""
-    authority = Authority(cluster.directory / "authority")
-    assignments = ["evaluation.max_loss_increase=100", "evaluation.max_held_count=100000"]
-    authority.sign_successor(set_settings(authority.load_manifest(), assignments))
-    with Client(cluster.get_api_url(cluster.site_ids[0])) as client:
-        client.install_manifest(authority.read_signed_manifest())
-
-
 async def run_soak(arguments: argparse.Namespace, directory: Path) -> None:
     scenario = create_scenario(
         site_count=8,
@@ -113,7 +101,6 @@ async def run_soak(arguments: argparse.Namespace, directory: Path) -> None:
         await cluster.wait_until(lambda: counts["saved"] >= count, f"{count} saves", 600)
 
     async with LocalCluster(scenario, directory, options) as cluster:
-        await asyncio.to_thread(disable_damage_pause, cluster)
         start_time = time.time()
         psutil.cpu_percent()
         cluster.log.listeners.append(count_event)

@@ -16,11 +16,10 @@ from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.learning.corpora import load_topics
-from parallax_walk.evaluation.measurement import REFERENCE_TEXTS
+from parallax_walk.evaluation.distance import PUBLIC_TEXTS
 
 LABELS = ["cell", "enzyme", "metabolism", "process", "regulation", "bone", "symptom"]
 TOKEN_COUNT, BATCH_SIZE, TEST_COUNT, OWN_SHARE = 32, 16, 48, 0.85
-DAMAGE_CHECKPOINT_COUNT = 12
 
 
 def encode_row(tokenizer, task, text, label):
@@ -72,7 +71,7 @@ def main():
         ]
         for topic, label in zip(topics, LABELS, strict=True)
     ]
-    public_rows = [encode_row(tokenizer, "text", text, "") for text in REFERENCE_TEXTS]
+    public_rows = [encode_row(tokenizer, "text", text, "") for text in PUBLIC_TEXTS]
 
     def set_weights(weights):
         torch.nn.utils.vector_to_parameters(weights.clone(), parameters)

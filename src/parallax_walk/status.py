@@ -49,12 +49,20 @@ class VersionStatus(msgspec.Struct, frozen=True):
     weights_hash: str
     held_out_loss: float | None
     is_best: bool
-    # The standard error of the loss relative to step 0.
+    # The standard error of the loss.
     loss_error: float | None = None
+    # The share of examples that are answered exactly. It is not measured on private notes.
+    accuracy: float | None = None
+    # It was published for the `change` of the loss from the version at `compared_step`, or for
+    # the `distance` of its predictions from that version's.
+    compared_step: int | None = None
+    change: float | None = None
+    change_error: float | None = None
+    distance: float | None = None
 
 
 class HeldVersionStatus(msgspec.Struct, frozen=True):
-    """A version that failed its evaluation, and is never served."""
+    """A version that is damaged or that nothing vouches for. It is not served."""
 
     step: int
     cause: str
@@ -92,13 +100,15 @@ class NodeStatus(msgspec.Struct, frozen=True):
     down_neighbors: list[str]
     # Counters since this process started.
     counters: dict[str, int]
-    # The newest held versions, oldest first, and how many there were since the last publication.
+    # The newest held versions, oldest first, and the damaged ones since the last publication.
     held_versions: list[HeldVersionStatus] = []
     consecutive_held_count: int = 0
     # The step of the version that awaits its verdict.
     evaluating_step: int | None = None
-    # Why this site's last evaluation failed.
+    # Why this site did not contribute to its last evaluation.
     evaluation_error: str | None = None
+    # Which evidence is missing for new versions, and how to supply it.
+    publication_notice: str | None = None
     has_manifest_conflict: bool = False
     # Why the site has chosen not to train now. It is no error.
     training_idle_reason: str | None = None

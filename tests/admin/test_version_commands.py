@@ -13,6 +13,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.admin.authority import Authority
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.model.spec import create_tiny_model_spec
+from parallax_walk.notes.note import PromptCompletion, decode_note
 from tests.admin.consortia import create_consortium, run_command
 
 MODEL = create_tiny_model_spec(0.05)
@@ -93,7 +94,6 @@ def test_texts_are_pinned_within_limits_and_cleared(tmp_path):
     run_command("consortium", "set", "evaluation.max_loss_increase=0.1")
     for name, content, message in [
         ("many.jsonl", '{"text": "A sentence."}\n' * 513, "at most 512"),
-        ("chat.jsonl", '{"prompt": "Fever?", "completion": "No."}\n', "plain text"),
         ("empty.jsonl", "", "no valid note"),
     ]:
         (tmp_path / name).write_text(content)
@@ -102,6 +102,10 @@ def test_texts_are_pinned_within_limits_and_cleared(tmp_path):
     with pytest.raises(ConfigurationError, match="max_repetition must be a positive"):
         run_command("consortium", "set", "evaluation.max_repetition=0")
     assert authority.load_manifest().evaluation_texts == ("Fièvre élevée.", "No cough.")
+    (tmp_path / "chat.jsonl").write_text('{"prompt": "Fever?", "completion": "No."}\n')
+    run_command("consortium", "pin-texts", "chat.jsonl")
+    [example] = authority.load_manifest().evaluation_texts
+    assert decode_note(example.encode()) == PromptCompletion("Fever?", "No.")
     run_command("consortium", "pin-texts", "--clear")
     manifest = authority.load_manifest()
     assert (manifest.evaluation_texts, manifest.evaluation.max_loss_increase) == ((), 0.1)

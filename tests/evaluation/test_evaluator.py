@@ -10,21 +10,29 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
-from parallax_walk.evaluation.types import EvaluationTask
+from parallax_walk.evaluation.types import EvaluationPlan, EvaluationTask
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.node.consent import Consent, Enrolment
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.scheduler import Scheduler
-from parallax_walk.protocol.versions import MAX_LOSS, Measurement
+from parallax_walk.protocol.versions import (
+    MAX_LOSS,
+    AbstentionCause,
+    Comparison,
+    Estimate,
+    Measurement,
+)
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
+
+PLAIN, PLAN = PrivacySettings(enabled=False), EvaluationPlan(7)
 
 
 class RecordingClient:
     """Generates `text`, or fails if it is None. The base model generates `base_text`."""
 
-    def __init__(self, text="", base_text="", reference_loss=5.0):
-        self.texts, self.reference_loss = {True: text, False: base_text}, reference_loss
+    def __init__(self, text="", base_text="", loss=5.0):
+        self.texts, self.loss = {True: text, False: base_text}, loss
 
     async def generate(self, weights, request):
         text = self.texts[bool(weights.values.any())]
@@ -34,12 +42,13 @@ class RecordingClient:
 
     async def measure_version(self, versions, request):
         self.request = request
-        return Measurement(self.reference_loss, 5.0, request.repetition, None)
+        comparison = Comparison(Estimate(self.loss, 0.0), Estimate(0.0, 0.0))
+        return Measurement(comparison, repetition=request.repetition)
 
 
-def evaluate_version(client, privacy=None, trains=True):
+def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN):
     manifest = Simulation(draw_schedule(0, 7)).manifest
-    training = replace(manifest.training, privacy=privacy or PrivacySettings())
+    training = replace(manifest.training, privacy=privacy)
     config = NodeConfig("s000", participation=ParticipationConfig(trains=trains))
 
     async def run_evaluation():
@@ -47,7 +56,7 @@ def evaluate_version(client, privacy=None, trains=True):
         result = asyncio.get_running_loop().create_future()
         WorkerEvaluator(client, Scheduler(), consent).start_evaluation(
             replace(manifest, training=training),
-            EvaluationTask(Weights([1, 2]), None, None, 0),
+            EvaluationTask(plan, Weights([1, 2]), None, None, 0),
             result.set_result,
         )
         return await result
@@ -58,16 +67,16 @@ def evaluate_version(client, privacy=None, trains=True):
 @pytest.mark.parametrize(
     ("options", "expected"),
     [
-        ({}, True),
-        ({"trains": False}, False),
-        ({"privacy": PrivacySettings(enabled=False)}, False),
-        ({"privacy": PrivacySettings(epsilon=9.0)}, False),
+        ({"privacy": PrivacySettings()}, None),
+        ({"trains": False}, AbstentionCause.NO_NOTES),
+        ({"privacy": PrivacySettings(enabled=False)}, AbstentionCause.NO_CONSENT),
+        ({"privacy": PrivacySettings(epsilon=9.0)}, AbstentionCause.NO_CONSENT),
     ],
 )
 def test_notes_are_read_only_on_the_terms_that_the_site_agreed_to(options, expected):
     client = RecordingClient()
     evaluate_version(client, **options)
-    assert client.request.may_read_notes is expected
+    assert client.request.abstention_cause is expected
 
 
 def test_repetition_counts_only_beyond_that_of_the_base_model():
@@ -77,5 +86,11 @@ def test_repetition_counts_only_beyond_that_of_the_base_model():
 
 def test_failed_sampling_gives_a_report_only_if_the_loss_explains_it():
     assert isinstance(evaluate_version(RecordingClient(None)), WorkerError)
-    client = RecordingClient(None, reference_loss=MAX_LOSS)
-    assert evaluate_version(client).reference_loss == MAX_LOSS
+    client = RecordingClient(None, loss=MAX_LOSS)
+    assert evaluate_version(client).comparison.loss.value == MAX_LOSS
+
+
+def test_distance_is_measured_on_samples_of_the_verified_version():
+    client = RecordingClient("staged", "verified")
+    evaluate_version(client, PrivacySettings(), plan=replace(PLAN, measures_distance=True))
+    assert set(client.request.generated_texts) == {"verified"}

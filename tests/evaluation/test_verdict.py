@@ -1,173 +1,184 @@
-"""The rule that publishes or holds a version."""
+"""The rule that publishes or holds a version, and the losses that it reports."""
 
-import random
-from itertools import pairwise
+from collections import Counter
+from types import SimpleNamespace
 
-import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.engine.versions.explanations import explain_damage_pause, explain_publication
+from parallax_walk.engine.versions.planning import rank_evaluators
 from parallax_walk.engine.versions.pooling import pool_estimates
-from parallax_walk.engine.versions.retention import select_retained_versions
 from parallax_walk.engine.versions.status import describe_versions
-from parallax_walk.engine.versions.verdict import judge_version
-from parallax_walk.protocol.versions import (
-    Comparison,
-    Estimate,
-    EvaluationReport,
-    HoldCause,
-    Measurement,
-    Version,
+from parallax_walk.protocol.versions import Estimate, HoldCause, Review, Version
+from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
+
+LIMIT = 0.2
+# Thirty days at one visit every 10 s.
+LAST_STEP = 259_200
+
+
+def age_budgets(model, loss):
+    """Measure when it is due for thirty days, at most every tenth of the run. Return the step."""
+    step = 12
+    while step < LAST_STEP:
+        model.judge(loss + 0.15 * model.random.choice([-1, 1], len(model.unit_counts)), step)
+        step = max(int(1.1 * step), model.review.next_measurement_step)
+    return step
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_loss_follows_large_steps_and_is_never_negative(is_private):
+    model = ConsortiumModel(5, 2000, is_private, has_examples=True, base_loss=8.0)
+    for index, loss in enumerate([3.0, 0.27, 0.03, 0.03, 0.03]):
+        assert model.judge(loss, 10 * 2**index) is None
+        version = model.published[-1]
+        assert 0 <= version.held_out_loss == pytest.approx(loss, abs=3 * version.loss_error)
+    assert model.review.initial.held_out_loss == pytest.approx(8.0, abs=0.15)
+
+
+@pytest.mark.parametrize(("site_count", "is_private"), [(7, False), (600, False), (600, True)])
+def test_errors_cover_the_choice_of_sites_and_best_ignores_noise(site_count, is_private):
+    model = ConsortiumModel(site_count, 200, is_private)
+    losses = 2.5 + model.random.exponential(0.7, site_count)
+    for index in range(1, 151):
+        model.judge(losses, 100 * index)
+    assert len(model.published) >= 140 and model.compute_coverage() >= 0.9
+    assert len({item.compared_step for item in model.published}) <= 5
+    assert not model.is_paused
+
+
+@pytest.mark.parametrize("has_examples", [False, True])
+@pytest.mark.parametrize(("site_count", "unit_count"), [(3, 10), (7, 200), (7, 2000)])
+def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
+    site_count, unit_count, has_examples
+):
+    model = ConsortiumModel(site_count, unit_count, True, has_examples)
+    step = age_budgets(model, 3.0)
+    assert model.published and not model.is_paused
+    assert max(model.spent_costs) < 0.99 * ACCOUNTANT.limit
+    if unit_count > 10:
+        assert model.published[-1].step > LAST_STEP / 3
+    for index in range(1, 61):
+        model.judge(3.0 + 0.02 * index, int(step * 1.02**index))
+    error = max(item.change.error for item in model.published if item.change)
+    assert model.compute_max_excess() <= LIMIT + 2 * error
+    last, best = (model.losses[v.step].mean() for v in (model.published[-1], model.review.best))
+    assert last <= best + LIMIT
+    assert "is not published" in explain_publication(model.manifest, model.record)
+
+
+def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_moved():
+    model = ConsortiumModel(3, 10, is_private=True)
+    model.judge(4.98, 10)
+    spent_costs = model.spent_costs.copy()
+    assert [model.judge(5 - step / 1000, step) for step in range(30, 160, 10)] == [None] * 13
+    assert all(model.spent_costs == spent_costs)
+    assert (model.published[-1].held_out_loss, model.published[-1].compared_step) == (None, 0)
+    assert model.judge(4.3, 200) is None and model.review.best.step == 200
+
+
+def test_distance_never_vouches_for_a_model_of_examples():
+    model = ConsortiumModel(5, 200, is_private=True, has_examples=True)
+    assert model.judge(1.0, 100) is None
+    assert model.judge(4.0, 101) == HoldCause.UNVERIFIED
+
+
+def test_nothing_is_published_without_budget_and_the_status_names_the_sites():
+    model = ConsortiumModel(3, 200, is_private=True)
+    model.judge(4.0, 10)
+    model.spent_costs[1:] = ACCOUNTANT.limit
+    assert model.judge(3.0, 1000) == HoldCause.UNVERIFIED
+    notice = explain_publication(model.manifest, model.record)
+    assert "s1 has too few" in notice and "s2 has too few" in notice and "pin-texts" in notice
+    assert model.review.consecutive_held_count == 0
+
+
+def test_small_site_among_large_ones_keeps_budget():
+    model = ConsortiumModel(4, [2000, 2000, 2000, 40], is_private=True)
+    for step in range(100, 10_000, 100):
+        model.judge(4.0, step)
+    assert len(model.published) >= 85 and model.spent_costs[3] < ACCOUNTANT.limit / 2
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+@pytest.mark.parametrize(("site_count", "damage"), [(5, 5.0), (12, 1.5)])
+def test_damage_to_one_site_is_held_but_never_pauses(site_count, damage, is_private):
+    model = ConsortiumModel(site_count, 2000, is_private, has_examples=True)
+    assert model.judge(0.03, 10) is None
+    for index in range(1, 41):
+        assert model.judge([0.03 + damage] + [0.03] * (site_count - 1), 100 * index) is not None
+    assert not model.is_paused
+
+
+@pytest.mark.parametrize(("first_loss", "later_loss"), [(7.0, 12.0), (0.2, 4.0)])
+def test_site_with_outlying_notes_cannot_block(first_loss, later_loss):
+    model = ConsortiumModel(5, base_loss=[7.0, 5.0, 5.0, 5.0, 5.0])
+    assert model.judge([first_loss, 4.0, 4.1, 3.9, 4.0]) is None
+    assert model.judge([later_loss, 3.9, 4.0, 3.8, 3.9]) is None
+    assert model.review.best.step == 2
+
+
+def test_one_site_can_neither_vouch_for_a_version_nor_make_it_the_best():
+    model = ConsortiumModel(5)
+    model.judge(4.0)
+    assert model.judge([0.1, 4.3, 4.3, 4.3, 4.3]) is not None
+    assert model.judge([0.1, 4.15, 4.15, 4.15, 4.15]) is None
+    assert model.review.best.step == 1
+
+
+@pytest.mark.parametrize(("loss", "expected_count"), [(5.5, 3), (4.35, 30)])
+def test_severe_decline_pauses_sooner_than_a_mild_one(loss, expected_count):
+    model = ConsortiumModel()
+    model.judge(4.0)
+    while not model.is_paused:
+        assert model.judge(loss) == HoldCause.WORSE_THAN_BEST
+    assert model.review.consecutive_held_count == expected_count
+
+
+def test_oscillating_labelling_run_never_pauses():
+    model = ConsortiumModel(5, has_examples=True, base_loss=8.0)
+    for _ in range(400):
+        model.judge(model.random.exponential(0.3) + model.random.exponential(0.1, 5))
+        assert not model.is_paused
+    assert model.compute_max_excess() <= LIMIT + 0.02
+
+
+@pytest.mark.parametrize(
+    ("shares", "expected"),
+    [([0] * 7, HoldCause.REPETITION), ([1] + [0] * 6, HoldCause.REPETITION), ([1] * 7, None)],
 )
-from parallax_walk.testbed.simulator.schedule import draw_schedule
-from parallax_walk.testbed.simulator.simulation import Simulation
-
-BASE_LOSS = 5.0
+def test_repetition_is_normal_if_several_sites_have_such_notes(shares, expected):
+    assert ConsortiumModel().judge(4.0, repetition=0.9, repetitive_shares=shares) == expected
 
 
-class Judge:
-    """Evaluates a sequence of versions from their true losses at seven sites."""
-
-    def __init__(self, site_count=7):
-        self.manifest = Simulation(draw_schedule(0, site_count)).manifest
-        self.record = self.manifest.genesis
-        self.losses = {0: [BASE_LOSS] * 7}
-        self.base_losses = [BASE_LOSS] * 7
-        self.random = random.Random(0)
-
-    def judge(self, losses, error=0.0, reference_loss=5.0, repetition=0.0, shares=None):
-        """Return the cause of the hold, or None. `losses` of None give no comparison."""
-        review, step = self.record.review, len(self.losses)
-        self.losses[step] = losses = [losses] * 7 if isinstance(losses, float) else losses
-        baseline_step = review.baseline.step if review.baseline else 0
-
-        def estimate(value, radius):
-            noise = self.random.gauss(0, error * radius)
-            return Estimate(max(-radius, min(radius, value)) + noise, error * radius)
-
-        def compare(site):
-            return Comparison(
-                estimate(losses[site] - self.losses[baseline_step][site], 1),
-                estimate(losses[site] - BASE_LOSS, 3),
-                None if review.initial else Estimate(self.base_losses[site], error),
-                Estimate(shares[site], 0.02) if shares else None,
-            )
-
-        reports = [
-            EvaluationReport(
-                site, baseline_step, Measurement(reference_loss, 5.0, repetition, comparison)
-            )
-            for site in range(7)
-            for comparison in [compare(site) if losses else None]
-        ]
-        record = self.record.replace_fields(staged=Version(step, bytes([step % 256]), 0))
-        review, published = judge_version(self.manifest, record, reports)
-        self.record = record.replace_fields(review=review, published=published or record.published)
-        return None if published else review.held[-1].cause
+def test_advice_after_a_damaged_import_names_the_best_version():
+    model = ConsortiumModel()
+    model.judge(4.0, 132)
+    model.record = model.record.replace_fields(review=replace(model.review, baseline=None))
+    assert [model.judge(9.0) for _ in range(3)] == [HoldCause.WORSE_THAN_BASE] * 3
+    assert "rollback 132`" in explain_damage_pause(model.manifest, model.record)
 
 
-def test_best_is_the_version_with_the_lowest_loss_and_each_loss_is_its_own():
-    judge = Judge()
-    for loss in (2.5, 2.3, 2.4, 2.2, 2.35):
-        assert judge.judge(loss, error=0.01) is None
-        assert judge.record.published.held_out_loss == pytest.approx(loss, abs=0.04)
-    assert judge.record.review.best.step == 4
-
-
-def test_step_0_stays_the_best_until_a_version_improves_on_it():
-    judge = Judge()
-    assert judge.judge(5.05) is None
-    assert (judge.record.review.best.step, judge.record.review.best.held_out_loss) == (0, BASE_LOSS)
-    assert judge.judge(5.15) is HoldCause.WORSE_THAN_BASE
-
-
-def test_slow_drift_is_held_although_each_version_is_close_to_the_previous_one():
-    judge = Judge()
-    causes = [judge.judge(4.0 + 0.01 * index, error=0.05) for index in range(60)]
-    assert causes[:20] == [None] * 20
-    assert set(causes[45:]) == {HoldCause.WORSE_THAN_BEST}
-
-
-@pytest.mark.parametrize("site_count", [7, 60])
-def test_noisy_reports_on_a_plateau_raise_no_alarm_and_do_not_drift(site_count):
-    judge = Judge(site_count)
-    for _ in range(250):
-        losses = [4.0 + judge.random.gauss(0, 0.1) for _ in range(7)]
-        assert judge.judge(losses, error=0.1) is None
-    assert judge.record.published.held_out_loss == pytest.approx(4.0, abs=0.3)
-
-
-@pytest.mark.parametrize("own_loss", [0.0, 50.0])
-def test_one_site_neither_vouches_for_damage_nor_raises_an_alarm(own_loss):
-    judge = Judge()
-    judge.judge(4.0)
-    assert judge.judge([own_loss] + [4.3] * 6) is HoldCause.WORSE_THAN_BEST
-    assert judge.judge([own_loss] + [4.0] * 6) is None
-    assert judge.record.published.held_out_loss == pytest.approx(4.0)
-
-
-def test_site_whose_values_are_clipped_does_not_choose_the_best():
-    judge, skewed = Judge(), [3.4, 3.8, 4.0, 4.2, 4.4, 4.8]
-    judge.judge([5.0, *skewed])
-    assert judge.judge([0.0, *(loss + 0.1 for loss in skewed)]) is None
-    assert judge.record.review.best.step == 1
-
-
-def test_site_of_garbage_does_not_shift_the_loss_of_step_0():
-    judge = Judge()
-    judge.base_losses = [7.0, 4.4, 4.6, 5.0, 5.0, 5.2, 5.4]
-    judge.judge(4.5)
-    assert judge.record.review.initial.held_out_loss == pytest.approx(5.0, abs=0.1)
-
-
-def test_repeated_string_is_damage_unless_two_sites_have_it_in_their_notes():
-    judge = Judge()
-    assert judge.judge(3.0, repetition=0.9, shares=[1.0] + [0.0] * 6) is HoldCause.REPETITION
-    assert judge.judge(None, repetition=0.9) is HoldCause.REPETITION
-    assert judge.judge(3.0, repetition=0.9, shares=[1.0, 0.5] + [0.0] * 5) is None
-    assert judge.record.review.consecutive_held_count == 0
-
-
-def test_reference_text_decides_only_where_the_notes_cannot():
-    judge = Judge()
-    assert judge.judge(None, reference_loss=7.0) is None
-    assert judge.judge(None, reference_loss=9.0) is None
-    assert judge.record.review.best is None
-    assert judge.judge(None, reference_loss=12.0) is HoldCause.REFERENCE_LOSS
-    assert judge.judge(4.0, reference_loss=12.0) is None
-
-
-def test_pinning_texts_hides_the_losses_that_were_measured_on_notes():
-    judge = Judge()
-    judge.judge(2.0)
-    earlier = judge.record.published
-    judge.manifest = replace(judge.manifest, evaluation_texts=("A text.",))
-    judge.record = judge.record.replace_fields(
-        review=msgspec.structs.replace(judge.record.review, initial=None)
-    )
-    judge.losses[1] = [4.5] * 7
-    assert judge.judge(4.6) is None
-    release_0_2_0 = Version(9, b"", 0, held_out_loss=0.1)
-    versions = [earlier, judge.record.published, release_0_2_0]
-    statuses = describe_versions(judge.manifest, judge.record.review, versions)
-    expected = [(4.5, True), (4.6, False), (None, False)]
-    assert [(item.held_out_loss, item.is_best) for item in statuses] == expected
+@pytest.mark.parametrize(("loss", "expected_best_step"), [(4.0, 9), (5.8, 0)])
+def test_best_of_release_0_3_0_stays_unless_it_is_worse_than_the_base(loss, expected_best_step):
+    model, old = ConsortiumModel(), Version(9, b"9", 0, -1.16, 0.03, "held-out notes")
+    model.losses[9] = np.full(7, loss)
+    model.record = model.record.replace_fields(published=old, review=Review(None, old, old))
+    model.judge(loss + 0.05)
+    assert model.review.best.step == expected_best_step
+    assert describe_versions(model.manifest, model.review, [old])[0].held_out_loss is None
 
 
 def test_noisy_site_counts_less():
     estimates = [Estimate(0.0, 0.01)] * 4 + [Estimate(1.0, 1.0)] * 3
-    assert pool_estimates(estimates, 7).value < 0.03
+    assert pool_estimates(estimates, 7, 0.15).value < 0.03
 
 
-def test_retention_is_bounded_and_spaced_and_sites_agree_after_merging():
-    generator, step = random.Random(0), 0
-    everything, retained = [Version(0, b"", 0)], [Version(0, b"", 0)]
-    for _ in range(2000):
-        step += generator.randint(1, 100)
-        everything.append(Version(step, b"", 0))
-        retained = select_retained_versions([*retained, everything[-1]], 4, {everything[1].step})
-        assert len(retained) <= 13
-    assert retained == select_retained_versions(everything, 4, {everything[1].step})
-    steps = [item.step for item in retained]
-    assert steps[:2] == [0, everything[1].step]
-    assert max(b - a for a, b in pairwise(steps)) <= step / 4 + 100
+def test_evaluators_come_from_every_region_in_proportion():
+    regions, members = ["a"] * 60 + ["b"] * 40 + ["c"] * 20, frozenset(range(120))
+    view = SimpleNamespace(regions=regions, members=members, durable=members, trainable=members)
+    samples = [rank_evaluators(view, bytes([seed]))[:12] for seed in range(100)]
+    assert all(Counter(regions[s] for s in item) == {"a": 6, "b": 4, "c": 2} for item in samples)
+    assert {site for item in samples for site in item} == members

@@ -10,7 +10,7 @@ from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.reporting import list_version_statuses
 from parallax_walk.errors import WorkerError
 from parallax_walk.protocol.records import Kind
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import AbstentionCause, Measurement, Version
 from parallax_walk.storage.layout import VERSIONS_KEY, get_blob_name
 from parallax_walk.testbed.simulator import evaluator
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
@@ -63,7 +63,7 @@ def test_lasting_damage_is_never_published_and_pauses_until_a_rollback(monkeypat
     for site in simulation.sites:
         status = simulation.get_status(site)
         assert f"`parallax consortium rollback {paused.review.best.step}`" in status.pause_reason
-        assert [item.cause for item in status.held_versions] == ["worse_than_base"] * 3
+        assert [item.cause for item in status.held_versions] == ["worse_than_best"] * 3
         assert simulation.list_steps(site)[-1] == paused.published.step
 
     simulation.get_loss = lambda step, site: 4 - step / 1000
@@ -90,7 +90,7 @@ def test_transient_damage_is_held_even_if_its_site_vouches_for_it(monkeypatch):
     assert simulation.get_status(0).pause_reason is None
 
 
-def test_failing_evaluators_are_replaced_and_nothing_is_published_without_one(monkeypatch):
+def test_failing_evaluators_are_replaced_and_nothing_is_published_without_two(monkeypatch):
     simulation = VersionSimulation(monkeypatch, site_count=12)
     working_sites = set()
     measure_version = evaluator.SimulatedEvaluator.measure_version
@@ -108,6 +108,10 @@ def test_failing_evaluators_are_replaced_and_nothing_is_published_without_one(mo
     assert simulation.head.step > before.step + 10
     assert simulation.get_status(0).evaluation_error == "full"
     working_sites.add(11)
+    simulation.wait_until(lambda: simulation.head.review.held)
+    assert simulation.head.published == before.published
+    assert "failed to evaluate" in simulation.get_status(0).publication_notice
+    working_sites.add(10)
     simulation.wait_until(lambda: simulation.head.published != before.published)
 
 
@@ -131,7 +135,7 @@ def test_last_updates_are_published_and_orders_obeyed_without_a_trainer(monkeypa
 
 def test_initial_best_and_spaced_versions_survive_retention_and_lost_disks(monkeypatch):
     simulation = VersionSimulation(
-        monkeypatch, 12, lambda step, site: 4 + abs(step - 25) / 1000, link_offsets=(1, 2)
+        monkeypatch, 12, lambda step, site: 4 + min(0.15, abs(step - 25) / 50), link_offsets=(1, 2)
     )
     simulation.wait_until(lambda: simulation.head.step > 100)
     simulation.authority.pause_walk()
@@ -227,3 +231,19 @@ def test_versions_of_release_0_2_0_stay_except_an_unpublished_one(monkeypatch):
     simulation.wait_for_publication()
     versions = simulation.hosts[0].engine.publisher.archive.versions
     assert best in versions and staged not in versions
+
+
+def test_pinned_texts_vouch_for_the_last_version_of_an_idle_walk(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    measure_version = evaluator.SimulatedEvaluator.measure_version
+    abstention = Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS)
+    monkeypatch.setattr(evaluator.SimulatedEvaluator, "measure_version", lambda *_: abstention)
+    simulation.wait_until(lambda: simulation.head.review.held)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(30)
+    assert simulation.head.published.step < simulation.head.step
+    assert "pin-texts" in simulation.get_status(0).publication_notice
+    monkeypatch.setattr(evaluator.SimulatedEvaluator, "measure_version", measure_version)
+    simulation.authority._push_manifest(replace(simulation.manifest, evaluation_texts=("Text.",)))
+    simulation.wait_until(lambda: simulation.head.published.step == simulation.head.step)
+    assert simulation.get_status(0).publication_notice is None

@@ -35,7 +35,7 @@ def list_curve_points(client: Client) -> list[CurvePoint]:
                 for item in (review.initial, record.published)
                 if item and item.loss_source
             ]
-            values.append(("version/reference_loss", record.published.step, review.reference_loss))
+            values.append(("version/accuracy", record.published.step, record.published.accuracy))
             values += [(f"held/{item.cause}", item.step, item.value) for item in review.held]
             if visit is not None:
                 values.append(("visit/training_loss", record.step, visit.loss))

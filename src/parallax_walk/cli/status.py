@@ -47,6 +47,7 @@ def format_status(status: NodeStatus) -> str:
         "required sites": format_required_sites(status),
         "step": f"{status.step} (published: {status.published_step})",
         "evaluating": f"step {status.evaluating_step}" if status.evaluating_step else "",
+        "publication": status.publication_notice,
         "evaluation": status.evaluation_error,
         "held": ("\n" + " " * 16).join(
             f"step {item.step}: {item.reason}" for item in reversed(status.held_versions)

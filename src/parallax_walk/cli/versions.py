@@ -1,6 +1,7 @@
 """`parallax versions`: the published versions that a node stores."""
 
 from parallax_walk.cli import api_options as options
+from parallax_walk.status import VersionStatus
 
 
 def list_versions(
@@ -15,12 +16,26 @@ def list_versions(
     if as_json:
         options.print_json(versions)
         return
-    lines = [f"{'step':>9}  {'weights':<12}  held-out loss"]
+    rows = [("step", "weights", "held-out loss", "accuracy", "evidence", "")]
     for version in versions:
         loss = "-" if version.held_out_loss is None else f"{version.held_out_loss:.4f}"
         if version.loss_error:
             loss += f" +-{version.loss_error:.2f}"
-        labels = ["best"] * version.is_best + ["newest"] * (version is versions[-1])
-        line = f"{version.step:>9}  {version.weights_hash[:12]}  {loss:<13}  {', '.join(labels)}"
-        lines.append(line.rstrip())
-    options.print_text("\n".join(lines))
+        accuracy = "" if version.accuracy is None else f"{version.accuracy:.1%}"
+        labels = ", ".join(["best"] * version.is_best + ["newest"] * (version is versions[-1]))
+        evidence = _describe_evidence(version)
+        rows.append(
+            (str(version.step), version.weights_hash[:12], loss, accuracy, evidence, labels)
+        )
+    columns = [column for column in zip(*rows, strict=True) if any(column[1:])]
+    cells = [[cell.ljust(max(map(len, column))) for cell in column] for column in columns[1:]]
+    lines = (f"{step:>9}  {'  '.join(row)}" for step, *row in zip(columns[0], *cells, strict=True))
+    options.print_text("\n".join(line.rstrip() for line in lines))
+
+
+def _describe_evidence(version: VersionStatus) -> str:
+    if version.change is not None:
+        return (
+            f"{version.change:+.2f} +-{version.change_error:.2f} from step {version.compared_step}"
+        )
+    return "" if version.distance is None else f"close to step {version.compared_step}"

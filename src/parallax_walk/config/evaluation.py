@@ -7,6 +7,8 @@ import msgspec
 
 from parallax_walk.errors import ConfigurationError
 
+# With fewer reports, the others could not outvote one site.
+MIN_SITE_COUNT = 3
 MAX_TEXT_COUNT = 512
 MAX_TOTAL_TEXT_BYTES = 256 << 10
 
@@ -16,13 +18,15 @@ class EvaluationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
 
     # Nats per token above the best version. The limit above the base model is half of this.
     max_loss_increase: float = 0.2
-    # Nats per token on general text, in one version. It applies only while the held-out notes
-    # are too few to decide.
+    # It has no effect. Manifests of release 0.3.0 have this field.
     max_reference_loss_increase: float = 2.5
     # The share of sampled text that repeats other samples.
     max_repetition: float = 0.45
-    # The walk pauses once this many versions in a row are held.
+    # The walk pauses after this many severely damaged versions, or ten times as many mildly
+    # damaged ones, with no publication in between.
     max_held_count: int = 3
+    # The sites that measure a version on their notes.
+    site_count: int = 12
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
@@ -30,6 +34,10 @@ class EvaluationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
                 raise ConfigurationError(
                     f"evaluation.{name} must be a positive finite number, got {value}"
                 )
+        if self.site_count < MIN_SITE_COUNT:
+            raise ConfigurationError(
+                f"evaluation.site_count must be at least {MIN_SITE_COUNT}, got {self.site_count}"
+            )
 
 
 def validate_evaluation_texts(texts: Sequence[str]) -> None:

@@ -91,7 +91,8 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     recovery: Entry | None = None
     format_version: int = MANIFEST_FORMAT_VERSION
     evaluation: EvaluationSettings = EvaluationSettings()
-    # Public texts on which versions are evaluated instead of the sites' held-out notes.
+    # Public texts on which versions are evaluated instead of the sites' held-out notes. An
+    # example has the encoding of the notes store.
     evaluation_texts: tuple[str, ...] = ()
     # No certificate of these keys is valid, whichever copy of the authority issued it.
     revoked_public_keys: tuple[bytes, ...] = ()

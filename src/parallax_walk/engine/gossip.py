@@ -122,5 +122,5 @@ def _get_urgent_fields(record: Record) -> tuple[int, ...]:
         record.election_id,
         record.staged.step,
         record.published.step,
-        record.review.consecutive_held_count,
+        record.review.held[-1].step if record.review.held else 0,
     )

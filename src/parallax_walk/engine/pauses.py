@@ -9,7 +9,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PauseNotice
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
-from parallax_walk.engine.versions.verdict import is_damage_lasting
+from parallax_walk.engine.versions.review import is_damage_lasting
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.protocol.resumption import get_witness_count
@@ -159,7 +159,7 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
     if rollback is not None and not site.publisher.archive.is_available(rollback.version):
         return Pause(PauseCause.AWAITS_IMPORT, IMPORT_PAUSE_REASON)
     if rollback is None and is_damage_lasting(context.manifest, anchor):
-        return Pause(PauseCause.DAMAGED_VERSIONS, explain_damage_pause(anchor))
+        return Pause(PauseCause.DAMAGED_VERSIONS, explain_damage_pause(context.manifest, anchor))
     if settings.paused:
         return Pause(PauseCause.ORDERED, "the consortium has paused the walk")
     start_site_count = min(settings.start_site_count or view.majority_size, len(view.members))

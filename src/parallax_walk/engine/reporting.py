@@ -3,8 +3,9 @@
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.site import SiteEngine
+from parallax_walk.engine.versions.explanations import explain_publication
+from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.engine.versions.status import describe_held_versions, describe_versions
-from parallax_walk.engine.versions.verdict import is_verdict_pending
 from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.walk.state import decode_walk_state
 
@@ -41,9 +42,10 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
         live_neighbors=_get_site_ids(context, live),
         down_neighbors=_get_site_ids(context, [item for item in configured if item not in live]),
         counters=dict(context.event_counts),
-        held_versions=describe_held_versions(anchor.review),
+        held_versions=describe_held_versions(context.manifest, anchor.review),
         consecutive_held_count=anchor.review.consecutive_held_count,
         evaluating_step=anchor.staged.step if is_verdict_pending(anchor) else None,
+        publication_notice=explain_publication(context.manifest, anchor),
         evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         voter_id=context.voter.voter_id,

@@ -121,7 +121,7 @@ class SiteEngine:
         if is_up:
             self._link_state.send_database(neighbor)
             self._gossip.send_status([neighbor])
-            self.publisher.greet_neighbor(neighbor)
+            self.publisher.send_state_to_neighbor(neighbor)
 
     def install_manifest(self, signed_manifest: bytes) -> None:
         self.manifests.install_manifest(signed_manifest)

@@ -50,6 +50,9 @@ class Sample(NamedTuple):
         token_counts = [sum(label != IGNORED_LABEL for label in row.labels) for row in self.rows]
         return _estimate_mean(losses, np.array(token_counts, np.float64), self.unit_indices)
 
+    def estimate_share(self, flags: NDArray[np.bool_]) -> Estimate:
+        return _estimate_mean(flags.astype(np.float64), np.ones(len(flags)), self.unit_indices)
+
     def estimate_accuracy(self, matches: Values) -> Estimate | None:
         """Return the share of examples that are answered exactly, or None without examples."""
         if not self.is_example.any():

@@ -6,30 +6,58 @@ import msgspec
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.notes.note import Note
+
+
+class EvaluationPlan(msgspec.Struct, frozen=True):
+    """How all evaluators treat one version. It follows from the manifest and the record."""
+
+    evaluator_count: int
+    # Whether the version's loss is measured, on notes or on pinned texts.
+    measures_loss: bool = True
+    measures_base_loss: bool = False
+    # Whether only some sites evaluate, so that their choice limits the precision.
+    is_site_sample: bool = False
+    # The following fields apply only to private notes.
+    measures_distance: bool = False
+    # Up to this distance no budget is spent.
+    max_free_distance: float = -1.0
+    is_plain_text: bool = False
+    # A note's loss counts up to this value.
+    loss_cap: float = 0.0
+    # The standard deviation of the noise in one site's change of the loss.
+    target_noise: float = 0.0
+    # The most that a report may cost, as a share of the site's remaining budget.
+    max_budget_share: float = 0.0
 
 
 class EvaluationTask(NamedTuple):
-    """A `baseline` of None is the base model."""
+    """Weights of None are the base model."""
 
+    plan: EvaluationPlan
     version: Weights
     baseline: Weights | None
-    # The baseline's loss minus the base model's. None while the base model's loss is unknown.
-    expected_base_change: float | None
+    # The version from which the distance is measured.
+    verified: Weights | None
     # The site's position in the committed walk, which exposes a budget file that was restored.
     data_position: int
 
 
 class MeasurementRequest(msgspec.Struct, frozen=True):
-    """A `baseline_hash` of None is the base model."""
+    """A hash of None is the base model."""
 
+    plan: EvaluationPlan
     version_hash: bytes
     baseline_hash: bytes | None
-    expected_base_change: float | None
+    verified_hash: bytes | None
     data_position: int
     settings: TrainingSettings
-    pinned_texts: tuple[str, ...]
-    may_read_notes: bool
-    # The number of held-out units follows from this time, within fixed limits.
+    # The number of held-out notes follows from this time, within fixed limits.
     target_duration_s: float
-    repetition: float
-    repeated_string: str | None
+    pinned_texts: tuple[Note, ...] = ()
+    # An `AbstentionCause` if the site's notes must not be read.
+    abstention_cause: str | None = None
+    # Samples of the verified version.
+    generated_texts: tuple[str, ...] = ()
+    repetition: float = 0.0
+    repeated_string: str | None = None

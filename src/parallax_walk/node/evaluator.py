@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
@@ -11,11 +13,13 @@ from parallax_walk.evaluation.types import EvaluationTask, MeasurementRequest
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
-from parallax_walk.protocol.versions import MAX_LOSS, Measurement
+from parallax_walk.notes.note import decode_note
+from parallax_walk.protocol.versions import MAX_LOSS, AbstentionCause, Measurement
 from parallax_walk.workers.inference_client import InferenceClient
 
-# The share of walk.publish_interval_s that an evaluation should take.
-TARGET_INTERVAL_SHARE = 0.125
+# Scoring notes should take half of walk.publish_interval_s, less the time for everything else,
+# and an eighth of a short interval.
+MAX_INTERVAL_SHARE, OVERHEAD_S, MIN_INTERVAL_SHARE = 0.5, 5.0, 0.125
 # The worker's scheduler treats the samples as the requests of one more client.
 CLIENT_ID = -1
 
@@ -26,7 +30,8 @@ class WorkerEvaluator:
         self._client = client
         self._scheduler = scheduler
         self._task: asyncio.Task[None] | None = None
-        self._base_samples: list[str] | None = None
+        # The samples of the last reference, by its hash. None stands for the base model.
+        self._reference_samples: dict[bytes | None, list[str]] = {}
         self._prompt = ""
 
     def start_evaluation(
@@ -51,42 +56,63 @@ class WorkerEvaluator:
             self._task.cancel()
 
     async def _measure_version(self, manifest: Manifest, task: EvaluationTask) -> Measurement:
-        sampling_error = None
-        try:
-            repetition, string = await self._measure_repetition(manifest, task.version)
-        except WorkerError as error:
-            sampling_error, repetition, string = error, 0.0, None
-        has_consent = self._consent.has_notes and not self._consent.get_privacy_objection(manifest)
-        request = MeasurementRequest(
-            version_hash=task.version.weights_hash,
-            baseline_hash=task.baseline.weights_hash if task.baseline else None,
-            expected_base_change=task.expected_base_change,
-            data_position=task.data_position,
-            settings=manifest.training,
-            pinned_texts=manifest.evaluation_texts,
-            may_read_notes=has_consent and sampling_error is None,
-            target_duration_s=TARGET_INTERVAL_SHARE * manifest.walk.publish_interval_s,
-            repetition=repetition,
-            repeated_string=string,
-        )
-        weights = [task.version, *filter(None, [task.baseline])]
+        request, sampling_error = self._create_request(manifest, task), None
+        if task.plan.measures_distance:
+            texts = await self._draw_reference_samples(task, task.verified)
+            request = replace(request, generated_texts=tuple(texts))
+        elif not manifest.training.privacy.enabled:
+            try:
+                repetition, string = await self._measure_repetition(manifest, task)
+                request = replace(request, repetition=repetition, repeated_string=string)
+            except WorkerError as error:
+                sampling_error = error
+        weights = [task.version, *filter(None, [task.baseline, task.verified])]
         measurement = await self._client.measure_version(weights, request)
         # Weights whose logits overflow cannot be sampled, and their loss is the evidence.
-        if sampling_error is not None and measurement.reference_loss < MAX_LOSS:
+        comparison = measurement.comparison
+        if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error
         return measurement
 
+    def _create_request(self, manifest: Manifest, task: EvaluationTask) -> MeasurementRequest:
+        cause, interval_s = None, manifest.walk.publish_interval_s
+        if not self._consent.has_notes:
+            cause = AbstentionCause.NO_NOTES
+        elif self._consent.get_privacy_objection(manifest):
+            cause = AbstentionCause.NO_CONSENT
+        return MeasurementRequest(
+            plan=task.plan,
+            version_hash=task.version.weights_hash,
+            baseline_hash=task.baseline.weights_hash if task.baseline else None,
+            verified_hash=task.verified.weights_hash if task.verified else None,
+            data_position=task.data_position,
+            settings=manifest.training,
+            target_duration_s=max(
+                MIN_INTERVAL_SHARE * interval_s, MAX_INTERVAL_SHARE * interval_s - OVERHEAD_S
+            ),
+            pinned_texts=tuple(decode_note(text.encode()) for text in manifest.evaluation_texts),
+            abstention_cause=cause,
+        )
+
     async def _measure_repetition(
-        self, manifest: Manifest, version: Weights
+        self, manifest: Manifest, task: EvaluationTask
     ) -> tuple[float, str | None]:
         limit = manifest.evaluation.max_repetition
-        samples = await self._draw_samples(version)
+        samples = await self._draw_samples(task.version)
         repetition, string = measure_repetition(samples)
         if repetition > limit:
-            if self._base_samples is None:
-                self._base_samples = await self._draw_samples(Weights(version.values * 0))
-            repetition, string = measure_repetition(samples, self._base_samples)
+            base_samples = await self._draw_reference_samples(task, None)
+            repetition, string = measure_repetition(samples, base_samples)
         return repetition, string if repetition > limit else None
+
+    async def _draw_reference_samples(
+        self, task: EvaluationTask, weights: Weights | None
+    ) -> list[str]:
+        key = weights.weights_hash if weights else None
+        if key not in self._reference_samples:
+            samples = await self._draw_samples(weights or Weights(task.version.values * 0))
+            self._reference_samples = {key: samples}
+        return self._reference_samples[key]
 
     async def _draw_samples(self, weights: Weights) -> list[str]:
         async def draw_sample(seed: int) -> str:

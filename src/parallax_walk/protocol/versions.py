@@ -7,10 +7,18 @@ from collections.abc import Hashable
 from enum import StrEnum
 from typing import NamedTuple
 
+from msgspec.structs import astuple
+
 from parallax_walk.protocol.extensible import Extensible
 
 # Stands for every higher loss, and for one that is not a number.
 MAX_LOSS = 100.0
+
+
+class Estimate(NamedTuple):
+    value: float
+    # One standard error.
+    error: float
 
 
 class Version(Extensible, frozen=True):
@@ -24,9 +32,15 @@ class Version(Extensible, frozen=True):
     weights_hash: bytes
     walk_time_ms: int
     held_out_loss: float | None = None
-    # The standard error of the loss relative to step 0.
     loss_error: float | None = None
     loss_source: str | None = None
+    # The share of examples that are answered exactly. It is not measured on private notes.
+    accuracy: float | None = None
+    # The evidence for its publication is either the `change` of the loss from the version at
+    # `compared_step`, or the `distance` of its predictions from that version's.
+    compared_step: int | None = None
+    change: Estimate | None = None
+    distance: float | None = None
 
     def get_identity(self) -> Hashable:
         return Version, self.step, self.weights_hash
@@ -35,18 +49,40 @@ class Version(Extensible, frozen=True):
 class HoldCause(StrEnum):
     WORSE_THAN_BEST = "worse_than_best"
     WORSE_THAN_BASE = "worse_than_base"
-    REFERENCE_LOSS = "reference_loss"
+    WORSE_AT_SITE = "worse_at_site"
     REPETITION = "repetition"
+    # The evidence shows neither that the version is within the limit nor that it is beyond it.
+    UNVERIFIED = "unverified"
 
 
 class HeldVersion(Extensible, frozen=True):
     """A version that is not published. `value` is the measurement that exceeded its limit."""
 
     step: int
-    # A `HoldCause`, or a cause that a later release added.
+    # A `HoldCause`, or a cause of another release.
     cause: str
     value: float
     baseline_step: int
+    # The standard error of `value`. None if `value` is no change of the loss.
+    error: float | None = None
+    # The site at which `value` was measured, if it is not a mean over sites.
+    site: int | None = None
+
+
+class AbstentionCause(StrEnum):
+    """Why a site reports nothing about its notes."""
+
+    NO_NOTES = "no_notes"
+    NO_CONSENT = "no_consent"
+    TOO_FEW_UNITS = "too_few_units"
+    UNREADABLE = "unreadable"
+    FAILED = "failed"
+
+
+class Abstention(Extensible, frozen=True):
+    site: int
+    # An `AbstentionCause`, or a cause that a later release added.
+    cause: str
 
 
 class Review(Extensible, frozen=True):
@@ -58,43 +94,64 @@ class Review(Extensible, frozen=True):
     # None means step 0.
     baseline: Version | None = None
     best: Version | None = None
-    # The loss of the published version on the reference text.
+    # Only release 0.3.0 wrote this.
     reference_loss: float | None = None
     # The newest held versions, oldest first.
     held: tuple[HeldVersion, ...] = ()
+    # The versions since the last publication that were found to be damaged.
     consecutive_held_count: int = 0
+    # Their sum, where a mild decline counts less than a severe one. It decides the pause.
+    damage_score: int = 0
+    # The source for which the following fields hold.
+    loss_source: str | None = None
+    # The newest version that a private measurement admitted, unless that is the baseline.
+    verified: Version | None = None
+    # How much better than the baseline a later published version probably is.
+    baseline_regret: float = 0.0
+    # The site whose loss under the baseline was unlike all others'. It cannot hold a version.
+    outlier_site: int | None = None
+    # Whether private reports have shown that the notes are plain text and not examples.
+    is_plain_text: bool = False
+    # No version before this step is measured on private notes.
+    next_measurement_step: int = 0
+    # The median share of its remaining budget that a site spent on the last measurement.
+    budget_share: float | None = None
+    # Some of the sites that were asked for the last measurement and did not contribute.
+    abstentions: tuple[Abstention, ...] = ()
 
     def get_identity(self) -> Hashable:
         return Review
 
 
-class Estimate(NamedTuple):
-    value: float
-    error: float
+class Comparison(Extensible, frozen=True):
+    """Means over one site's held-out notes, or over the pinned texts."""
 
-
-class Comparison(NamedTuple):
-    """Means over one site's held-out privacy units, or over the pinned texts."""
-
-    # The version's loss minus the baseline's, and minus the base model's.
-    baseline_change: Estimate
-    base_change: Estimate
+    loss: Estimate
+    # The version's loss minus the baseline's, on the same notes.
+    change: Estimate
     # None if the consortium already knows it.
-    base_loss: Estimate | None
-    # The share that contains the string that the samples repeat. None if they repeat none.
-    string_share: Estimate | None
+    base_loss: Estimate | None = None
+    accuracy: Estimate | None = None
+    # With privacy: the share of notes that are examples, and of the remaining budget that the
+    # report has cost.
+    example_share: Estimate | None = None
+    budget_share: float = 0.0
+    # Without privacy: the share of notes that are examples or have the string that samples repeat.
+    repetitive_share: Estimate | None = None
 
 
-class Measurement(NamedTuple):
-    """Only `comparison` depends on the site's notes. It is None if they are too few."""
+class Measurement(Extensible, frozen=True):
+    """Only `comparison` depends on what the site's notes say."""
 
-    reference_loss: float
-    base_reference_loss: float
-    repetition: float
-    comparison: Comparison | None
+    comparison: Comparison | None = None
+    # An `AbstentionCause` if a comparison was due and is missing.
+    abstention_cause: str | None = None
+    # The KL divergence per token of the version from the last verified one, on public text.
+    distance: float | None = None
+    repetition: float = 0.0
 
 
-class EvaluationReport(NamedTuple):
+class EvaluationReport(Extensible, frozen=True):
     """`measurement` is None if `site` could not evaluate the version."""
 
     site: int
@@ -102,10 +159,17 @@ class EvaluationReport(NamedTuple):
     measurement: Measurement | None
 
     @property
+    def comparison(self) -> Comparison | None:
+        return self.measurement.comparison if self.measurement else None
+
+    @property
     def is_valid(self) -> bool:
-        if self.measurement is None:
-            return True
-        *numbers, comparison = self.measurement
-        estimates = [item for item in comparison or () if item is not None]
-        numbers += [number for estimate in estimates for number in estimate]
-        return all(abs(number) <= 10 * MAX_LOSS for number in numbers)
+        return _has_bounded_numbers(self.measurement)
+
+
+def _has_bounded_numbers(value: object) -> bool:
+    if isinstance(value, Extensible):
+        value = astuple(value)
+    if isinstance(value, tuple):
+        return all(map(_has_bounded_numbers, value))
+    return not isinstance(value, float) or abs(value) <= 10 * MAX_LOSS

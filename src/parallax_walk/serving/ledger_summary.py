@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from parallax_walk.engine.versions.verdict import get_loss_source
+from parallax_walk.engine.versions.review import get_loss_source
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend

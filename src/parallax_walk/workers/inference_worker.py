@@ -47,7 +47,7 @@ class InferenceWorker:
         self._active_hash: bytes | None = b""
         self._untokenized: dict[int, deque[Generate]] = {}
         self._scheduler = Scheduler(model, hello.worker.max_batch_size)
-        self._measurer = VersionMeasurer(model, hello.notes, self._activate_version)
+        self._measurer = VersionMeasurer(Scorer(model, self._activate_version), hello.notes)
         # Negative while completions have had less time than the last step of a measurement.
         self._generation_s = 0.0
         # A local evaluation runs only while no measurement for other sites does.

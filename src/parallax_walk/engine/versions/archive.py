@@ -16,7 +16,7 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.retention import select_retained_versions
-from parallax_walk.engine.versions.verdict import is_verdict_pending
+from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.sources import get_acceptor_sites
 from parallax_walk.engine.weights.store import WeightStore
@@ -116,7 +116,8 @@ class Archive:
             versions.append(anchor.staged)
         if rollback is not None and rollback.serial > anchor.rollback_serial:
             versions.append(rollback.version)
-        return [*versions, *filter(None, [anchor.review.baseline]), *reversed(self.versions)]
+        references = filter(None, [anchor.review.baseline, anchor.review.verified])
+        return [*versions, *references, *reversed(self.versions)]
 
     def _update_versions(self) -> None:
         anchor, weights = self._replica.anchor, self._weights
@@ -148,7 +149,7 @@ class Archive:
     def _merge_versions(self, versions: list[Version]) -> None:
         anchor, manifest = self._replica.anchor, self._context.manifest
         review = anchor.review
-        reviewed = [item for item in (review.baseline, review.best, review.initial) if item]
+        reviewed = [*filter(None, [review.baseline, review.verified, review.best, review.initial])]
         known = (*reviewed, manifest.genesis.published, *versions, *self.versions, anchor.published)
         by_step = {item.step: item for item in known if item.step <= anchor.published.step}
         pinned_steps = {item.step for item in reviewed}

@@ -5,38 +5,37 @@ Reports pass from neighbor to neighbor, so whichever site holds the token has th
 ever waits for one.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from random import Random
 
 from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.evaluation import MIN_SITE_COUNT
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import EvaluationReports
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
-from parallax_walk.engine.versions.pooling import MIN_ROBUST_REPORT_COUNT
-from parallax_walk.engine.versions.verdict import (
-    get_expected_base_change,
-    get_loss_source,
-    is_verdict_pending,
-)
+from parallax_walk.engine.versions.explanations import explain_abstention
+from parallax_walk.engine.versions.planning import plan_evaluation, rank_evaluators
+from parallax_walk.engine.versions.review import get_loss_source, get_review, is_verdict_pending
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import InvalidMessageError, ParallaxError
-from parallax_walk.evaluation.types import EvaluationTask
+from parallax_walk.evaluation.types import EvaluationPlan, EvaluationTask
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.versions import EvaluationReport, Measurement, Version
+from parallax_walk.protocol.versions import AbstentionCause, EvaluationReport, Measurement, Version
 from parallax_walk.walk.state import decode_walk_state, get_data_position
 from parallax_walk.walk.view import NetworkView
 
-EVALUATOR_COUNT = 7
-# The others are waited for up to this multiple of the time that the first few reports took.
-STRAGGLER_FACTOR = 2
+# Once this share of the evaluators has reported, the others get as much time again.
+QUORUM_SHARE, STRAGGLER_FACTOR = 2 / 3, 2
 MIN_TIMEOUT_S = 10.0
+# Sites that abstain are replaced until this many times the planned number have answered.
+MAX_ANSWER_FACTOR = 4
 # After this many timeouts, and this multiple of the first report's time, any report decides.
 LAST_TIMEOUT_COUNT = 4
 
@@ -47,11 +46,11 @@ class Evaluation:
 
     version: Version
     loss_source: str
+    plan: EvaluationPlan
     started_at: float
     reports: dict[int, EvaluationReport] = field(default_factory=dict)
-    # The times until the first measurement, and until the first few.
-    first_report_s: float = float("inf")
-    quorum_s: float = float("inf")
+    # The time until each report that contributes, in order of arrival.
+    arrival_times_s: list[float] = field(default_factory=list)
     is_running: bool = False
     failed_at: float = float("-inf")
     # The inputs of the last ranking, and whether it selected this site.
@@ -67,7 +66,7 @@ class Evaluations:
         self._replica = replica
         self._weights = weights
         self.broadcast = NeighborBroadcast(context, neighbors)
-        # Why this site's last evaluation failed, or None if it succeeded.
+        # Why this site did not contribute to its last evaluation, or None.
         self.error: str | None = None
         self._current: Evaluation | None = None
         self._manifest = context.manifest
@@ -83,16 +82,28 @@ class Evaluations:
         current = self._current
         if current is None or current.version != record.staged:
             return None
-        reports = [item for item in current.reports.values() if item.measurement]
-        able_count = len(self._context.topology.get_view().durable)
-        able_count -= len(current.reports) - len(reports)
-        waited_s = self._context.get_time() - current.started_at
-        required_count = EVALUATOR_COUNT
-        if waited_s >= LAST_TIMEOUT_COUNT * max(self._get_timeout_s(), current.first_report_s):
-            required_count = 1
-        elif waited_s >= spread_s + STRAGGLER_FACTOR * current.quorum_s:
-            required_count = MIN_ROBUST_REPORT_COUNT
-        return reports if len(reports) >= max(1, min(required_count, able_count)) else None
+        reports, times_s = list(current.reports.values()), current.arrival_times_s
+        answer_count = sum(item.measurement is not None for item in reports)
+        if answer_count == 0:
+            return None
+        durable = self._context.topology.get_view().durable
+        if (
+            len(times_s) >= current.plan.evaluator_count
+            or answer_count >= MAX_ANSWER_FACTOR * current.plan.evaluator_count
+            or durable <= current.reports.keys()
+        ):
+            return reports
+        waited_s, timeout_s = self._context.get_time() - current.started_at, self._get_timeout_s()
+        if waited_s >= LAST_TIMEOUT_COUNT * max([timeout_s, *times_s[:1]]):
+            return reports
+        count = min(current.plan.evaluator_count, len(times_s) + len(durable - {*current.reports}))
+        count = max(MIN_SITE_COUNT, math.ceil(QUORUM_SHARE * count))
+        if len(times_s) < count:
+            return None
+        # If all sites evaluate, the last one may be the only one with its task.
+        min_wait_s = 0.0 if current.plan.is_site_sample else timeout_s
+        deadline_s = max(min_wait_s, spread_s + STRAGGLER_FACTOR * times_s[count - 1])
+        return reports if waited_s >= deadline_s else None
 
     def poll(self) -> None:
         context, anchor, current = self._context, self._replica.anchor, self._current
@@ -108,7 +119,8 @@ class Evaluations:
         if key is None:
             return
         if current is None:
-            self._current = current = Evaluation(*key, context.get_time())
+            plan = plan_evaluation(context.manifest, anchor)
+            self._current = current = Evaluation(*key, plan, context.get_time())
             for message in self._received.values():
                 self._merge_reports(message)
         if self._should_evaluate(current):
@@ -126,35 +138,36 @@ class Evaluations:
             return False
         if own_report is not None:
             return own_report.measurement is None and now - current.failed_at >= timeout_s
-        # Each failure adds one evaluator. Each timeout adds as many as there were at first.
+        # Each failure or abstention adds an evaluator. Each timeout adds as many as at first.
         timeout_count = min(LAST_TIMEOUT_COUNT, int((now - current.started_at) / timeout_s))
-        count = EVALUATOR_COUNT * (1 + timeout_count)
-        count += sum(item.measurement is None for item in current.reports.values())
+        count = current.plan.evaluator_count * (1 + timeout_count)
+        failure_count = sum(item.measurement is None for item in current.reports.values())
+        abstention_count = len(current.reports) - len(current.arrival_times_s) - failure_count
+        count += failure_count + min(abstention_count, (MAX_ANSWER_FACTOR - 1) * count)
         view, inputs = context.topology.get_view(), current.ranked_inputs
         if inputs is None or inputs[0] is not view or inputs[1] != count:
-            members = sorted(view.members)
-            Random(current.version.weights_hash).shuffle(members)
-            # A site that can train has notes to evaluate on.
-            members.sort(key=lambda site: (site not in view.durable, site not in view.trainable))
             current.ranked_inputs = (view, count)
-            current.is_selected = context.site in members[:count]
+            ranking = rank_evaluators(view, current.version.weights_hash)
+            current.is_selected = context.site in ranking[:count]
         return current.is_selected
 
     def _start_evaluation(self, current: Evaluation, anchor: Record) -> None:
-        context, review, started_at = self._context, anchor.review, self._context.get_time()
-        baseline = review.baseline if review.baseline and review.baseline.step else None
-        if baseline is not None and not self._weights.has_snapshot(baseline.weights_hash):
+        context, plan, started_at = self._context, current.plan, self._context.get_time()
+        review = get_review(context.manifest, anchor)
+        baseline, verified = review.baseline, review.verified or review.baseline
+        if not self._has_weights(baseline) or not self._has_weights(verified):
             if started_at - current.started_at < self._get_timeout_s():
                 return
-            baseline, review = None, replace(review, baseline=None)
-        expected_change = get_expected_base_change(review, current.loss_source)
+            plan = replace(plan, measures_distance=False)
+            if not self._has_weights(baseline):
+                baseline = anchor.published if self._has_weights(anchor.published) else None
+        versions = [current.version, baseline, verified if plan.measures_distance else None]
         walk = decode_walk_state(self._replica.committed.entries[0].walk_state)
         position = get_data_position(walk, context.site)
 
-        def start_task(weights: list[Weights]) -> None:
-            task = EvaluationTask(
-                weights[0], weights[1] if baseline else None, expected_change, position
-            )
+        def start_task(weights: list[Weights | None]) -> None:
+            assert weights[0] is not None
+            task = EvaluationTask(plan, weights[0], weights[1], weights[2], position)
             context.host.evaluator.start_evaluation(context.manifest, task, finish_task)
 
         def finish_task(result: Measurement | ParallaxError) -> None:
@@ -166,6 +179,8 @@ class Evaluations:
                 context.log_event(events.EvaluationFailed(step=step, cause=self.error))
             else:
                 self.error, measurement = None, result
+                if (cause := result.abstention_cause) and cause != AbstentionCause.NO_NOTES:
+                    self.error = explain_abstention("this site", cause)
                 duration_s = round(context.get_time() - started_at, 3)
                 context.log_event(events.VersionEvaluated(step=step, duration_s=duration_s))
             self._add_reports(
@@ -174,14 +189,18 @@ class Evaluations:
             )
 
         current.is_running = True
-        self._load_versions(current, [current.version, *filter(None, [baseline])], [], start_task)
+        self._load_versions(current, versions, [], start_task)
+
+    def _has_weights(self, version: Version | None) -> bool:
+        """Step 0 needs none."""
+        return not version or not version.step or self._weights.has_snapshot(version.weights_hash)
 
     def _load_versions(
         self,
         current: Evaluation,
-        versions: list[Version],
-        loaded: list[Weights],
-        callback: Callable[[list[Weights]], None],
+        versions: list[Version | None],
+        loaded: list[Weights | None],
+        callback: Callable[[list[Weights | None]], None],
     ) -> None:
         """If a file is unreadable, the archive fetches it again and a later poll starts over."""
 
@@ -193,6 +212,8 @@ class Evaluations:
 
         if not versions:
             callback(loaded)
+        elif versions[0] is None or not versions[0].step:
+            self._load_versions(current, versions[1:], [*loaded, None], callback)
         elif self._weights.has_snapshot(versions[0].weights_hash):
             self._weights.load(versions[0].weights_hash, finish_load)
         else:
@@ -222,12 +243,12 @@ class Evaluations:
         }
         if new_reports:
             current.reports |= new_reports
-            count = sum(item.measurement is not None for item in current.reports.values())
             waited_s = self._context.get_time() - current.started_at
-            if count >= 1:
-                current.first_report_s = min(current.first_report_s, waited_s)
-            if count >= MIN_ROBUST_REPORT_COUNT:
-                current.quorum_s = min(current.quorum_s, waited_s)
+            current.arrival_times_s += [
+                waited_s
+                for item in new_reports.values()
+                if item.measurement and not item.measurement.abstention_cause
+            ]
             self.broadcast.set_message(
                 EvaluationReports(current.version, current.loss_source, [*current.reports.values()])
             )

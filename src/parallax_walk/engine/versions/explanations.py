@@ -1,16 +1,44 @@
-"""Why a version is held, in the words that operators read."""
+"""Why a version is held and what to do about it, in the words that operators read."""
 
 from msgspec.structs import asdict
 
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.versions.review import (
+    PRIVATE_SOURCE,
+    get_current_hold,
+    get_review,
+    is_evidence_missing,
+    is_verdict_pending,
+)
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.versions import HeldVersion, HoldCause
+from parallax_walk.protocol.versions import AbstentionCause, HeldVersion, HoldCause
 
-_TEMPLATES: dict[str, str] = {
+_HOLD_TEMPLATES: dict[str, str] = {
     HoldCause.WORSE_THAN_BEST: "its loss is about {value:.2f} above that of step {baseline_step}",
     HoldCause.WORSE_THAN_BASE: "its loss is about {value:.2f} above the base model's",
-    HoldCause.REFERENCE_LOSS: "its loss on general text rose by {value:.2f}",
+    HoldCause.WORSE_AT_SITE: (
+        "its loss at {site} is about {value:.2f} above that of step {baseline_step}"
+    ),
     HoldCause.REPETITION: "{value:.0%} of the text that it generates is one repeated string",
+    HoldCause.UNVERIFIED: (
+        "its loss differs from that of step {baseline_step} by {value:+.2f} +-{error:.2f}, which "
+        "does not show that it is within the limit"
+    ),
 }
+_ABSTENTION_TEXTS: dict[str, str] = {
+    AbstentionCause.NO_CONSENT: "does not accept the manifest's privacy settings",
+    AbstentionCause.TOO_FEW_UNITS: (
+        "has too few held-out patients, or too little of their privacy budget left"
+    ),
+    AbstentionCause.UNREADABLE: (
+        "cannot use its notes or its budget file (run `parallax doctor` there)"
+    ),
+    AbstentionCause.FAILED: "failed to evaluate (see `parallax status` there)",
+}
+_EVIDENCE_ADVICE = (
+    "for more evidence, add held-out patients with `parallax data prepare`, or pin public "
+    "evaluation texts with `parallax consortium pin-texts`"
+)
 
 IMPORT_PAUSE_REASON = (
     "the manifest orders an adapter that this site has not received; run `parallax import "
@@ -18,17 +46,50 @@ IMPORT_PAUSE_REASON = (
 )
 
 
-def explain_hold(held: HeldVersion) -> str:
-    template = _TEMPLATES.get(held.cause, "a later release held it for {cause}")
-    return template.format(**asdict(held))
+def explain_hold(manifest: Manifest, held: HeldVersion) -> str:
+    if held.cause == HoldCause.UNVERIFIED and held.error is None:
+        return "too few sites measured its loss, and it is not close to a verified version"
+    site_id = None if held.site is None else manifest.sites[held.site].site_id
+    template = _HOLD_TEMPLATES.get(held.cause, "another release held it for {cause}")
+    return template.format(**asdict(held) | {"site": site_id})
 
 
-def explain_damage_pause(record: Record) -> str:
+def explain_abstention(subject: str, cause: str) -> str:
+    return f"{subject} {_ABSTENTION_TEXTS.get(cause, f'abstained for {cause}')}"
+
+
+def explain_damage_pause(manifest: Manifest, record: Record) -> str:
     review = record.review
-    held, target = review.held[-1], review.baseline or review.initial or record.published
+    held, target = review.held[-1], review.baseline or review.best or manifest.genesis.published
     return (
         f"{review.consecutive_held_count} versions in a row were damaged and are not served (step "
-        f"{held.step}: {explain_hold(held)}); correct the training settings or the notes that "
-        f"caused it, then run `parallax consortium rollback {target.step}` and "
+        f"{held.step}: {explain_hold(manifest, held)}); correct the training settings or the notes "
+        f"that caused it, then run `parallax consortium rollback {target.step}` and "
         "`parallax consortium push`"
     )
+
+
+def explain_publication(manifest: Manifest, record: Record) -> str | None:
+    """Return which evidence is missing for new versions and how to supply it, or None."""
+    review, held, parts = get_review(manifest, record), get_current_hold(record), []
+    if held is not None:
+        parts.append(f"step {held.step} is not published: {explain_hold(manifest, held)}")
+    is_waiting = (
+        review.loss_source == PRIVATE_SOURCE
+        and (held is not None or not review.is_plain_text)
+        and record.step < review.next_measurement_step
+        and record.step > record.staged.step
+        and not is_verdict_pending(record)
+    )
+    if is_waiting:
+        parts.append(
+            f"to make the held-out budgets last, the next version is measured at step "
+            f"{review.next_measurement_step}"
+        )
+    parts += [
+        explain_abstention(manifest.sites[item.site].site_id, item.cause)
+        for item in review.abstentions
+    ]
+    if is_waiting or is_evidence_missing(record):
+        parts.append(_EVIDENCE_ADVICE)
+    return "; ".join(parts) or None

@@ -16,12 +16,16 @@ from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.versions.evaluations import Evaluations
 from parallax_walk.engine.versions.explanations import explain_damage_pause, explain_hold
-from parallax_walk.engine.versions.verdict import (
+from parallax_walk.engine.versions.review import (
+    forget_measurements,
+    get_current_hold,
+    get_review,
     is_damage_lasting,
+    is_evidence_missing,
     is_verdict_pending,
     is_walk_paused,
-    judge_version,
 )
+from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import Review, Version
@@ -31,6 +35,8 @@ SPREAD_BASE_S = 0.5
 SPREAD_TRANSFER_COUNT = 6
 # After a held version the next one is due sooner, so that lasting damage costs little budget.
 HELD_INTERVAL_SHARE = 0.25
+# An idle walk may have made its last version, which is measured up to this much earlier than due.
+IDLE_STEP_FACTOR = 1.25
 
 
 class VersionFields(NamedTuple):
@@ -80,7 +86,7 @@ class Publisher:
         """Return the fields of the child of `parent` that has the `current` weights."""
         manifest, fields = self._context.manifest, get_version_fields(parent)
         age_s = (current.walk_time_ms - parent.staged.walk_time_ms) / 1000
-        interval_s = manifest.walk.publish_interval_s
+        interval_s, review = manifest.walk.publish_interval_s, get_review(manifest, parent)
         if is_verdict_pending(parent):
             transfer_s = self._context.snapshot_size / self._context.network.slowest_bytes_per_s
             spread_s = SPREAD_BASE_S + SPREAD_TRANSFER_COUNT * transfer_s
@@ -94,24 +100,36 @@ class Publisher:
             is_due = age_s >= interval_s + 8 * spread_s
         elif is_damage_lasting(manifest, parent):
             is_due = False
+        elif current.step == parent.staged.step and is_evidence_missing(parent):
+            if review.loss_source == parent.review.loss_source:
+                return fields
+            # The last version of an idle walk gets another verdict from the new source.
+            return fields._replace(review=replace(review, held=review.held[:-1]))
         else:
-            share = HELD_INTERVAL_SHARE if parent.review.consecutive_held_count else 1
-            is_due = age_s >= share * interval_s or self.is_walk_idle(parent)
-        return (
-            fields._replace(staged=current)
-            if is_due and current.step > parent.staged.step
-            else fields
-        )
+            is_idle = self.is_walk_idle(parent)
+            if is_idle and current.step * IDLE_STEP_FACTOR >= review.next_measurement_step:
+                review = replace(review, next_measurement_step=0)
+            share = HELD_INTERVAL_SHARE if review.consecutive_held_count else 1
+            may_be_close = review.is_plain_text and get_current_hold(parent) is None
+            is_due = (age_s >= share * interval_s or is_idle) and (
+                may_be_close or current.step >= review.next_measurement_step
+            )
+        if is_due and current.step > parent.staged.step:
+            return VersionFields(current, parent.published, review)
+        return fields
 
     def choose_rollback_versions(self, parent: Record, current: Version) -> VersionFields:
         """Later versions are compared with the restored one, not with those that it replaces."""
         review = replace(
-            parent.review, baseline=None, reference_loss=None, consecutive_held_count=0
+            forget_measurements(parent.review),
+            baseline=None,
+            consecutive_held_count=0,
+            damage_score=0,
         )
         if current.weights_hash == self._context.manifest.genesis.weights_hash:
             source = review.initial or self._context.manifest.genesis.published
         else:
-            # A version without a loss of its own, imported or from 0.2.0, is evaluated first.
+            # A version that was never evaluated, imported or from 0.2.0, is evaluated first.
             versions = (item for item in self.archive.versions if item.loss_source)
             known = next((v for v in versions if v.weights_hash == current.weights_hash), None)
             if known is None:
@@ -122,7 +140,7 @@ class Publisher:
             review = replace(review, baseline=published)
         return VersionFields(current, published, review)
 
-    def greet_neighbor(self, neighbor: int) -> None:
+    def send_state_to_neighbor(self, neighbor: int) -> None:
         self.archive.broadcast.send_to_new_neighbor(neighbor)
         self.evaluations.broadcast.send_to_new_neighbor(neighbor)
 
@@ -141,11 +159,13 @@ class Publisher:
                 context.log_event(events.VersionStaged(step=record.staged.step))
             if is_author and record.published.step > previous.published.step:
                 context.log_event(events.VersionPublished(step=record.published.step))
-            if review.held and review.held[-1:] != previous.review.held[-1:]:
+            if review.held and review.held[-1] not in previous.review.held:
                 held = review.held[-1]
-                context.log_event(events.VersionHeld(step=held.step, cause=explain_hold(held)))
+                cause = explain_hold(context.manifest, held)
+                context.log_event(events.VersionHeld(step=held.step, cause=cause))
                 if is_damage_lasting(context.manifest, record):
-                    context.log_event(events.WalkPausedByDamage(cause=explain_damage_pause(record)))
+                    cause = explain_damage_pause(context.manifest, record)
+                    context.log_event(events.WalkPausedByDamage(cause=cause))
 
 
 def get_version_fields(record: Record) -> VersionFields:

@@ -2,7 +2,7 @@
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.explanations import explain_hold
-from parallax_walk.engine.versions.verdict import get_loss_source
+from parallax_walk.engine.versions.review import get_loss_source
 from parallax_walk.protocol.versions import Review, Version
 from parallax_walk.status import HeldVersionStatus, VersionStatus
 
@@ -10,22 +10,32 @@ from parallax_walk.status import HeldVersionStatus, VersionStatus
 def describe_versions(
     manifest: Manifest, review: Review, versions: list[Version]
 ) -> list[VersionStatus]:
-    """A loss that was measured on other text is left out, because it is not comparable."""
+    """Figures that were measured on other text are left out, because they are not comparable."""
     source = get_loss_source(manifest)
-    # These can have been measured after their publication.
-    reviewed = {item.step: item for item in (review.baseline, review.best, review.initial) if item}
-    versions = [reviewed.get(item.step, item) for item in versions]
-    return [
-        VersionStatus(
+
+    def describe_version(version: Version) -> VersionStatus:
+        # Step 0 is measured after its publication.
+        item = version if version.step else review.initial or version
+        if item.loss_source != source:
+            item = Version(item.step, item.weights_hash, item.walk_time_ms)
+        return VersionStatus(
             step=item.step,
             weights_hash=item.weights_hash.hex(),
-            held_out_loss=item.held_out_loss if item.loss_source == source else None,
-            is_best=item == review.best and item.loss_source == source,
-            loss_error=item.loss_error if item.loss_source == source else None,
+            held_out_loss=item.held_out_loss,
+            is_best=review.best is not None and item.step == review.best.step,
+            loss_error=item.loss_error,
+            accuracy=item.accuracy,
+            compared_step=item.compared_step,
+            change=item.change.value if item.change else None,
+            change_error=item.change.error if item.change else None,
+            distance=item.distance,
         )
-        for item in versions
+
+    return list(map(describe_version, versions))
+
+
+def describe_held_versions(manifest: Manifest, review: Review) -> list[HeldVersionStatus]:
+    return [
+        HeldVersionStatus(item.step, item.cause, explain_hold(manifest, item))
+        for item in review.held
     ]
-
-
-def describe_held_versions(review: Review) -> list[HeldVersionStatus]:
-    return [HeldVersionStatus(item.step, item.cause, explain_hold(item)) for item in review.held]

@@ -1,6 +1,7 @@
 """The rule that publishes or holds a staged version. It is a pure function of the reports.
 
-journal/version-evaluation.md has the measurements behind the constants.
+A version is published only on evidence that it is within the limit of the baseline, and the
+baseline changes only on evidence that a version is better, so slow damage cannot add up.
 """
 
 import math
@@ -8,200 +9,245 @@ import statistics
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from blake3 import blake3
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.versions.pooling import (
-    MIN_ROBUST_REPORT_COUNT,
-    drop_outlying_site,
-    pool_estimates,
-    winsorize_comparisons,
-    winsorize_estimates,
+from parallax_walk.engine.versions.evidence import (
+    Evidence,
+    compute_lower_bound,
+    compute_upper_bound,
+    pool_reports,
+)
+from parallax_walk.engine.versions.planning import compute_next_measurement_step, get_max_distance
+from parallax_walk.engine.versions.review import (
+    PRIVATE_SOURCE,
+    SEVERE_DAMAGE_SCORE,
+    count_members,
+    get_review,
 )
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import (
-    Comparison,
+    Abstention,
+    AbstentionCause,
     Estimate,
     EvaluationReport,
     HeldVersion,
     HoldCause,
-    Measurement,
     Review,
     Version,
 )
 
-HELD_OUT_SOURCE = "held-out notes"
-MAX_LISTED_HELD_COUNT = 4
-# A limit counts as exceeded, or as met, only by this many standard errors.
-ERROR_MARGIN = 2.0
-# A string that two sites each have in this share of their notes is a template, not damage.
-MIN_TEMPLATE_SHARE = 0.1
+MAX_LISTED_COUNT = 4
+# A version is better than another if its loss is lower by this many standard errors.
+IMPROVEMENT_MARGIN = 2.5
+# After this many severely damaged versions, measurements are paced again.
+MAX_UNPACED_COUNT = 3
+# Multiples of `evaluation.max_loss_increase`: the limit at any one site, and the limit above the
+# base model, which is also what the other sites may lose if one site makes a version the best.
+SITE_LIMIT_FACTOR, NARROW_LIMIT_FACTOR = 4.0, 0.5
 
 
-class Verdict(NamedTuple):
+class PublicationDecision(NamedTuple):
     review: Review
-    # The staged version with its loss, or None if it is held.
+    # The staged version with its evidence, or None if it is held.
     published: Version | None
-
-
-def get_loss_source(manifest: Manifest) -> str:
-    if not manifest.evaluation_texts:
-        return HELD_OUT_SOURCE
-    digest = blake3("\0".join(manifest.evaluation_texts).encode())
-    return f"texts {digest.hexdigest(length=4)}"
-
-
-def is_verdict_pending(record: Record) -> bool:
-    held = record.review.held
-    return record.staged.step > max(record.published.step, held[-1].step if held else 0)
-
-
-def is_damage_lasting(manifest: Manifest, record: Record) -> bool:
-    return record.review.consecutive_held_count >= manifest.evaluation.max_held_count
-
-
-def is_walk_paused(manifest: Manifest, record: Record) -> bool:
-    """Return whether no visit may follow `record`."""
-    return manifest.walk.paused or is_damage_lasting(manifest, record)
-
-
-def get_expected_base_change(review: Review, loss_source: str) -> float | None:
-    """Return the baseline's loss minus the base model's, or None if either is unknown."""
-    initial, baseline = review.initial, review.baseline or review.initial
-    if initial is None or baseline is None or initial.loss_source != loss_source:
-        return None
-    if baseline.loss_source != loss_source:
-        return 0.0
-    return (baseline.held_out_loss or 0.0) - (initial.held_out_loss or 0.0)
 
 
 def judge_version(
     manifest: Manifest, record: Record, reports: Sequence[EvaluationReport]
-) -> Verdict:
+) -> PublicationDecision:
     """Decide on `record.staged`. At least one of `reports` must have a measurement."""
-    review, source = record.review, get_loss_source(manifest)
-    # Sites that lack the baseline's weights compare with step 0, and count only if all do.
-    baseline_step = max(item.baseline_step for item in reports if item.measurement)
-    measurements = [
-        r.measurement for r in reports if r.measurement and r.baseline_step == baseline_step
-    ]
-    if baseline_step == 0:
-        review = replace(review, baseline=None)
-    comparisons = [item.comparison for item in measurements if item.comparison]
-    # All sites have the same pinned texts, so their reports are no sample.
-    member_count = 1 if manifest.evaluation_texts else sum(not s.removed for s in manifest.sites)
-    review = _set_initial_loss(manifest, review, comparisons, member_count)
+    review = _record_costs(manifest, record, reports)
+    review, reports = _select_baseline(review, record.published, reports)
+    measurements = [item.measurement for item in reports if item.measurement]
+    version = replace(record.staged, loss_source=review.loss_source)
+    baseline_step = review.baseline.step if review.baseline else 0
+    held = HeldVersion(version.step, HoldCause.UNVERIFIED, 0.0, baseline_step)
+    if evidence := pool_reports(manifest, reports, review.outlier_site):
+        review = _record_first_evidence(manifest, review, evidence)
+        version = _set_loss(version, evidence.loss, evidence.accuracy)
+        held = replace(held, value=evidence.change.value, error=evidence.change.error)
+        repetition = statistics.median_high(item.repetition for item in measurements)
+        if damage := _find_damage(manifest, review, evidence, repetition, held):
+            return _hold_damaged_version(manifest, review, evidence, damage)
+        limit = manifest.evaluation.max_loss_increase - review.baseline_regret
+        if max(compute_upper_bound(evidence.change), evidence.change_without_best.value) <= limit:
+            version = replace(version, compared_step=baseline_step, change=evidence.change)
+            return _publish_version(_select_best(manifest, review, version, evidence), version)
+    distances = [item.distance for item in measurements if item.distance is not None]
+    if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
+        step = review.verified.step if review.verified else baseline_step
+        distance = statistics.median_high(distances)
+        return _publish_version(review, replace(version, compared_step=step, distance=distance))
+    return _hold_version(review, held)
 
-    def pool_changes(sample: list[Comparison]) -> tuple[Estimate, Estimate]:
-        """Return the change from the baseline and that from the base model."""
-        change = pool_estimates([item.baseline_change for item in sample], member_count)
-        base_change = pool_estimates([item.base_change for item in sample], member_count)
-        return change, _combine_estimates(review, source, change, base_change)
 
-    version = record.staged
-    changes = pool_changes(winsorize_comparisons(comparisons)) if comparisons else (None, None)
-    if damage := _find_damage(manifest, review, measurements, *changes):
-        held = HeldVersion(version.step, damage[0], round(damage[1], 3), baseline_step)
-        review = replace(
-            review,
-            held=(*review.held, held)[-MAX_LISTED_HELD_COUNT:],
-            consecutive_held_count=review.consecutive_held_count + 1,
-        )
-        return Verdict(review, None)
-    if comparisons and review.initial and review.initial.loss_source == source:
-        change, base_change = pool_changes(drop_outlying_site(comparisons))
-        loss = (review.initial.held_out_loss or 0.0) + base_change.value
-        version = _set_loss(version, Estimate(loss, base_change.error), source)
-        baseline = review.baseline or review.initial
-        if baseline.loss_source != source:
-            baseline = _set_loss(baseline, Estimate(loss - change.value, change.error), source)
-        baseline = _select_best(source, baseline, version)
-        best = _select_best(source, review.best, review.initial, baseline)
-        review = replace(review, baseline=baseline, best=best)
-    reference_loss = statistics.median(item.reference_loss for item in measurements)
-    return Verdict(
-        replace(review, reference_loss=reference_loss, consecutive_held_count=0), version
-    )
+def _record_costs(
+    manifest: Manifest, record: Record, reports: Sequence[EvaluationReport]
+) -> Review:
+    review = get_review(manifest, record)
+    causes = {
+        item.site: item.measurement.abstention_cause if item.measurement else AbstentionCause.FAILED
+        for item in reports
+    }
+    if any(item.comparison or (item.measurement and causes[item.site]) for item in reports):
+        abstentions = [
+            Abstention(site, cause)
+            for site, cause in sorted(causes.items())
+            if cause not in (None, AbstentionCause.NO_NOTES)
+        ]
+        review = replace(review, abstentions=tuple(abstentions[:MAX_LISTED_COUNT]))
+    shares = [item.comparison.budget_share for item in reports if item.comparison]
+    if not any(shares):
+        return review
+    share, member_count = statistics.median_high(shares), count_members(manifest)
+    consortium_share = share * min(1.0, len(shares) / member_count)
+    next_step = compute_next_measurement_step(record.staged.step, consortium_share)
+    return replace(review, next_measurement_step=next_step, budget_share=share)
+
+
+def _select_baseline(
+    review: Review, published: Version, reports: Sequence[EvaluationReport]
+) -> tuple[Review, list[EvaluationReport]]:
+    """A site that lacks the baseline's weights uses the published version, or else step 0.
+
+    Its report counts only if no site had anything better.
+    """
+    steps = {item.baseline_step for item in reports if item.measurement}
+    candidates = (review.baseline, published) if review.baseline else ()
+    baseline = next((item for item in candidates if item.step in steps), None)
+    if baseline != review.baseline:
+        review = replace(review, baseline=baseline, verified=None)
+    step = baseline.step if baseline else 0
+    return review, [item for item in reports if item.baseline_step == step]
+
+
+def _record_first_evidence(manifest: Manifest, review: Review, evidence: Evidence) -> Review:
+    if evidence.base_loss is not None:
+        initial = replace(manifest.genesis.published, loss_source=review.loss_source)
+        initial = _set_loss(initial, evidence.base_loss, None)
+        review = replace(review, initial=initial, best=review.best or initial)
+    if (share := evidence.example_share) is not None:
+        is_plain_text = review.is_plain_text or share.value + share.error < 0.5
+        review = replace(review, is_plain_text=is_plain_text and share.value <= 3 * share.error)
+    return review
 
 
 def _find_damage(
-    manifest: Manifest,
-    review: Review,
-    measurements: list[Measurement],
-    change: Estimate | None,
-    base_change: Estimate | None,
-) -> tuple[HoldCause, float] | None:
-    limits = manifest.evaluation
-    comparisons = [item.comparison for item in measurements if item.comparison]
-    repetition = statistics.median_high(item.repetition for item in measurements)
-    shares = [_get_lower_bound(item.string_share) for item in comparisons if item.string_share]
-    is_template = sum(share > MIN_TEMPLATE_SHARE for share in shares) >= 2
-    if base_change and _get_lower_bound(base_change) > limits.max_loss_increase / 2:
-        return HoldCause.WORSE_THAN_BASE, base_change.value
-    if repetition > limits.max_repetition and not is_template:
-        return HoldCause.REPETITION, repetition
-    if change and _get_lower_bound(change) > limits.max_loss_increase:
-        return HoldCause.WORSE_THAN_BEST, change.value
-    # Healthy training on narrow text raises the reference loss without bound, so the notes
-    # overrule it.
-    is_cleared = (
-        change is not None
-        and len(comparisons) >= MIN_ROBUST_REPORT_COUNT
-        and change.value + ERROR_MARGIN * change.error < limits.max_loss_increase
-    )
-    increase = statistics.median_high(
-        item.reference_loss - max(item.base_reference_loss, review.reference_loss or 0.0)
-        for item in measurements
-    )
-    if increase > limits.max_reference_loss_increase and not is_cleared:
-        return HoldCause.REFERENCE_LOSS, increase
+    manifest: Manifest, review: Review, evidence: Evidence, repetition: float, held: HeldVersion
+) -> HeldVersion | None:
+    limit, change = manifest.evaluation.max_loss_increase, evidence.change
+    if review.baseline is None and compute_lower_bound(change) > NARROW_LIMIT_FACTOR * limit:
+        return replace(held, cause=HoldCause.WORSE_THAN_BASE)
+    if review.baseline and evidence.base_loss:
+        # The baseline was chosen on other text, or by an earlier release.
+        excess = _subtract_estimates(evidence.loss, evidence.base_loss)
+        if compute_lower_bound(excess) > NARROW_LIMIT_FACTOR * limit:
+            return HeldVersion(held.step, HoldCause.WORSE_THAN_BASE, excess.value, 0, excess.error)
+    if compute_lower_bound(change) > limit:
+        return replace(held, cause=HoldCause.WORSE_THAN_BEST)
+    if repetition > manifest.evaluation.max_repetition and not evidence.is_repetition_normal:
+        return replace(held, cause=HoldCause.REPETITION, value=round(repetition, 3), error=None)
+    worst = evidence.worst_change
+    if compute_lower_bound(worst) > SITE_LIMIT_FACTOR * limit and compute_upper_bound(change) > 0:
+        held = replace(held, value=worst.value, error=worst.error, site=evidence.worst_site)
+        return replace(held, cause=HoldCause.WORSE_AT_SITE)
     return None
 
 
-def _set_initial_loss(
-    manifest: Manifest, review: Review, comparisons: list[Comparison], member_count: int
+def _hold_damaged_version(
+    manifest: Manifest, review: Review, evidence: Evidence, held: HeldVersion
+) -> PublicationDecision:
+    """Only a decline at several sites leads to a pause, so that one site cannot cause it."""
+    excess = compute_lower_bound(evidence.change_without_worst)
+    excess -= manifest.evaluation.max_loss_increase
+    score = int(excess > 0 or held.cause == HoldCause.REPETITION)
+    if excess > _get_baseline_gain(review) / 2:
+        score = SEVERE_DAMAGE_SCORE
+        if review.consecutive_held_count < MAX_UNPACED_COUNT:
+            # An early pause saves more budget than the pacing would.
+            review = replace(review, next_measurement_step=0)
+    if held.cause == HoldCause.WORSE_THAN_BASE and review.baseline and excess <= 0:
+        # The baseline is no better than this version.
+        best = review.initial if review.best == review.baseline else review.best
+        review = replace(review, baseline=None, verified=None, best=best)
+    review = replace(
+        review,
+        consecutive_held_count=review.consecutive_held_count + 1,
+        damage_score=review.damage_score + score,
+    )
+    return _hold_version(review, held)
+
+
+def _get_baseline_gain(review: Review) -> float:
+    """Return how far the baseline's loss is below the base model's."""
+    losses = [_get_loss(review, item) for item in (review.initial, review.baseline)]
+    return max(0.0, losses[0].value - losses[1].value) if losses[0] and losses[1] else 0.0
+
+
+def _select_best(
+    manifest: Manifest, review: Review, version: Version, evidence: Evidence
 ) -> Review:
-    """The base model's loss is measured once, so its error is the same offset in every loss."""
-    losses = [item.base_loss for item in comparisons if item.base_loss]
-    if not losses:
-        return review
-    loss = pool_estimates(winsorize_estimates(losses), member_count)._replace(error=0.0)
-    initial = _set_loss(manifest.genesis.published, loss, get_loss_source(manifest))
-    return replace(review, initial=initial)
-
-
-def _combine_estimates(
-    review: Review, source: str, change: Estimate, base_change: Estimate
-) -> Estimate:
-    """Improve `base_change` with the more precise `change`, whose errors alone would add up."""
-    baseline = review.baseline
-    if baseline is not None and baseline.loss_source != source:
-        return base_change
-    chained = (get_expected_base_change(review, source) or 0.0) + change.value
-    # A unit's change is clipped, which biases a large mean toward zero.
-    variance = change.error**2 + change.value**4 / 4
-    variance += (baseline.loss_error or 0.0) ** 2 if baseline else 0.0
-    weight = base_change.error**2 / (base_change.error**2 + variance or 1.0)
-    return Estimate(
-        base_change.value + weight * (chained - base_change.value),
-        base_change.error * math.sqrt(1 - weight),
+    narrow_limit = NARROW_LIMIT_FACTOR * manifest.evaluation.max_loss_increase
+    if not _is_improvement(evidence.change) or evidence.change_without_best.value > narrow_limit:
+        regret = min(narrow_limit, round(-evidence.change.value - evidence.change.error, 4))
+        return replace(
+            review,
+            verified=version if review.loss_source == PRIVATE_SOURCE else None,
+            baseline_regret=max(review.baseline_regret, regret),
+        )
+    # After a rollback, the best version can be another one than the baseline.
+    best, baseline = review.best, review.baseline or manifest.genesis.published
+    best_loss = _get_loss(review, best)
+    if (
+        best is None
+        or best_loss is None
+        or best.weights_hash == baseline.weights_hash
+        or _is_improvement(_subtract_estimates(evidence.loss, best_loss))
+    ):
+        best = version
+    return replace(
+        review,
+        baseline=version,
+        best=best,
+        verified=None,
+        baseline_regret=0.0,
+        outlier_site=evidence.outlier_site,
     )
 
 
-def _get_lower_bound(estimate: Estimate) -> float:
-    return estimate.value - ERROR_MARGIN * estimate.error
+def _is_improvement(change: Estimate) -> bool:
+    return change.value + IMPROVEMENT_MARGIN * change.error < 0
 
 
-def _set_loss(version: Version, loss: Estimate, source: str) -> Version:
+def _hold_version(review: Review, held: HeldVersion) -> PublicationDecision:
+    # Of several versions in a row that lack evidence, only the newest is listed.
+    earlier = review.held
+    if earlier and earlier[-1].cause == HoldCause.UNVERIFIED:
+        earlier = earlier[:-1]
+    return PublicationDecision(replace(review, held=(*earlier, held)[-MAX_LISTED_COUNT:]), None)
+
+
+def _publish_version(review: Review, version: Version) -> PublicationDecision:
+    return PublicationDecision(replace(review, consecutive_held_count=0, damage_score=0), version)
+
+
+def _get_loss(review: Review, version: Version | None) -> Estimate | None:
+    if not version or version.loss_source != review.loss_source or version.held_out_loss is None:
+        return None
+    return Estimate(version.held_out_loss, version.loss_error or 0.0)
+
+
+def _set_loss(version: Version, loss: Estimate, accuracy: Estimate | None) -> Version:
+    """Noise can make an estimate negative, and 0 is then closer to the true loss."""
     return replace(
         version,
-        held_out_loss=round(loss.value, 4),
-        loss_error=round(loss.error, 4),
-        loss_source=source,
+        held_out_loss=max(0.0, loss.value),
+        loss_error=loss.error,
+        accuracy=accuracy.value if accuracy else None,
     )
 
 
-def _select_best(source: str, *versions: Version | None) -> Version:
-    scored = [item for item in versions if item is not None and item.loss_source == source]
-    return min(scored, key=lambda item: item.held_out_loss or 0.0)
+def _subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
+    error = math.hypot(first.error, second.error)
+    return Estimate(round(first.value - second.value, 4), round(error, 4))

@@ -50,9 +50,8 @@ class SimulatedEvaluator:
         loss = compute_loss(task.version, self._host.site)
         baseline_loss = compute_loss(task.baseline, self._host.site) if task.baseline else BASE_LOSS
         comparison = Comparison(
+            Estimate(loss, 0.01),
             Estimate(loss - baseline_loss, 0.01),
-            Estimate(loss - BASE_LOSS, 0.01),
-            Estimate(BASE_LOSS, 0.01) if task.expected_base_change is None else None,
-            None,
+            Estimate(BASE_LOSS, 0.01) if task.plan.measures_base_loss else None,
         )
-        return Measurement(loss, BASE_LOSS, 0.0, comparison)
+        return Measurement(comparison)

@@ -1,0 +1,110 @@
+"""What the reports on one version say about the whole consortium."""
+
+import statistics
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from parallax_walk.config.evaluation import MIN_SITE_COUNT
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.versions.planning import ERROR_MARGIN
+from parallax_walk.engine.versions.pooling import (
+    CHANGE_DEVIATION,
+    LOSS_DEVIATION,
+    find_outlier_site,
+    pool_estimates,
+)
+from parallax_walk.engine.versions.review import count_members
+from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, EvaluationReport
+
+# A string that two sites each have in this share of their notes is a template, not damage.
+MIN_REPETITIVE_SHARE = 0.1
+
+
+class Evidence(NamedTuple):
+    """Losses are means over all sites. Changes leave out `Review.outlier_site`."""
+
+    loss: Estimate
+    base_loss: Estimate | None
+    accuracy: Estimate | None
+    example_share: Estimate | None
+    change: Estimate
+    # The same without the site that gains most, and without the one that loses most.
+    change_without_best: Estimate
+    change_without_worst: Estimate
+    worst_site: int
+    worst_change: Estimate
+    is_repetition_normal: bool
+    # It counts once this version is the baseline, so damage cannot make its victim an outlier.
+    outlier_site: int | None = None
+
+
+def pool_reports(
+    manifest: Manifest, reports: Sequence[EvaluationReport], outlier_site: int | None
+) -> Evidence | None:
+    """Return None if too few of `reports` have a comparison for one site not to decide alone."""
+    comparisons = {item.site: item.comparison for item in reports if item.comparison}
+    if comparisons and manifest.evaluation_texts:
+        return _select_pinned_report(comparisons)
+    causes = [item.measurement.abstention_cause for item in reports if item.measurement]
+    site_count = count_members(manifest) - causes.count(AbstentionCause.NO_NOTES)
+    if len(comparisons) < max(1, min(2, site_count)):
+        return None
+    items = list(comparisons.values())
+
+    def pool_field(name: str, deviation: float) -> Estimate | None:
+        estimates = [estimate for item in items if (estimate := getattr(item, name))]
+        return pool_estimates(estimates, site_count, deviation) if estimates else None
+
+    if len(comparisons) < MIN_SITE_COUNT:
+        outlier_site = None
+    ranked = sorted((c.change, site) for site, c in comparisons.items() if site != outlier_site)
+    changes = [change for change, _ in ranked]
+
+    def pool_changes(estimates: list[Estimate]) -> Estimate:
+        omitted_count = len(items) - len(estimates)
+        return pool_estimates(estimates or changes, site_count - omitted_count, CHANGE_DEVIATION)
+
+    return Evidence(
+        loss=pool_estimates([item.loss for item in items], site_count, LOSS_DEVIATION),
+        base_loss=pool_field("base_loss", LOSS_DEVIATION),
+        accuracy=pool_field("accuracy", CHANGE_DEVIATION),
+        example_share=pool_field("example_share", CHANGE_DEVIATION),
+        change=pool_changes(changes),
+        change_without_best=pool_changes(changes[1:]),
+        change_without_worst=pool_changes(changes[:-1]),
+        worst_site=ranked[-1][1],
+        worst_change=changes[-1],
+        is_repetition_normal=sum(map(_has_repetitive_notes, items)) >= min(2, site_count),
+        outlier_site=find_outlier_site({site: item.loss for site, item in comparisons.items()}),
+    )
+
+
+def compute_lower_bound(estimate: Estimate) -> float:
+    return estimate.value - ERROR_MARGIN * estimate.error
+
+
+def compute_upper_bound(estimate: Estimate) -> float:
+    return estimate.value + ERROR_MARGIN * estimate.error
+
+
+def _select_pinned_report(comparisons: dict[int, Comparison]) -> Evidence:
+    """All sites score the same texts, and the quantity is the loss on exactly those."""
+    change, site = statistics.median_high((c.change.value, s) for s, c in comparisons.items())
+    item, exact_change = comparisons[site], Estimate(change, 0.0)
+    return Evidence(
+        loss=Estimate(item.loss.value, 0.0),
+        base_loss=item.base_loss and Estimate(item.base_loss.value, 0.0),
+        accuracy=item.accuracy,
+        example_share=None,
+        change=exact_change,
+        change_without_best=exact_change,
+        change_without_worst=exact_change,
+        worst_site=site,
+        worst_change=exact_change,
+        is_repetition_normal=_has_repetitive_notes(item),
+    )
+
+
+def _has_repetitive_notes(comparison: Comparison) -> bool:
+    share = comparison.repetitive_share
+    return share is not None and share.value > MIN_REPETITIVE_SHARE

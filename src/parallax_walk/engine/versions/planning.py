@@ -1,0 +1,114 @@
+"""Who evaluates a version, and how much privacy budget that may cost.
+
+journal/version-evaluation.md has the measurements behind the constants.
+"""
+
+import math
+from collections import defaultdict
+from random import Random
+
+from parallax_walk.config.evaluation import MIN_SITE_COUNT
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.versions.review import (
+    PRIVATE_SOURCE,
+    count_members,
+    get_review,
+    is_evidence_missing,
+)
+from parallax_walk.evaluation.types import EvaluationPlan
+from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.versions import Review
+from parallax_walk.walk.view import NetworkView
+
+# A limit counts as exceeded, or as met, only by this many standard errors.
+ERROR_MARGIN = 2.0
+# After a version without enough evidence, this many times as many sites evaluate, with half the
+# noise if that is cheap.
+UNVERIFIED_SITE_FACTOR = 3
+# The noise of the pooled change should be this share of the limit, and at most this many nats.
+NOISE_LIMIT_SHARE, MAX_POOLED_NOISE = 0.2, 0.1
+# A report costs at most this share of a site's remaining budget, and at most this multiple of
+# the median site's last share, so that a small site keeps pace with large ones.
+MAX_BUDGET_SHARE, MAX_MEDIAN_SHARE_FACTOR, MIN_BUDGET_SHARE_LIMIT = 1 / 6, 2.0, 1 / 200
+# Above this share of the consortium's budget, a measurement waits until the model has moved.
+EXPENSIVE_BUDGET_SHARE = 0.01
+# The remaining budget falls as step ** (-1 / PACING_EXPONENT).
+PACING_EXPONENT = 4
+# A note's loss is capped at this much above the baseline's, and at MAX_LOSS_CAP.
+LOSS_CAP_MARGIN, MAX_LOSS_CAP = 5.0, 12.0
+
+
+def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
+    review, member_count = get_review(manifest, record), count_members(manifest)
+    is_first = review.initial is None or review.initial.loss_source != review.loss_source
+    if manifest.evaluation_texts:
+        return EvaluationPlan(MIN_SITE_COUNT, measures_base_loss=is_first)
+    site_count = min(manifest.evaluation.site_count, member_count)
+    evaluator_count = site_count * (UNVERIFIED_SITE_FACTOR if is_evidence_missing(record) else 1)
+    is_site_sample = evaluator_count < member_count
+    if review.loss_source != PRIVATE_SOURCE:
+        return EvaluationPlan(evaluator_count, True, is_first, is_site_sample)
+    if record.staged.step < review.next_measurement_step:
+        return EvaluationPlan(MIN_SITE_COUNT, measures_loss=False, measures_distance=True)
+    noise = min(MAX_POOLED_NOISE, NOISE_LIMIT_SHARE * manifest.evaluation.max_loss_increase)
+    share = MAX_BUDGET_SHARE if review.budget_share is None else review.budget_share
+    if is_evidence_missing(record) and share < EXPENSIVE_BUDGET_SHARE:
+        noise /= 2
+        share *= 2
+    saves_budget = (
+        review.is_plain_text and share * site_count / member_count > EXPENSIVE_BUDGET_SHARE
+    )
+    return EvaluationPlan(
+        evaluator_count,
+        measures_base_loss=is_first,
+        is_site_sample=is_site_sample,
+        measures_distance=saves_budget or is_first,
+        max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
+        is_plain_text=review.is_plain_text,
+        loss_cap=_get_loss_cap(review),
+        target_noise=noise * math.sqrt(site_count),
+        max_budget_share=min(
+            MAX_BUDGET_SHARE, max(MIN_BUDGET_SHARE_LIMIT, MAX_MEDIAN_SHARE_FACTOR * share)
+        ),
+    )
+
+
+def get_max_distance(manifest: Manifest, review: Review) -> float:
+    """Return the distance from the verified version up to which a version is within the limit.
+
+    On plain text the loss rises by less than distance + sqrt(distance). On examples there is no
+    such bound, because public text does not resemble their prompts.
+    """
+    if not review.is_plain_text:
+        return -1.0
+    allowance = manifest.evaluation.max_loss_increase - review.baseline_regret
+    if review.verified and (change := review.verified.change):
+        allowance -= max(0.0, change.value + ERROR_MARGIN * change.error)
+    return (math.sqrt(0.25 + max(0.0, allowance)) - 0.5) ** 2
+
+
+def compute_next_measurement_step(step: int, consortium_share: float) -> int:
+    """`consortium_share` is what the measurement at `step` cost, of all sites' remaining budget."""
+    return int(step * (1 - consortium_share) ** -PACING_EXPONENT)
+
+
+def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:
+    """Return the members in a random order in which every prefix has each region's share."""
+    generator, regions = Random(seed), defaultdict(list)
+    for site in sorted(view.members):
+        regions[view.regions[site]].append(site)
+    ranks: dict[int, float] = {}
+    for sites in regions.values():
+        generator.shuffle(sites)
+        offset = generator.random()
+        ranks |= {site: (index + offset) / len(sites) for index, site in enumerate(sites)}
+    # A site that can train has notes to evaluate on.
+    return sorted(ranks, key=lambda s: (s not in view.durable, s not in view.trainable, ranks[s]))
+
+
+def _get_loss_cap(review: Review) -> float:
+    baseline = review.baseline
+    if not baseline or baseline.loss_source != review.loss_source or baseline.held_out_loss is None:
+        return MAX_LOSS_CAP
+    upper_bound = baseline.held_out_loss + ERROR_MARGIN * (baseline.loss_error or 0.0)
+    return min(MAX_LOSS_CAP, round(upper_bound + LOSS_CAP_MARGIN, 1))

@@ -1,0 +1,76 @@
+"""Compares a version with its baseline on held-out units, under differential privacy.
+
+Units are read in a reserved time and scored in batches of one shape, so neither the duration nor a
+unit's score depends on another note.
+"""
+
+import time
+
+import numpy as np
+import torch
+
+from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.evaluation.private_release import (
+    MAX_SAMPLE_SIZE,
+    MIN_SAMPLE_SIZE,
+    plan_release,
+    release_comparison,
+)
+from parallax_walk.evaluation.scoring import Scorer, Steps
+from parallax_walk.evaluation.types import MeasurementRequest
+from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.protocol.versions import Comparison
+from parallax_walk.training.batches import IGNORED_LABEL
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import open_budget
+from parallax_walk.training.privacy.isolation import has_routed_experts
+from parallax_walk.training.privacy.layout import Shape
+from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
+from parallax_walk.training.privacy.sampling import UnitSampler
+
+
+def compare_privately(
+    scorer: Scorer,
+    notes_config: NotesConfig,
+    notes: NoteDataset,
+    request: MeasurementRequest,
+    token_count: float,
+) -> Steps[Comparison | None]:
+    """Score about `token_count` tokens. Return None, at no cost, if the units are too few."""
+    privacy, length = request.settings.privacy, request.settings.sequence_length
+    sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE))
+    batch_size = 1 if has_routed_experts(scorer.model) else scorer.get_batch_size(length)
+    budget = open_budget(notes_config)
+    sampler = UnitSampler(scorer.model.tokenizer, notes, length, _sleep_until, "held_out")
+    with notes.hold_snapshot():
+        budget.verify_history(request.data_position)
+        accountant = create_filter(privacy.epsilon, privacy.delta)
+        spent_cost = budget.get_spent_cost("held_out", privacy)
+        unit_count = notes.held_out_unit_count
+        release = plan_release(request.plan, accountant, spent_cost, unit_count, sample_size)
+        if release is None:
+            return None
+        with sampler.reserve_time(2 * release.sample_size):
+            rows = sampler.read_rows(SECRET_RANDOM.sample(range(unit_count), release.sample_size))
+            # Only an example has tokens without a label.
+            is_example = [IGNORED_LABEL in row.labels if row.labels else np.nan for row in rows]
+            groups = [rows[index : index + batch_size] for index in range(0, len(rows), batch_size)]
+            batches = [sampler.create_padded_batch(g, Shape(len(g), length)) for g in groups]
+    losses = {}
+    hashes = [request.version_hash, request.baseline_hash]
+    for weights_hash in dict.fromkeys(hashes + [None] * request.plan.measures_base_loss):
+        losses[weights_hash] = (yield from scorer.score_batches(weights_hash, batches)).losses
+    columns = {
+        "loss": losses[request.version_hash],
+        "change": losses[request.version_hash] - losses[request.baseline_hash],
+        "example_share": np.array(is_example, np.float64),
+    }
+    if request.plan.measures_base_loss:
+        columns["base_loss"] = losses[None]
+    budget.charge_release(release.mechanism, privacy)
+    noise = sample_gaussian_noise(len(columns), torch.device("cpu")).tolist()
+    return release_comparison(release, columns, noise)
+
+
+def _sleep_until(deadline: float) -> None:
+    time.sleep(max(0.0, deadline - time.monotonic()))

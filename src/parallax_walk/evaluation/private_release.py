@@ -1,0 +1,140 @@
+"""The Gaussian mechanism that turns the scores of held-out units into one site's `Comparison`.
+
+Its parameters depend only on the plan, the budget that is left and the rounded unit count.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from parallax_walk.evaluation.types import EvaluationPlan
+from parallax_walk.protocol.versions import Comparison, Estimate
+from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
+from parallax_walk.training.privacy.budget import Mechanism
+
+MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
+# A unit's change of the loss is clipped to at least this radius. A wrong answer to an example
+# costs several nats, where the change of a text is a mean over many tokens.
+MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS, MAX_RADIUS = 1.0, 2.0, 6.0
+# A site with many units spends up to this share to halve the noise, and then to clip less.
+NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
+UNIT_COUNT_LEVELS_PER_OCTAVE = 4
+
+
+class Statistic(NamedTuple):
+    """A mean over units of a value that is clipped to `center` +- `radius`."""
+
+    center: float
+    radius: float
+    # Its part of the squared sensitivity, relative to the other statistics of the release.
+    weight: float
+    # The assumed standard deviation between units. Measuring it would cost privacy.
+    unit_deviation: float
+
+
+class Release(NamedTuple):
+    sample_size: int
+    # By the name of their field in `Comparison`.
+    statistics: dict[str, Statistic]
+    # The noise deviation of a mean that has a radius of 1 and all of the weight.
+    noise_scale: float
+    # What the budget is charged, and its cost as a share of what was left.
+    mechanism: Mechanism
+    budget_share: float
+
+    def compute_noise_deviation(self, name: str) -> float:
+        """Divided by these, a unit's clipped values form a vector of bounded norm."""
+        statistic = self.statistics[name]
+        return self.noise_scale * statistic.radius * _compute_weight_factor(self.statistics, name)
+
+
+def plan_release(
+    plan: EvaluationPlan,
+    accountant: RenyiFilter,
+    spent_cost: float,
+    unit_count: int,
+    sample_size: int,
+) -> Release | None:
+    """Return None if a report on `unit_count` units would be too noisy to be worth its cost.
+
+    A sample of fixed size takes a fixed time. In it, a sampled unit displaces another, so it is
+    charged as a Poisson sample with twice the sensitivity.
+    """
+    remaining_cost = accountant.limit - spent_cost
+    if unit_count == 0 or remaining_cost <= 0:
+        return None
+    public_count = round_unit_count(unit_count)
+    if public_count <= max(MAX_SAMPLE_SIZE, 2 * sample_size):
+        sample_size, sample_rate, sensitivity = unit_count, 1.0, 1 / public_count
+    else:
+        sample_rate = round_significant(sample_size / public_count, 2, math.ceil)
+        sensitivity = 2 / sample_size
+    min_radius = MIN_TEXT_RADIUS if plan.is_plain_text else MIN_EXAMPLE_RADIUS
+    statistics = _select_statistics(plan, min_radius)
+    unit_noise = sensitivity * _compute_weight_factor(statistics, "change")
+
+    def find_multiplier(budget_share: float) -> float:
+        return accountant.find_noise_multiplier(sample_rate, budget_share * remaining_cost)
+
+    sufficient = plan.target_noise / (unit_noise * min_radius)
+    ideal = plan.target_noise / (2 * unit_noise * MAX_RADIUS)
+    multiplier = min(sufficient, max(ideal, find_multiplier(NEGLIGIBLE_BUDGET_SHARE)))
+    multiplier = max(multiplier, find_multiplier(plan.max_budget_share))
+    multiplier = round_significant(multiplier, 2, math.ceil)
+    if multiplier * unit_noise > 1:
+        return None
+    radius = float(
+        np.clip(plan.target_noise / (2 * multiplier * unit_noise), min_radius, MAX_RADIUS)
+    )
+    budget_share = accountant.compute_cost(sample_rate, multiplier) / remaining_cost
+    return Release(
+        sample_size,
+        _select_statistics(plan, radius),
+        multiplier * sensitivity,
+        Mechanism("held_out", multiplier, sample_rate),
+        round_significant(budget_share, 2, math.ceil),
+    )
+
+
+def release_comparison(
+    release: Release, columns: dict[str, NDArray[np.float64]], noise: Sequence[float]
+) -> Comparison:
+    """Return the noisy clipped means. `noise` has one standard normal value per statistic.
+
+    A unit without a value, which is NaN, counts as the center.
+    """
+    estimates = {}
+    for (name, statistic), draw in zip(release.statistics.items(), noise, strict=True):
+        center, radius = statistic.center, statistic.radius
+        offsets = np.nan_to_num(columns[name] - center).clip(-radius, radius)
+        deviation = release.compute_noise_deviation(name)
+        mean = center + float(offsets.mean()) + deviation * draw
+        sampling_error = statistic.unit_deviation / math.sqrt(round_unit_count(len(offsets)))
+        # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
+        estimates[name] = Estimate(round(mean, 4), round(math.hypot(deviation, sampling_error), 4))
+    return Comparison(budget_share=release.budget_share, **estimates)
+
+
+def round_unit_count(unit_count: int) -> float:
+    """Round down to a coarse grid, so that no report gives the exact count."""
+    level = math.floor(math.log2(unit_count) * UNIT_COUNT_LEVELS_PER_OCTAVE)
+    return 2 ** (level / UNIT_COUNT_LEVELS_PER_OCTAVE)
+
+
+def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statistic]:
+    half_cap = plan.loss_cap / 2
+    statistics = {
+        "change": Statistic(0.0, radius, 4.0, 0.25 if plan.is_plain_text else 0.4),
+        "loss": Statistic(half_cap, half_cap, 3.0, 0.9),
+        "example_share": Statistic(0.5, 0.5, 0.5 if plan.is_plain_text else 1.0, 0.0),
+    }
+    if plan.measures_base_loss:
+        statistics["base_loss"] = statistics["loss"]
+    return statistics
+
+
+def _compute_weight_factor(statistics: dict[str, Statistic], name: str) -> float:
+    return math.sqrt(sum(item.weight for item in statistics.values()) / statistics[name].weight)

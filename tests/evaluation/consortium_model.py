@@ -1,0 +1,120 @@
+"""The shipped plan, noise and verdict, on sites whose true losses a test sets."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.versions.planning import plan_evaluation
+from parallax_walk.engine.versions.review import is_damage_lasting
+from parallax_walk.engine.versions.verdict import judge_version
+from parallax_walk.evaluation.private_release import plan_release, release_comparison
+from parallax_walk.protocol.versions import (
+    AbstentionCause,
+    Comparison,
+    Estimate,
+    EvaluationReport,
+    Measurement,
+    Version,
+)
+from parallax_walk.testbed.simulator.schedule import draw_schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.training.privacy.accountant import create_filter
+
+ACCOUNTANT = create_filter(8.0, 1e-7)
+NOTE_DEVIATION, CHANGE_DEVIATION = 0.8, 0.1
+
+
+class ConsortiumModel:
+    """`losses[step]` has each site's true loss. A change of d is at a distance of d squared."""
+
+    def __init__(
+        self, site_count=7, unit_count=200, is_private=False, has_examples=False, base_loss=5.0
+    ):
+        manifest = Simulation(draw_schedule(0, 7)).manifest
+        self.manifest = replace(
+            manifest,
+            sites=tuple(replace(manifest.sites[0], site_id=f"s{i}") for i in range(site_count)),
+            training=replace(manifest.training, privacy=PrivacySettings(enabled=is_private)),
+        )
+        self.record = manifest.genesis
+        self.unit_counts = np.broadcast_to(unit_count, site_count).tolist()
+        self.has_examples = has_examples
+        self.losses = {0: np.broadcast_to(base_loss, site_count)}
+        self.spent_costs = np.zeros(site_count)
+        self.published = []
+        self.random = np.random.default_rng(0)
+
+    @property
+    def review(self):
+        return self.record.review
+
+    @property
+    def is_paused(self):
+        return is_damage_lasting(self.manifest, self.record)
+
+    def judge(self, losses, step=None, repetition=0.0, repetitive_shares=None):
+        """Return the cause of the hold, or None."""
+        step, site_count = step or max(self.losses) + 1, len(self.unit_counts)
+        self.losses[step] = np.broadcast_to(losses, site_count)
+        record = self.record.replace_fields(step=step, staged=Version(step, b"%d" % step, 0))
+        plan = plan_evaluation(self.manifest, record)
+        baseline, verified = self.review.baseline, self.review.verified or self.review.baseline
+        baseline_step, distance = baseline.step if baseline else 0, None
+        if plan.measures_distance:
+            changes = self.losses[step] - self.losses[verified.step if verified else 0]
+            distance = 0.0 if self.has_examples else float(np.mean(changes**2))
+        reports = []
+        for site in self.random.permutation(site_count)[: plan.evaluator_count].tolist():
+            comparison, cause = None, None
+            if plan.measures_loss and (distance is None or distance > plan.max_free_distance):
+                comparison = self.compare_at_site(plan, site, step, baseline_step)
+                cause = None if comparison else AbstentionCause.TOO_FEW_UNITS
+            if repetitive_shares:
+                share = Estimate(repetitive_shares[site], 0.02)
+                comparison = replace(comparison, repetitive_share=share)
+            measurement = Measurement(comparison, cause, distance, repetition)
+            reports.append(EvaluationReport(site, baseline_step, measurement))
+        review, published = judge_version(self.manifest, record, reports)
+        self.record = record.replace_fields(review=review, published=published or record.published)
+        self.published += filter(None, [published])
+        return None if published else review.held[-1].cause
+
+    def compare_at_site(self, plan, site, step, baseline_step):
+        unit_count, release = self.unit_counts[site], None
+        if self.manifest.training.privacy.enabled:
+            release = plan_release(plan, ACCOUNTANT, self.spent_costs[site], unit_count, 128)
+            if release is None:
+                return None
+            unit_count, (_, multiplier, rate) = release.sample_size, release.mechanism
+            self.spent_costs[site] += ACCOUNTANT.compute_cost(rate, multiplier)
+        loss = self.losses[step][site]
+        distributions = {
+            "loss": (loss, min(NOTE_DEVIATION, loss / 3)),
+            "change": (loss - self.losses[baseline_step][site], CHANGE_DEVIATION),
+            "base_loss": (self.losses[0][site], NOTE_DEVIATION),
+            "example_share": (float(self.has_examples), 0.0),
+        }
+        columns = {k: self.random.normal(*v, unit_count) for k, v in distributions.items()}
+        if release is not None:
+            noise = self.random.normal(size=len(release.statistics)).tolist()
+            return release_comparison(release, columns, noise)
+        loss, change, base_loss, _ = (
+            Estimate(float(item.mean()), float(item.std(ddof=1) / unit_count**0.5))
+            for item in columns.values()
+        )
+        return Comparison(loss, change, base_loss if plan.measures_base_loss else None)
+
+    def compute_max_excess(self):
+        """Return the most by which a published version was above the best one before it."""
+        losses = [self.losses[step].mean() for step in (0, *(v.step for v in self.published))]
+        return max(losses - np.minimum.accumulate(losses))
+
+    def compute_coverage(self):
+        """Return the share of reported losses that are within two errors of the true loss."""
+        return np.mean(
+            [
+                abs(item.held_out_loss - self.losses[item.step].mean()) <= 2 * item.loss_error
+                for item in self.published
+                if item.held_out_loss is not None
+            ]
+        )

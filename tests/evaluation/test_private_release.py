@@ -1,0 +1,54 @@
+"""The noise and the cost of one site's private report."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.evaluation.private_release import plan_release, release_comparison
+from parallax_walk.evaluation.types import EvaluationPlan
+from tests.evaluation.consortium_model import ACCOUNTANT
+
+PLAN = EvaluationPlan(
+    7, measures_base_loss=True, loss_cap=12, target_noise=0.1, max_budget_share=0.1
+)
+
+
+@pytest.mark.parametrize("unit_count", [16, 100, 5000])
+def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(unit_count):
+    release = plan_release(PLAN, ACCOUNTANT, 0.0, unit_count, 32)
+    _, multiplier, sample_rate = release.mechanism
+
+    def release_values(value, noise=0.0):
+        column = np.array([value] + [np.nan] * (release.sample_size - 1))
+        columns = dict.fromkeys(release.statistics, column)
+        comparison = release_comparison(release, columns, [noise] * len(columns))
+        return np.array([getattr(comparison, name).value for name in columns])
+
+    deviations = release_values(np.nan, 1.0) - release_values(np.nan)
+    # In a sample, a unit takes the place of another one, whose values may be the opposite.
+    other_value = np.nan if sample_rate == 1 else -1e9
+    shift = np.linalg.norm((release_values(np.inf) - release_values(other_value)) / deviations)
+    assert 0.8 / multiplier < shift <= 1.005 / multiplier
+    assert sample_rate >= release.sample_size / unit_count
+    assert ACCOUNTANT.compute_cost(sample_rate, multiplier) <= 0.1 * ACCOUNTANT.limit
+
+
+@pytest.mark.parametrize("unit_counts", [(92, 107), (1025, 1217)])
+def test_report_does_not_depend_on_the_exact_unit_count(unit_counts):
+    comparisons = set()
+    for unit_count in unit_counts:
+        release = plan_release(PLAN, ACCOUNTANT, 0.0, unit_count, 64)
+        columns = dict.fromkeys(release.statistics, np.ones(release.sample_size))
+        comparisons.add(release_comparison(release, columns, [1.0] * len(columns)))
+    assert len(comparisons) == 1
+
+
+def test_large_site_clips_less():
+    small, large = (plan_release(PLAN, ACCOUNTANT, 0.0, count, 128) for count in (200, 200_000))
+    assert small.statistics["change"].radius == 2 and large.statistics["change"].radius > 3
+
+
+@pytest.mark.parametrize(("unit_count", "spent_share"), [(0, 0), (3, 0), (500, 1)])
+def test_no_report_is_planned_without_units_or_budget(unit_count, spent_share):
+    plan, spent_cost = replace(PLAN, is_plain_text=True), spent_share * ACCOUNTANT.limit
+    assert plan_release(plan, ACCOUNTANT, spent_cost, unit_count, 64) is None
