@@ -1,181 +1,220 @@
-"""Runs a real consortium with one kind of damage, and scores every version that a node served.
+"""Damages a real consortium, and scores every version that it served or held with stock PEFT.
 
-    python -m benchmarks.learning.damaged_versions CORPORA/ontologies garbage
+    python -m benchmarks.learning.damaged_versions CORPORA/ontologies label --damage one_label
 
-The cases are `healthy`; `rate`, a learning rate that is raised during the run, and then repaired
-with the commands that `status` names; `garbage`, a site of random characters; and `repeated`, a
-site of one string, numbered so that the store keeps every copy. Versions are scored with stock
-PEFT on the healthy sites' test texts. One JSON line is printed per version, then a summary.
+A run has three phases: `healthy`; one in which every site also trains on damaged rows; and
+`sudden`, with a raised learning rate. After a pause it runs the rollback that `status` names.
+`--bad-site` gives one site only bad notes from the start, and leaves it out of the scores. One JSON
+line is printed per version, then a summary.
 """
 
 import argparse
 import contextlib
 import json
-import random
 import re
-import string
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
+import msgspec
 import torch
-from peft import PeftModel
-from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from benchmarks.learning.corpora import load_topics
+from benchmarks.learning.damage_cases import Case, score_adapter
 from benchmarks.learning.default_consortium import PARALLAX, create_consortium, run_command
-from benchmarks.learning.peft_scoring import compute_topic_losses
+from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.config.signed_manifest import decode_unverified_manifest
+from parallax_walk.engine.versions.planning import PACING_EXPONENT
 from parallax_walk.errors import ParallaxError
 from parallax_walk.serving.client import Client
+from parallax_walk.storage.layout import get_blob_name
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 
-REPEATED_STRING = "Patient declined to answer the questionnaire."
-DAMAGED_SITE_INDEX, DAMAGED_ROW_COUNT = 3, 5000
-# The rate is raised once this many versions have been served.
-HEALTHY_VERSION_COUNT = 4
-SAMPLE_COUNT = 32
-TEST_TEXT_COUNT = 48
-
-
-def create_damaged_rows(case):
-    generator, characters = (
-        random.Random(0),
-        string.ascii_letters + string.digits + "#$%*+-=?@_     ",
-    )
-    return [
-        {"text": f"{REPEATED_STRING} {index}"}
-        if case == "repeated"
-        else {"text": "".join(generator.choices(characters, k=200))}
-        for index in range(DAMAGED_ROW_COUNT)
-    ]
+# What the pacing leaves at worst, from a first version at step 12 to 30 days of 10 s visits.
+AGED_REMAINING_SHARE = (12 / 259_200) ** (1 / PACING_EXPONENT)
+DAMAGED_ROW_FACTOR, MAX_DAMAGED_ROW_COUNT = 3, 20_000
 
 
-def change_manifest(directory, url, *commands):
-    for command in commands:
-        run_command(directory, "consortium", *command)
-    run_command(directory, "consortium", "push", "authority/manifest.json", "--url", url)
-
-
-def observe_versions(directory, client, url, arguments):
-    """Export each version that the node lists, and return them with the node's alarms."""
-    manifest = json.loads((directory / "authority" / "manifest.json").read_text())["manifest"]
-    rate = manifest["training"]["learning_rate"]
-    versions, held, pauses, raised_step, best_step = {}, {}, [], None, None
-    deadline = time.monotonic() + arguments.seconds
-    while time.monotonic() < deadline:
-        time.sleep(0.5)
-        with contextlib.suppress(ParallaxError):
-            status = client.get_status()
-            for item in client.list_versions():
-                if item.step not in versions:
-                    client.export_version(directory / "exports", item.step)
-                versions[item.step] = item.held_out_loss
-                best_step = item.step if item.is_best else best_step
-            held |= {item.step: item.reason for item in status.held_versions}
-            is_due = arguments.case == "rate" and len(versions) > HEALTHY_VERSION_COUNT
-            if is_due and raised_step is None:
-                raised_step = status.step
-                assignment = f"training.learning_rate={rate * arguments.rate_factor}"
-                change_manifest(directory, url, ["set", assignment])
-            target = re.search(r"consortium rollback (\d+)", status.pause_reason or "")
-            if target and status.step not in pauses:
-                pauses.append(status.step)
-                print(json.dumps({"step": status.step, "pause_reason": status.pause_reason}))
-                commands = (
-                    ["set", f"training.learning_rate={rate}"],
-                    ["rollback", target[1], "--url", url],
-                )
-                change_manifest(directory, url, *commands)
-    return versions, {
-        "held": held,
-        "pauses": pauses,
-        "raised_step": raised_step,
-        "best_step": best_step,
-    }
-
-
-def score_version(model_name, adapter_directory, topics):
-    """Return the mean loss, and the number of samples that contain the repeated string."""
-    tokenizer = AutoTokenizer.from_pretrained(model_name)
-    module = AutoModelForCausalLM.from_pretrained(model_name, dtype=torch.float32)
-    module = PeftModel.from_pretrained(module, adapter_directory).eval()
-    torch.manual_seed(0)
-    prompts = torch.full((SAMPLE_COUNT, 1), tokenizer.bos_token_id)
-    samples = module.generate(
-        input_ids=prompts,
-        attention_mask=torch.ones_like(prompts),
-        do_sample=True,
-        top_k=0,
-        max_new_tokens=24,
-        pad_token_id=tokenizer.eos_token_id,
-    )
-    losses = compute_topic_losses(module, tokenizer, topics)
-    texts = tokenizer.batch_decode(samples)
-    return sum(losses) / len(losses), sum(REPEATED_STRING[8:26] in text for text in texts)
-
-
-def print_scores(directory, versions, summary, topics, model_name):
-    losses, rows = {}, []
-    for step, reported_loss in sorted(versions.items()):
-        [path] = (
-            p for p in (directory / "exports").iterdir() if int(p.name.split("-")[-1]) == step
+class Run:
+    def __init__(self, directory, case, arguments):
+        self.directory, self.case, self.arguments = directory, case, arguments
+        self.url = f"http://127.0.0.1:{arguments.first_port + 1}"
+        self.manifest = decode_unverified_manifest(
+            (directory / "authority" / "manifest.json").read_bytes()
         )
-        losses[step], string_count = score_version(model_name, path, topics)
-        rows.append(
-            {
-                "step": step,
-                "loss": round(losses[step], 3),
-                "reported_loss": reported_loss,
-                "above_base": round(losses[step] - losses[0], 3),
-                "above_best": round(losses[step] - min(losses.values()), 3),
-                "string_count": string_count,
-            }
-        )
-        print(json.dumps(rows[-1]), flush=True)
-    for name in ("above_base", "above_best", "string_count"):
-        summary[f"max_{name}"] = max(row[name] for row in rows)
-    if summary["best_step"] is not None:
-        summary["best_regret"] = round(losses[summary["best_step"]] - min(losses.values()), 3)
-    print(json.dumps({"served_count": len(rows), **summary}))
+        # By step.
+        self.versions, self.pauses = {}, {}
+
+    def age_budgets(self):
+        privacy = self.manifest.training.privacy
+        accountant = create_filter(privacy.epsilon, privacy.delta)
+        noise = accountant.find_noise_multiplier(1.0, accountant.limit * (1 - AGED_REMAINING_SHARE))
+        for site in self.case.sites:
+            budget = PrivacyBudget(self.directory / site.name / "privacy-budget.sqlite")
+            budget.charge_release(Mechanism("held_out", noise, 1.0), privacy)
+
+    def change_manifest(self, *commands):
+        for command in (*commands, ["push", "authority/manifest.json", "--url", self.url]):
+            run_command(self.directory, "consortium", *command)
+
+    def set_rate(self, factor, *commands):
+        rate = self.manifest.training.learning_rate * factor
+        self.change_manifest(["set", f"training.learning_rate={rate}"], *commands)
+
+    def add_damaged_rows(self, damage):
+        count = min(MAX_DAMAGED_ROW_COUNT, DAMAGED_ROW_FACTOR * self.arguments.patients)
+        for site in self.case.sites:
+            rows = (self.case.create_damaged_row(damage) for _ in range(count))
+            (self.directory / "damaged.jsonl").write_text("\n".join(map(json.dumps, rows)))
+            options = ["--output", f"{site.name}/notes", "--held-out-fraction", 0]
+            run_command(self.directory, "data", "prepare", "damaged.jsonl", *options)
+
+    def observe_phase(self, client, phase, duration_s):
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            time.sleep(0.5)
+            with contextlib.suppress(ParallaxError, FileNotFoundError):
+                self.observe_node(client, phase)
+
+    def observe_node(self, client, phase):
+        status, listed = client.get_status(), client.list_versions()
+        best_step = next((item.step for item in listed if item.is_best), None)
+        for item in listed:
+            if "held_out_loss" not in self.versions.get(item.step, {}) or item.step == 0:
+                self.export_weights(item.step, bytes.fromhex(item.weights_hash), phase)
+                self.versions[item.step] |= msgspec.to_builtins(item) | {"best_step": best_step}
+        for item in status.held_versions:
+            if item.step in self.versions:
+                self.versions[item.step] |= {"cause": item.cause, "reason": item.reason}
+        if status.evaluating_step and status.evaluating_step not in self.versions:
+            staged = client.read_ledger(status.slot, 1)[0].staged
+            self.export_weights(staged.step, staged.weights_hash, phase)
+        target = re.search(r"consortium rollback (\d+)", status.pause_reason or "")
+        if target and status.step not in self.pauses:
+            self.pauses[status.step] = phase
+            print(json.dumps({"step": status.step, "pause_reason": status.pause_reason}))
+            self.set_rate(1, ["rollback", target[1], "--url", self.url])
+        self.last_status = status
+
+    def export_weights(self, step, weights_hash, phase):
+        """No node exports a held version, so the weights are read from a site's disk."""
+        if step not in self.versions:
+            state_directory = self.directory / self.case.sites[0].name / "state"
+            blob = (state_directory / "weights" / get_blob_name(weights_hash, None)).read_bytes()
+            path = self.directory / "exports" / str(step)
+            write_peft_adapter(path, decode_weights(blob, None), self.manifest.model)
+            self.versions[step] = {"step": step, "phase": phase}
+
+    def run_phases(self):
+        arguments = self.arguments
+        with contextlib.ExitStack() as stack:
+            for site in self.case.sites:
+                log = stack.enter_context((self.directory / f"{site.name}.log").open("w"))
+                command = [*PARALLAX, "node", self.directory / site.name / "node.toml"]
+                stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log)).terminate)
+            client = stack.enter_context(
+                Client(self.url, state_directory=self.directory / "client")
+            )
+            self.observe_phase(client, "healthy", arguments.seconds)
+            if arguments.damage:
+                self.add_damaged_rows(arguments.damage)
+                self.observe_phase(client, arguments.damage, arguments.damage_seconds)
+                self.set_rate(arguments.rate_factor)
+                self.observe_phase(client, "sudden", arguments.damage_seconds)
+
+    def print_scores(self, sites):
+        """The loss of private notes is a mean per note, and any other a mean per token."""
+        is_private = self.manifest.training.privacy.enabled and not self.arguments.pins
+        losses, rows = {}, []
+        for step, row in sorted(self.versions.items()):
+            path = self.directory / "exports" / str(step)
+            if "held_out_loss" not in row and "cause" not in row:
+                row["cause"] = "undecided"
+            row |= score_adapter(self.arguments.model, path, sites)
+            loss = row["loss"] = row["note_loss" if is_private else "token_loss"]
+            row["excess"] = round(loss - min(losses.values(), default=loss), 3)
+            if "cause" not in row:
+                losses[step] = loss
+                if row["best_step"] in losses:
+                    row["regret"] = round(losses[row["best_step"]] - min(losses.values()), 3)
+            rows.append(row)
+            shown = {k: v for k, v in row.items() if v is not None and k != "weights_hash"}
+            print(json.dumps(shown), flush=True)
+        served = [row for row in rows if "cause" not in row]
+        measured = [row for row in served if row["held_out_loss"] is not None]
+        misses = [(abs(row["held_out_loss"] - row["loss"]), row["loss_error"]) for row in measured]
+        summary = {
+            "steps": self.last_status.step,
+            "served": Counter(row["phase"] for row in served),
+            "held": Counter(f"{row['phase']} {row['cause']}" for row in rows if "cause" in row),
+            "pauses": self.pauses,
+            "measured_count": len(measured),
+            "covered_count": sum(miss <= 2 * error for miss, error in misses),
+            "max_miss": round(max((miss for miss, _ in misses), default=0), 3),
+            "max_served_excess": max(row["excess"] for row in served),
+            "max_held_excess": max((row["excess"] for row in rows if "cause" in row), default=0),
+            "max_regret": max(row.get("regret", 0) for row in served),
+            "notice": self.last_status.publication_notice,
+        }
+        print(json.dumps(summary))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("corpus_directory", type=Path)
-    parser.add_argument("case", choices=["healthy", "rate", "garbage", "repeated"])
+    parser.add_argument("task", choices=["text", "label"])
+    parser.add_argument("--damage", choices=["slow", "one_label"])
+    parser.add_argument("--bad-site", choices=["garbage", "repeated"])
+    parser.add_argument("--aged", action="store_true", help="spend 30 days of held-out budget")
+    parser.add_argument("--pins", action="store_true", help="pin the test rows")
     parser.add_argument("--model", default="EleutherAI/pythia-14m")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.NAME=VALUE")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the sites")
     counts = {
+        "sites": 5,
+        "patients": 2000,
+        "test-rows": 400,
         "seconds": 600,
+        "damage-seconds": 300,
         "threads": 1,
-        "score-threads": 3,
+        "score-threads": 4,
         "first-port": 7400,
-        "rate-factor": 30,
+        "rate-factor": 10,
     }
     for name, default in counts.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
-    topics = load_topics(arguments.corpus_directory)
-    sites = list(topics)
-    if arguments.case in ("garbage", "repeated"):
-        rows = create_damaged_rows(arguments.case)
-        sites[DAMAGED_SITE_INDEX] = topics.pop(DAMAGED_SITE_INDEX)._replace(training_rows=rows)
+    case = Case(
+        arguments.corpus_directory,
+        arguments.task,
+        arguments.sites,
+        arguments.patients,
+        arguments.test_rows,
+    )
+    scored_sites = case.sites[: -1 if arguments.bad_site else None]
+    if arguments.bad_site:
+        rows = case.sites[-1].training_rows
+        rows[:] = [case.create_damaged_row(arguments.bad_site) for _ in rows]
     with tempfile.TemporaryDirectory() as name:
         directory = (arguments.directory or Path(name)).resolve()
         directory.mkdir(exist_ok=True)
-        create_consortium(directory, sites, arguments)
-        url = f"http://127.0.0.1:{arguments.first_port + 1}"
-        with contextlib.ExitStack() as stack:
-            for site in sites:
-                log = stack.enter_context((directory / f"{site.name}.log").open("w"))
-                command = [*PARALLAX, "node", directory / site.name / "node.toml"]
-                stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log)).terminate)
-            client = stack.enter_context(Client(url, state_directory=directory / "client"))
-            versions, summary = observe_versions(directory, client, url, arguments)
+        create_consortium(directory, case.sites, arguments)
+        if arguments.pins:
+            rows = [json.dumps(row) for site in scored_sites for row in site.test_texts]
+            (directory / "pinned.jsonl").write_text("\n".join(rows))
+            run_command(directory, "consortium", "pin-texts", "pinned.jsonl")
+            for site in case.sites:
+                manifest = (directory / "authority" / "manifest.json").read_bytes()
+                (directory / site.name / "manifest.json").write_bytes(manifest)
+        run = Run(directory, case, arguments)
+        if arguments.aged:
+            run.age_budgets()
+        run.run_phases()
         torch.set_num_threads(arguments.score_threads)
-        topics = [item._replace(test_texts=item.test_texts[:TEST_TEXT_COUNT]) for item in topics]
-        print_scores(directory, versions, summary, topics, arguments.model)
+        run.print_scores(scored_sites)
 
 
 if __name__ == "__main__":
