@@ -90,8 +90,8 @@ class Run:
             if item.step in self.versions:
                 self.versions[item.step] |= {"cause": item.cause, "reason": item.reason}
         if status.evaluating_step and status.evaluating_step not in self.versions:
-            staged = client.read_ledger(status.slot, 1)[0].staged
-            self.export_weights(staged.step, staged.weights_hash, phase)
+            for record in client.read_ledger(status.slot, 1):
+                self.export_weights(record.staged.step, record.staged.weights_hash, phase)
         target = re.search(r"consortium rollback (\d+)", status.pause_reason or "")
         if target and status.step not in self.pauses:
             self.pauses[status.step] = phase

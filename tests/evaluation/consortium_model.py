@@ -93,12 +93,13 @@ class ConsortiumModel:
             "change": (loss - self.losses[baseline_step][site], CHANGE_DEVIATION),
             "base_loss": (self.losses[0][site], NOTE_DEVIATION),
             "example_share": (float(self.has_examples), 0.0),
+            "scored_share": (1.0, 0.0),
         }
         columns = {k: self.random.normal(*v, unit_count) for k, v in distributions.items()}
         if release is not None:
             noise = self.random.normal(size=len(release.statistics)).tolist()
             return release_comparison(release, columns, noise)
-        loss, change, base_loss, _ = (
+        loss, change, base_loss, *_ = (
             Estimate(float(item.mean()), float(item.std(ddof=1) / unit_count**0.5))
             for item in columns.values()
         )

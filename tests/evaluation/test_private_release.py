@@ -15,7 +15,7 @@ PLAN = EvaluationPlan(
 
 @pytest.mark.parametrize("unit_count", [16, 100, 5000])
 def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(unit_count):
-    release = plan_release(PLAN, ACCOUNTANT, 0.0, unit_count, 32)
+    release = plan_release(replace(PLAN, is_plain_text=True), ACCOUNTANT, 0.0, unit_count, 32)
     _, multiplier, sample_rate = release.mechanism
 
     def release_values(value, noise=0.0):
@@ -52,3 +52,11 @@ def test_large_site_clips_less():
 def test_no_report_is_planned_without_units_or_budget(unit_count, spent_share):
     plan, spent_cost = replace(PLAN, is_plain_text=True), spent_share * ACCOUNTANT.limit
     assert plan_release(plan, ACCOUNTANT, spent_cost, unit_count, 64) is None
+
+
+def test_examples_that_cannot_be_scored_are_left_out_of_the_means():
+    release = plan_release(PLAN, ACCOUNTANT, 0.0, 256, 128)
+    columns = dict.fromkeys(release.statistics, np.resize([1.0, np.nan], 256))
+    columns["scored_share"] = np.resize([1.0, 0.0], 256)
+    comparison = release_comparison(release, columns, [0.0] * len(columns))
+    assert (comparison.loss.value, comparison.change.value) == (1, 1)

@@ -64,11 +64,12 @@ def compare_privately(
         "loss": losses[request.version_hash],
         "change": losses[request.version_hash] - losses[request.baseline_hash],
         "example_share": np.array(is_example, np.float64),
+        "scored_share": np.isfinite(losses[request.version_hash]).astype(np.float64),
     }
     if request.plan.measures_base_loss:
         columns["base_loss"] = losses[None]
     budget.charge_release(release.mechanism, privacy)
-    noise = sample_gaussian_noise(len(columns), torch.device("cpu")).tolist()
+    noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
     return release_comparison(release, columns, noise)
 
 

@@ -22,6 +22,7 @@ MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS, MAX_RADIUS = 1.0, 2.0, 6.0
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
 UNIT_COUNT_LEVELS_PER_OCTAVE = 4
+MIN_SCORED_SHARE = 0.05
 
 
 class Statistic(NamedTuple):
@@ -37,7 +38,7 @@ class Statistic(NamedTuple):
 
 class Release(NamedTuple):
     sample_size: int
-    # By the name of their field in `Comparison`.
+    # By the name of their field in `Comparison`, except for `scored_share`.
     statistics: dict[str, Statistic]
     # The noise deviation of a mean that has a radius of 1 and all of the weight.
     noise_scale: float
@@ -104,7 +105,8 @@ def release_comparison(
 ) -> Comparison:
     """Return the noisy clipped means. `noise` has one standard normal value per statistic.
 
-    A unit without a value, which is NaN, counts as the center.
+    A unit without a value, which is NaN, counts as the center. If the release shows that there are
+    such units, the other means are scaled to leave them out.
     """
     estimates = {}
     for (name, statistic), draw in zip(release.statistics.items(), noise, strict=True):
@@ -113,8 +115,17 @@ def release_comparison(
         deviation = release.compute_noise_deviation(name)
         mean = center + float(offsets.mean()) + deviation * draw
         sampling_error = statistic.unit_deviation / math.sqrt(round_unit_count(len(offsets)))
+        estimates[name] = Estimate(mean, math.hypot(deviation, sampling_error))
+    share = estimates.pop("scored_share", Estimate(1.0, 0.0))
+    if share.value + 3 * share.error >= 1:
+        share = Estimate(1.0, 0.0)
+    divisor = max(MIN_SCORED_SHARE, share.value)
+    for name, (mean, error) in estimates.items():
+        center = release.statistics[name].center
+        offset = (mean - center) / divisor
+        error = math.hypot(error, offset * share.error) / divisor
         # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
-        estimates[name] = Estimate(round(mean, 4), round(math.hypot(deviation, sampling_error), 4))
+        estimates[name] = Estimate(round(center + offset, 4), round(error, 4))
     return Comparison(budget_share=release.budget_share, **estimates)
 
 
@@ -131,6 +142,9 @@ def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statist
         "loss": Statistic(half_cap, half_cap, 3.0, 0.9),
         "example_share": Statistic(0.5, 0.5, 0.5 if plan.is_plain_text else 1.0, 0.0),
     }
+    if not plan.is_plain_text:
+        # An example whose answer does not fit the sequence length has no loss.
+        statistics["scored_share"] = Statistic(0.5, 0.5, 0.3, 0.0)
     if plan.measures_base_loss:
         statistics["base_loss"] = statistics["loss"]
     return statistics
