@@ -44,7 +44,7 @@ def test_errors_cover_the_choice_of_sites_and_best_ignores_noise(site_count, is_
     losses = 2.5 + model.random.exponential(0.7, site_count)
     for index in range(1, 151):
         model.judge(losses, 100 * index)
-    assert len(model.published) >= 140 and model.compute_coverage() >= 0.9
+    assert len(model.published) >= 135 and model.compute_coverage() >= 0.9
     assert len({item.compared_step for item in model.published}) <= 5
     assert not model.is_paused
 

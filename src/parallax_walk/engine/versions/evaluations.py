@@ -154,14 +154,14 @@ class Evaluations:
     def _start_evaluation(self, current: Evaluation, anchor: Record) -> None:
         context, plan, started_at = self._context, current.plan, self._context.get_time()
         review = get_review(context.manifest, anchor)
-        baseline, verified = review.baseline, review.verified or review.baseline
+        baseline = review.baseline
+        verified = (review.verified or baseline) if plan.measures_distance else None
         if not self._has_weights(baseline) or not self._has_weights(verified):
             if started_at - current.started_at < self._get_timeout_s():
                 return
-            plan = replace(plan, measures_distance=False)
+            plan, verified = replace(plan, measures_distance=False), None
             if not self._has_weights(baseline):
                 baseline = anchor.published if self._has_weights(anchor.published) else None
-        versions = [current.version, baseline, verified if plan.measures_distance else None]
         walk = decode_walk_state(self._replica.committed.entries[0].walk_state)
         position = get_data_position(walk, context.site)
 
@@ -189,7 +189,7 @@ class Evaluations:
             )
 
         current.is_running = True
-        self._load_versions(current, versions, [], start_task)
+        self._load_versions(current, [current.version, baseline, verified], [], start_task)
 
     def _has_weights(self, version: Version | None) -> bool:
         """Step 0 needs none."""
