@@ -5,7 +5,6 @@ steps and their durations depend only on the request: notes are read and encoded
 times, and the batches have one shape. See journal/local-evaluation.md.
 """
 
-import time
 from collections.abc import Callable
 
 import numpy as np
@@ -24,6 +23,7 @@ from parallax_walk.evaluation.scoring import (
 )
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.protocol.versions import Estimate
+from parallax_walk.training.padding import sleep_until
 from parallax_walk.training.privacy.layout import Shape
 from parallax_walk.training.privacy.sampling import UnitSampler
 
@@ -39,7 +39,7 @@ def score_local_notes(
 ) -> Steps[LocalScores]:
     """Score one window of `length` tokens of each of up to `note_count` notes."""
     notes = open_notes(config)
-    sampler = UnitSampler(scorer.model.tokenizer, notes, length, _sleep_until, "held_out")
+    sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, "held_out")
     with sampler.reserve_time(note_count):
         units = read_held_out_units(notes, note_count)
         indexed_notes = [(index, note) for index, unit in enumerate(units) for note in unit]
@@ -102,7 +102,3 @@ def _compare_values(
     ):
         effect = increase_effect if change.value > 0 else decrease_effect
     return LocalMetric(*base, *version, *change, effect)
-
-
-def _sleep_until(deadline: float) -> None:
-    time.sleep(max(0.0, deadline - time.monotonic()))

@@ -4,8 +4,6 @@ Units are read in a reserved time and scored in batches of one shape, so neither
 unit's score depends on another note.
 """
 
-import time
-
 import numpy as np
 import torch
 
@@ -21,6 +19,7 @@ from parallax_walk.evaluation.types import MeasurementRequest
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.versions import Comparison
 from parallax_walk.training.batches import IGNORED_LABEL
+from parallax_walk.training.padding import sleep_until
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import open_budget
 from parallax_walk.training.privacy.isolation import has_routed_experts
@@ -41,7 +40,7 @@ def compare_privately(
     sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE))
     batch_size = 1 if has_routed_experts(scorer.model) else scorer.get_batch_size(length)
     budget = open_budget(notes_config)
-    sampler = UnitSampler(scorer.model.tokenizer, notes, length, _sleep_until, "held_out")
+    sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, "held_out")
     with notes.hold_snapshot():
         budget.verify_history(request.data_position)
         accountant = create_filter(privacy.epsilon, privacy.delta)
@@ -71,7 +70,3 @@ def compare_privately(
     budget.charge_release(release.mechanism, privacy)
     noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
     return release_comparison(release, columns, noise)
-
-
-def _sleep_until(deadline: float) -> None:
-    time.sleep(max(0.0, deadline - time.monotonic()))

@@ -51,6 +51,7 @@ function listAlarms(status) {
   const { consecutive_held_count: heldCount, held_versions: held } = status;
   return [
     heldCount > 0 && `Versions held since the last publication: ${heldCount}. The newest: ${held.at(-1)?.reason}`,
+    heldCount === 0 && status.publication_notice && `Publication: ${status.publication_notice}`,
     status.trainer_error && `Trainer of this site: ${status.trainer_error}`,
     status.evaluation_error && `Evaluation at this site: ${status.evaluation_error}`,
     status.privacy_budget?.error && `Budget of this site: ${status.privacy_budget.error}`,
