@@ -37,6 +37,16 @@ def test_depth_changes_while_the_walk_runs():
     assert not any(list_ancestors(simulation, 10))
 
 
+def test_automatic_depth_rises_as_the_rate_falls():
+    simulation = ScriptedSimulation(12, lookahead_depth="auto")
+    first_rate = measure_update_rate(simulation)
+    assert max(ancestor.max_age for ancestor in list_ancestors(simulation, 10)) == 1
+    while simulation.checker.chosen[-1].step < 250:
+        simulation.loop.run_for(1)
+    assert measure_update_rate(simulation) > 1.7 * first_rate
+    assert min(ancestor.max_age for ancestor in list_ancestors(simulation, 10)) >= 3
+
+
 def test_slow_site_starts_earlier():
     simulation = ScriptedSimulation(16, lookahead_depth=2)
     scenario = simulation.schedule.scenario

@@ -22,6 +22,8 @@ _TYPICAL_UNIT_COUNT = 20_000
 _MIN_STEP_SCALE = 0.005
 # Above this multiple of the default learning rate, the measured models got worse.
 _MAX_RATE_FACTOR = 2.5
+# The gain of lookahead is shown for this step.
+_LOOKAHEAD_STEP = 3000
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -96,7 +98,21 @@ def format_forecasts(settings: TrainingSettings, model: ModelSpec) -> list[str]:
                 f"{forecast.visit_count:,}",
             )
         )
-    return lines
+    return [*lines, _describe_lookahead(settings)]
+
+
+def _describe_lookahead(settings: TrainingSettings) -> str:
+    if settings.lookahead_depth not in (0, "auto"):
+        return f"Lookahead has a fixed depth of {settings.lookahead_depth}."
+    auto = msgspec.structs.replace(settings, lookahead_depth="auto")
+    first, later = (auto.get_lookahead_depth(step) + 1 for step in (0, _LOOKAHEAD_STEP))
+    gain = f"{first} sites train at once at the start, and {later} after {_LOOKAHEAD_STEP:,} visits"
+    if settings.lookahead_depth:
+        return f"With lookahead, {gain}."
+    return (
+        f"One site trains at a time. With training.lookahead_depth=auto, {gain}, for up to that "
+        "many times the visits per hour and about the same quality per visit."
+    )
 
 
 def _forecast_site(settings: TrainingSettings, model: ModelSpec, unit_count: int) -> SiteForecast:

@@ -2,12 +2,15 @@
 
 import json
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from parallax_walk.cli.api_options import JsonOption, print_json
 from parallax_walk.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from parallax_walk.config.model import LookaheadDepth
 
 MAX_PRINTED_VIOLATIONS = 20
 
@@ -20,7 +23,9 @@ WalkOption = Annotated[
     list[str] | None,
     typer.Option("--walk", metavar="KEY=VALUE", help="Overrides a walk setting. Repeatable."),
 ]
-LookaheadOption = Annotated[int, typer.Option(help="Sets training.lookahead_depth.")]
+LookaheadOption = Annotated[
+    str, typer.Option(metavar="DEPTH|auto", help="Sets training.lookahead_depth.")
+]
 
 
 def parse_overrides(assignments: list[str] | None) -> dict[str, str]:
@@ -31,6 +36,17 @@ def parse_overrides(assignments: list[str] | None) -> dict[str, str]:
             raise ConfigurationError(f"--walk expects KEY=VALUE, got {assignment!r}")
         overrides[key] = value
     return overrides
+
+
+def parse_lookahead_depth(text: str) -> "LookaheadDepth":
+    if text == "auto":
+        return "auto"
+    try:
+        return int(text)
+    except ValueError:
+        raise ConfigurationError(
+            f"--lookahead-depth expects an integer or auto, got {text!r}"
+        ) from None
 
 
 def print_progress(message: str) -> None:
@@ -60,7 +76,7 @@ def run_bench_command(
         bool, typer.Option("--keep-state", help="Keep the sites' directories in the output.")
     ] = False,
     walk: WalkOption = None,
-    lookahead_depth: LookaheadOption = 0,
+    lookahead_depth: LookaheadOption = "0",
     as_json: JsonOption = False,
 ) -> None:
     """Run a scenario on one process per site. Exit 0 only if every promise held."""
@@ -71,6 +87,7 @@ def run_bench_command(
     from parallax_walk.testbed.scenario import load_scenario
 
     scenario = load_scenario(scenario_path, duration_s)
-    options = ClusterOptions(walk_overrides=parse_overrides(walk), lookahead_depth=lookahead_depth)
+    depth = parse_lookahead_depth(lookahead_depth)
+    options = ClusterOptions(walk_overrides=parse_overrides(walk), lookahead_depth=depth)
     report = uvloop.run(run_bench(scenario, output_directory, options, keep_state, print_progress))
     print_report_and_exit(report, as_json)

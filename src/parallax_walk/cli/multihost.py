@@ -11,6 +11,7 @@ from parallax_walk.cli.bench import (
     OutputOption,
     ScenarioArgument,
     WalkOption,
+    parse_lookahead_depth,
     parse_overrides,
     print_report_and_exit,
 )
@@ -26,7 +27,7 @@ def prepare_directory(
     scenario_path: ScenarioArgument,
     directory: DirectoryArgument,
     walk: WalkOption = None,
-    lookahead_depth: LookaheadOption = 0,
+    lookahead_depth: LookaheadOption = "0",
 ) -> None:
     """Enrol the scenario's sites in a directory, to be copied to every machine."""
     from parallax_walk.testbed.cluster.consortium import create_walk_settings, enrol_sites
@@ -38,9 +39,8 @@ def prepare_directory(
             f"{scenario_path} lists faults; on several machines, inject them from outside and "
             "pass them to `parallax multihost merge --faults`"
         )
-    enrol_sites(
-        scenario, directory, create_walk_settings(scenario, parse_overrides(walk)), lookahead_depth
-    )
+    settings = create_walk_settings(scenario, parse_overrides(walk))
+    enrol_sites(scenario, directory, settings, parse_lookahead_depth(lookahead_depth))
 
 
 @multihost_app.command("run")

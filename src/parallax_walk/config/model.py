@@ -11,10 +11,15 @@ from parallax_walk.errors import ConfigurationError
 # The schedule is a staircase with this many levels per factor of two, because every change of
 # the learning rate moves the weights to another grid.
 _SCHEDULE_LEVELS_PER_OCTAVE = 4
+# With privacy, the rate is at most 1 / sqrt(1 + step / this) of the learning rate.
+_PRIVATE_DECAY_STEP_COUNT = 80
 MAX_LOOKAHEAD_DEPTH = 16
-# A slow site may train on an ancestor this many times older than `lookahead_depth`.
-_MAX_AGE_RATIO = 4
+# A slow site may train on an ancestor this many times older than a fixed depth, or than "auto".
+_MAX_AGE_RATIO, _MAX_AUTO_AGE_RATIO = 4, 12
+# The delay tolerance of a model that was not measured, in units of the learning rate.
+_DEFAULT_DELAY_RATIO = 2
 
+LookaheadDepth = int | Literal["auto"]
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
 BaseDtype = Literal["float32", "bfloat16", "nf4"]
 
@@ -98,9 +103,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_site_weight: float = 4.0
     privacy: PrivacySettings = PrivacySettings()
     # The upcoming sites that train on an ancestor of the token while they wait. It multiplies the
-    # updates per hour, and is off because each update then learns less, and the walk spends budget
-    # and bandwidth faster. Set it when time matters most: see journal/lookahead.md.
-    lookahead_depth: int = 0
+    # updates per hour, and is off so that a visit starts from exactly its parent's weights. Set
+    # "auto" when time matters: the depth then rises as the rate falls, and a visit learns as much
+    # as without it. A fixed depth lowers the rate instead. See journal/lookahead.md.
+    lookahead_depth: LookaheadDepth = 0
 
     def __post_init__(self) -> None:
         minimums = {
@@ -123,16 +129,22 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 raise ConfigurationError(
                     f"training.{name} must be finite and at least {minimum}, got {value}"
                 )
-        if not 0 <= self.lookahead_depth <= MAX_LOOKAHEAD_DEPTH:
+        if self.lookahead_depth == "auto":
+            if not self.privacy.enabled:
+                raise ConfigurationError(
+                    "training.lookahead_depth=auto needs training.privacy.enabled, whose rate "
+                    f"decays; without privacy, set a depth from 0 to {MAX_LOOKAHEAD_DEPTH}"
+                )
+        elif not 0 <= self.lookahead_depth <= MAX_LOOKAHEAD_DEPTH:
             raise ConfigurationError(
-                f"training.lookahead_depth must be from 0 to {MAX_LOOKAHEAD_DEPTH}, "
+                f"training.lookahead_depth must be auto or from 0 to {MAX_LOOKAHEAD_DEPTH}, "
                 f"got {self.lookahead_depth}"
             )
 
     @property
-    def max_gradient_age(self) -> int:
-        """The most updates between the weights that a visit trains on and those that it changes."""
-        return _MAX_AGE_RATIO * self.lookahead_depth
+    def depth_factor(self) -> float:
+        """The largest factor on the grid step. A fixed depth lowers it together with the rate."""
+        return 1.0 if self.lookahead_depth == "auto" else self.get_age_factor(self.lookahead_depth)
 
     @property
     def peak_grid_step(self) -> float:
@@ -151,8 +163,29 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         level = round(math.log2(factor) * _SCHEDULE_LEVELS_PER_OCTAVE)
         return 2.0 ** (level / _SCHEDULE_LEVELS_PER_OCTAVE)
 
+    def get_private_schedule_factor(self, step: int) -> float:
+        """Return the factor with the decay of private training, which needs no planned end."""
+        decay = math.sqrt(1 + max(0, step - self.warmup_steps) / _PRIVATE_DECAY_STEP_COUNT)
+        return min(self.get_schedule_factor(step), 1 / decay)
+
+    def get_lookahead_depth(self, step: int) -> int:
+        """Return how many sites may train besides the holder. It never falls as `step` rises."""
+        if self.lookahead_depth != "auto":
+            return self.lookahead_depth
+        tolerance = _DEFAULT_DELAY_RATIO * self.learning_rate
+        factor = self.get_private_schedule_factor(max(step, self.warmup_steps))
+        visit_count = int(tolerance / self.learning_rate / factor)
+        return min(MAX_LOOKAHEAD_DEPTH, max(0, visit_count - 1))
+
+    def get_max_age(self, step: int) -> int:
+        """Return the most updates between the weights that a slow site trains on and changes."""
+        ratio = _MAX_AUTO_AGE_RATIO if self.lookahead_depth == "auto" else _MAX_AGE_RATIO
+        return ratio * self.get_lookahead_depth(step)
+
     def get_age_factor(self, age: int) -> float:
         """Return the largest factor on the learning rate for a gradient `age` updates old."""
+        if self.lookahead_depth == "auto":
+            return 1.0
         # A private update is corrected for its age, which makes twice the rate stable.
         return min(1.0, (2 if self.privacy.enabled else 1) / (1 + age))
 

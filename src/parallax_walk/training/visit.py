@@ -84,7 +84,7 @@ class VisitState:
     ) -> None:
         factor = settings.get_schedule_factor(step)
         self.grid_step = settings.peak_grid_step * factor
-        self.grid_step *= settings.get_age_factor(settings.lookahead_depth)
+        self.grid_step *= settings.depth_factor
         self.step_count = 0
         self._model = model
         self._learning_rate = settings.learning_rate * factor * step_scale

@@ -72,6 +72,6 @@ class HandoffSender:
         rate = max((edge.bytes_per_s for edge in view.edges[site]), default=math.inf)
         lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * self._context.snapshot_size / rate
         manifest = self._context.manifest
-        depth = manifest.training.lookahead_depth
+        depth = manifest.training.get_lookahead_depth(record.step)
         period_s = max(record.typical_visit_ms / 1000 / (depth + 1), record.diff_size / rate, 0.001)
         return depth + min(math.ceil(lead_s / period_s), manifest.walk.max_prefetch_depth)

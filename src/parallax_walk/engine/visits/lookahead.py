@@ -103,7 +103,7 @@ class Lookahead:
         if 0 < distance <= age_limit and self._may_start_visit(tail):
             if 2 * distance <= age_limit:
                 # The newest weights are late, and older ones are better than no early visit.
-                age_limit = context.manifest.training.max_gradient_age
+                age_limit = context.manifest.training.get_max_age(tail.step)
             self._start_visit(tail, walk, distance, age_limit)
 
     def take_visit(
@@ -133,7 +133,8 @@ class Lookahead:
         """A site that is slower than most starts earlier in proportion."""
         training = self._context.manifest.training
         slowdown = 1000 * self._train_s / (tail.typical_visit_ms or math.inf)
-        return min(training.lookahead_depth * max(1, round(slowdown)), training.max_gradient_age)
+        depth = training.get_lookahead_depth(tail.step)
+        return min(depth * max(1, round(slowdown)), training.get_max_age(tail.step))
 
     def _may_start_visit(self, tail: Record) -> bool:
         context = self._context

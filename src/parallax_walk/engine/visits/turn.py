@@ -234,7 +234,8 @@ class Turn:
         view = context.topology.get_view()
         if self._planned_view is not view:
             self._planned_view = view
-            policy, depth = context.manifest.walk.policy, context.manifest.training.lookahead_depth
+            policy = context.manifest.walk.policy
+            depth = context.manifest.training.get_lookahead_depth(parent.step)
             self._planned_walk = advance_walk(
                 self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth
             )

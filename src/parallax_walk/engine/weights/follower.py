@@ -87,7 +87,7 @@ class Follower:
         """Commits reach the whole route, so a site hears of its visit before it needs weights."""
         state = decode_walk_state(chain.entries[-1].walk_state)
         max_distance = math.ceil(PREPARATION_LEAD_MS / max(1, chain.tail.typical_visit_ms))
-        max_distance *= self._context.manifest.training.lookahead_depth + 1
+        max_distance *= self._context.manifest.training.get_lookahead_depth(chain.tail.step) + 1
         site = self._context.site
         if site in state.route[: max_distance + 1] and site != state.route[0]:
             self._prepare_visit(state)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from parallax_walk.admin.bootstrap import create_local_consortium
 from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
-from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.model import LookaheadDepth, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.spec import create_tiny_model_spec, create_tiny_training_settings
@@ -55,7 +55,7 @@ def create_training_settings(scenario: Scenario) -> TrainingSettings:
 
 
 def enrol_sites(
-    scenario: Scenario, directory: Path, walk: WalkSettings, lookahead_depth: int = 0
+    scenario: Scenario, directory: Path, walk: WalkSettings, lookahead_depth: LookaheadDepth = 0
 ) -> Manifest:
     indexes = {site.id: index for index, site in enumerate(scenario.sites)}
     sites = [Site(s.id, s.region, (), ADVERTISED_ADDRESS, s.uplink_mbit_s) for s in scenario.sites]

@@ -27,6 +27,7 @@ from parallax_walk.admin.authority import Authority
 from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.config.loading import write_node_config
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.model import LookaheadDepth
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.status import NodeStatus
@@ -56,7 +57,7 @@ REPORTED_EVENT_COUNT = 20
 @dataclass(frozen=True)
 class ClusterOptions:
     walk_overrides: Mapping[str, Any] = field(default_factory=dict)
-    lookahead_depth: int = 0
+    lookahead_depth: LookaheadDepth = 0
     # Text to plant in every note.
     marker: str | None = None
     # Proxies unshaped links too, so that `cut_links` works without a fault in the scenario.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from parallax_walk.admin import changes
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.model import LookaheadDepth
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.status import RecoveryPlan
@@ -37,7 +38,7 @@ class SimulatedAuthority:
         self._set_paused(True)
         return partial(self._set_paused, False)
 
-    def set_lookahead_depth(self, depth: int) -> None:
+    def set_lookahead_depth(self, depth: LookaheadDepth) -> None:
         manifest = self._simulation.manifest
         training = replace(manifest.training, lookahead_depth=depth)
         self._push_manifest(replace(manifest, training=training))

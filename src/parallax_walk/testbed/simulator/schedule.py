@@ -6,13 +6,14 @@ from typing import Literal, get_args
 import msgspec
 
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
-from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH
+from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, LookaheadDepth
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
 SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40): 3}
 LARGE_SITE_COUNT = 100
-LOOKAHEAD_DEPTHS = range(MAX_LOOKAHEAD_DEPTH + 1)
+# "auto" is drawn about as often as all fixed depths together.
+LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(MAX_LOOKAHEAD_DEPTH + 1), *("auto",) * 14)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
 MANIFEST_SIZES = (0, 0, 30_000, 300_000, 1_000_000)
 
@@ -117,9 +118,9 @@ class Schedule(msgspec.Struct, frozen=True):
     retained_version_count: int = 4
     # The bytes that a signed manifest occupies on a link.
     manifest_size: int = 0
-    lookahead_depth: int = 0
+    lookahead_depth: LookaheadDepth = 0
     # The times at which the authority sets another depth, and those depths.
-    lookahead_changes: tuple[tuple[float, int], ...] = ()
+    lookahead_changes: tuple[tuple[float, LookaheadDepth], ...] = ()
 
     @property
     def spare_site_count(self) -> int:

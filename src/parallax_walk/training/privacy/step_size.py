@@ -22,8 +22,6 @@ FULL_SIGNAL = 256
 _WEAK_SIGNAL = 64
 # Above this signal, a step at the full learning rate overshoots.
 _STRONG_SIGNAL = 512
-# The rate is at most 1 / sqrt(1 + step / this) of the learning rate.
-_DECAY_STEP_COUNT = 80
 # The default sparsity changes at most this many weights, unless that exceeds _MAX_SPARSITY.
 _MAX_CHANGED_WEIGHT_COUNT = 600_000
 _MAX_SPARSITY = 16
@@ -61,10 +59,9 @@ def select_step_size(settings: TrainingSettings, parameter_count: int, signal: f
 
 
 def get_schedule_factor(settings: TrainingSettings, parameter_count: int, step: int) -> float:
-    """Return the factor that all sites share. The default decay needs no planned end."""
+    """Return the factor that all sites share."""
     return min(
-        settings.get_schedule_factor(step),
-        1 / math.sqrt(1 + max(0, step - settings.warmup_steps) / _DECAY_STEP_COUNT),
+        settings.get_private_schedule_factor(step),
         _MAX_SPARSE_GAIN / math.sqrt(get_sparsity(settings, parameter_count)),
     )
 
@@ -82,7 +79,7 @@ def get_rate_factor(
 
 def _get_grid_level(settings: TrainingSettings, parameter_count: int, step: int) -> float:
     factor = get_schedule_factor(settings, parameter_count, step)
-    return 2.0 ** round(math.log2(min(factor, settings.get_age_factor(settings.lookahead_depth))))
+    return 2.0 ** round(math.log2(min(factor, settings.depth_factor)))
 
 
 def get_grid_step(settings: TrainingSettings, parameter_count: int, step: int) -> float:

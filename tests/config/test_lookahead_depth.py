@@ -1,0 +1,46 @@
+"""The depth of lookahead for a step, and its effect on the rate and the grid."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.admin.changes import create_initial_settings
+from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, TrainingSettings
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.training.privacy.step_size import get_grid_step, get_rate_factor
+
+AUTO = TrainingSettings(learning_rate=0.002, lookahead_depth="auto")
+STEPS = range(0, 20_000, 7)
+
+
+@pytest.mark.parametrize("schedule", [{}, {"warmup_steps": 200}, {"decay_steps": 300}])
+def test_depth_only_rises_and_keeps_the_rates_within_the_tolerance(schedule):
+    settings = replace(AUTO, **schedule)
+    depths = [settings.get_lookahead_depth(step) for step in STEPS]
+    assert depths == sorted(depths)
+    assert (depths[0], depths[-1]) == (1, MAX_LOOKAHEAD_DEPTH)
+    for step, depth in zip(STEPS, depths, strict=True):
+        rate = settings.learning_rate * get_rate_factor(settings, 1000, step, 256, depth)
+        assert (depth + 1) * rate <= 2 * settings.learning_rate * 1.000001
+
+
+def test_automatic_depth_keeps_the_grid_of_the_sequential_walk():
+    sequential = replace(AUTO, lookahead_depth=0)
+    for step in STEPS:
+        assert get_grid_step(AUTO, 1000, step) == get_grid_step(sequential, 1000, step)
+
+
+@pytest.mark.parametrize(("text", "expected"), [("auto", "auto"), ('"auto"', "auto"), ("8", 8)])
+def test_assignment_accepts_auto_and_integers(text, expected):
+    settings = create_initial_settings([f"training.lookahead_depth={text}"])
+    assert settings.training.lookahead_depth == expected
+
+
+@pytest.mark.parametrize("text", ["automatic", "-1", "1000", "1.5"])
+def test_other_depths_are_refused(text):
+    with pytest.raises(ConfigurationError, match="lookahead_depth"):
+        create_initial_settings([f"training.lookahead_depth={text}"])
+
+
+def test_automatic_depth_needs_privacy():
+    with pytest.raises(ConfigurationError, match=r"needs training\.privacy\.enabled"):
+        create_initial_settings(["training.lookahead_depth=auto", "training.privacy.enabled=false"])
