@@ -23,13 +23,27 @@ SHAPES = (Shape(UNIT_COUNT + 1, 16), Shape(UNIT_COUNT + 1, 40), Shape(UNIT_COUNT
 
 
 def create_sensitive_model(directory, architecture, dtype, attention, device):
-    """Large weights saturate the attention, so that a change of rounding changes a gradient."""
+    """Exaggerate what rounding may depend on, whatever this machine's kernels do.
+
+    That is the batch's shape and the row's index, and with experts also the other rows' tokens.
+    """
     options = {"hidden_size": 64, "intermediate_size": 64, "head_dim": 16} if dtype == "nf4" else {}
     spec = pin_model(save_model(directory, architecture, **options), dtype=dtype).spec
     model = AdapterModel(spec, WorkerConfig(device=device))
     model.module.set_attn_implementation(attention)
     generator = torch.Generator().manual_seed(0)
     model.flat_weights.copy_(torch.randn(spec.parameter_count, generator=generator))
+
+    def perturb_embeddings(_, inputs, embeddings):
+        [tokens] = inputs
+        phases = torch.arange(len(tokens), device=device) + tokens.numel() + tokens.shape[1]
+        if architecture == "qwen2_moe":
+            phases += tokens.sum()
+        return embeddings + 0.01 * phases.sin()[:, None, None].to(embeddings.dtype) * pattern
+
+    embedding = model.module.get_input_embeddings()
+    pattern = embedding.weight[1].sign()
+    embedding.register_forward_hook(perturb_embeddings)
     return model
 
 
@@ -81,6 +95,14 @@ def test_one_unit_changes_the_sum_by_its_own_clipped_gradient(
         assert torch.equal(zeroed, unsampled)
         change = (with_unit - zeroed).norm().item()
         assert change == pytest.approx(ROW_NORM, abs=1e-5) and change <= CLIPPING_NORM
+
+
+def test_full_packed_row_restarts_its_positions():
+    """Otherwise the other rows would decide which attention kernel computes it."""
+    steps = create_steps(ListCorpus(["a long note " * 9] * 2, notes_per_unit=2))
+    steps.plan_layout(StepPlan(1.0, 1.0, 16))
+    [batch] = steps._sampler.sample_batches(1.0, Layout((Shape(1, 16),), None, packed_length=16))
+    assert batch.position_ids.tolist() == [[*range(16), 0]]
 
 
 def test_row_index_of_a_unit_is_uniform():
