@@ -36,6 +36,8 @@ class ReducedSteps(PrivateSteps):
     def compute_noisy_sum(self, plan, *arguments):
         self.token_count += self.count_tokens(plan)
         share = self._share
+        # A unit's row is that of the full batch.
+        self._reduced_steps.plan_layout = lambda _: self.plan_layout(plan)
         reduced = plan._replace(
             sample_rate=share * plan.sample_rate, noise_multiplier=share * plan.noise_multiplier
         )
