@@ -75,5 +75,17 @@ a machine that other jobs loaded heavily.
 The first import is slower by two more indices and the lookups of each row. A profile shows no single
 large item: SQLite takes a third, in ten statements. It was left, because a site runs it once.
 
+A simulated year has 365 exports of 1,000 new notes, with amendments, retractions, merges and a weekly
+withdrawal. Times include about 0.5 s for the command's start.
+
+| History | First 30 nights, median | Last 30 | Most memory in a night | Removal, median |
+|---|---|---|---|---|
+| 20,000 notes | 0.86 s | 1.09 s | 104 MB | 0.53 s |
+| 2,000,000 notes | 1.25 s | 1.17 s | 177 MB | 0.56 s |
+
+With the small history, the stored notes and units equal those of one clean export. Merges across the
+splits leave 2,718 of the 376,558 notes withheld, which a clean import would use. Another 25 seeds of 25
+nights, with notes of up to 40 kB, also gave equal stores and left no replaced text in any file.
+
 The first simulation drew merged patients in proportion to their notes. One patient then grew to a
 fifth of the store, and a night had 368,690 rows. Merges are now drawn uniformly.
