@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol import state as replica_state
 from parallax_walk.protocol.acceptor import (
     AcceptorState,
@@ -12,9 +13,19 @@ from parallax_walk.protocol.acceptor import (
     promise_ballot,
 )
 from parallax_walk.protocol.candidate import has_quorum, select_chain, select_promised_chain
-from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.inputs import LearnChain
+from parallax_walk.protocol.machine import apply_input
 from parallax_walk.protocol.reads import is_published_step_confirmed
-from parallax_walk.protocol.records import INITIAL_BALLOT, Holder, Kind, Voter, get_quorum_size
+from parallax_walk.protocol.records import (
+    INITIAL_BALLOT,
+    Certificate,
+    Holder,
+    Kind,
+    Signature,
+    Voter,
+    get_quorum_size,
+)
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.versions import Version
 from tests.protocol.chains import (
@@ -30,6 +41,19 @@ from tests.protocol.chains import (
 
 def create_state(chain, ballot=FIRST_BALLOT):
     return AcceptorState(chain, ballot, ballot)
+
+
+def create_replica_state(site, voter_id):
+    acceptor = create_state(create_started_chain())
+    return replica_state.create_state(Holder(site, 1), acceptor, Identity(voter_id))
+
+
+def learn_chain(state, chain):
+    """Every signature is valid."""
+    environment = SimpleNamespace(
+        manifest_serial=0, site_keys=[[b""]] * 7, verify_signature=lambda *args: True
+    )
+    return apply_input(state, LearnChain(chain), environment).state
 
 
 @pytest.mark.parametrize("acceptor_count", range(1, 12))
@@ -98,11 +122,30 @@ def test_commit_discards_a_conflicting_accepted_chain():
 
 @pytest.mark.parametrize(("site", "is_active"), [(0, False), (9, True)])
 def test_lapsed_lease_stops_only_an_acceptor(site, is_active):
-    state = replica_state.create_state(
-        Holder(site, 1), create_state(create_started_chain()), Identity(1)
-    )
+    state = create_replica_state(site, 100 + site)
     environment = SimpleNamespace(is_connected=True, has_lapsed_lease=True)
     assert replica_state.is_active(replace(state, is_caught_up=True), environment) == is_active
+
+
+@pytest.mark.parametrize(("voter_id", "is_exposed"), [(100, True), (101, False)])
+def test_forgotten_vote_ends_only_the_voter_id_that_the_site_was_named_with(voter_id, is_exposed):
+    certificate = Certificate(FIRST_BALLOT, tuple(Signature(site, b"") for site in range(4)))
+    chain = Chain(certificate, create_started_chain(1).entries[1:])
+    state = learn_chain(create_replica_state(0, voter_id), chain)
+    assert state.identity.has_lost_state == is_exposed
+
+
+def test_chain_without_entries_is_an_invalid_message():
+    with pytest.raises(InvalidMessageError, match="no entries"):
+        learn_chain(create_replica_state(0, 100), create_started_chain().get_prefix(0))
+
+
+def test_proposal_on_another_anchor_is_not_observed():
+    state, chain = (
+        create_replica_state(0, 100),
+        append_record(commit_entry(create_started_chain(1))),
+    )
+    assert replica_state.observe_proposal(state, Proposal(SECOND_BALLOT, chain)) is state
 
 
 def test_promise_can_be_repeated():

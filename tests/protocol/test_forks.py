@@ -72,6 +72,13 @@ def test_site_keeps_its_history_only_if_the_recovery_continues_it(has_proof):
     assert not may_have_other_history(second.tail, create_recovery(second), fork)
 
 
+def test_proof_of_a_fork_counts_although_a_later_election_hides_it_from_the_recovery():
+    second = create_branch(3)
+    fork = Fork(LedgerRow(FIRST.tail, None), LedgerRow(second.tail, None))
+    recovery = create_recovery(append_record(second, Kind.REGENERATE, ballot=Ballot(3, 2, 1)))
+    assert may_have_other_history(FIRST.tail, recovery, fork)
+
+
 def test_recovery_that_continues_neither_history_of_a_fork_may_leave_both():
     fork = Fork(LedgerRow(FIRST.tail, None), LedgerRow(create_branch(3).tail, None))
     for anchor in (fork.own_row.record, fork.other_row.record):

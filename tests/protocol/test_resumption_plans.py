@@ -15,7 +15,13 @@ from parallax_walk.protocol.records import (
     Voter,
     create_genesis_record,
 )
-from parallax_walk.protocol.rejoin import Continuity, Identity, get_continuity, renew_identity
+from parallax_walk.protocol.rejoin import (
+    MAX_FORMER_ID_COUNT,
+    Continuity,
+    Identity,
+    get_continuity,
+    renew_identity,
+)
 from parallax_walk.protocol.resumption import (
     Rule,
     judge_reports,
@@ -48,6 +54,13 @@ def create_genesis_reports(**options):
 def test_reboot_keeps_the_knowledge_of_lost_state():
     identity = renew_identity(Identity(1, has_lost_state=True), Continuity.REBOOTED, 2)
     assert identity == Identity(2, (1,), has_lost_state=True)
+
+
+def test_many_reboots_forget_only_ids_that_no_committee_names():
+    identity = Identity(1)
+    for new_id in range(2, 2 * MAX_FORMER_ID_COUNT):
+        identity = renew_identity(identity, Continuity.REBOOTED, new_id, [1])
+    assert identity.former_ids == (1, *range(new_id - MAX_FORMER_ID_COUNT, new_id))
 
 
 def test_vote_under_another_voter_id_exposes_no_restore():

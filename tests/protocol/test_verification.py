@@ -80,6 +80,13 @@ def test_child_must_follow_from_its_parent(field, value):
         check_chain(append_record(create_started_chain(1), Kind.SKIP, **{field: value}), 7)
 
 
+def test_signed_bytes_of_a_vote_never_change():
+    assert (
+        encode_vote(b"hash", FIRST_BALLOT)
+        == b"\x93\xb2parallax-walk vote\xc4\x04hash\x93\x01\x00\x01"
+    )
+
+
 def test_vote_is_valid_under_an_earlier_key_of_its_site():
     keys = [[*site_keys, *PUBLIC_KEYS[7]] for site_keys in PUBLIC_KEYS]
     verify_certificate(RECORD, Certificate(FIRST_BALLOT, sign_votes(range(4))), keys)

@@ -96,7 +96,7 @@ class Formatter:
             yield f"takes the token of {self.names[new.held_token]}"
         if new.has_checked_ancestry != old.has_checked_ancestry:
             yield "finishes the ancestry check"
-        if new.has_rejoined != old.has_rejoined:
+        if new.has_rejoined and not old.has_rejoined:
             yield "has rejoined"
         if new.own_ballot != old.own_ballot:
             yield f"opens {format_ballot(new.own_ballot)}"

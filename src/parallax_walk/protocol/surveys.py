@@ -62,9 +62,9 @@ def receive_reply(ready: Ready, environment: Environment, origin: int, reply: Su
     if survey is None:
         return
     chains = report.acceptor.chain, report.latest.chain
-    is_learned = all(learn_chain(ready, environment, chain) for chain in chains)
+    results = [learn_chain(ready, environment, chain) for chain in chains]
     # A recovery must hear both histories of a fork.
-    is_usable = is_learned or (ready.state.fork and all(chain.entries for chain in chains))
+    is_usable = all(results) or ready.state.fork is not None
     # A site whose reply needs a manifest that has not arrived yet is asked again.
     has_manifest = reply.manifest_serial <= environment.manifest_serial
     if is_usable and has_manifest and reply.manifest_generation >= survey.min_generation:

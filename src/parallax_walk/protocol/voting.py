@@ -15,8 +15,9 @@ from parallax_walk.protocol.state import ReplicaState, is_active, observe_propos
 def may_vote(state: ReplicaState, ballot: Ballot) -> bool:
     """Return whether this process is an acceptor in `ballot` of the open term."""
     anchor = state.anchor
-    return not state.is_fenced and (
-        state.voter in anchor.child_acceptors or state.resumption == (get_term_id(anchor), ballot)
+    return state.voter in anchor.child_acceptors or state.resumption == (
+        get_term_id(anchor),
+        ballot,
     )
 
 
