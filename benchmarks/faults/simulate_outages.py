@@ -3,7 +3,8 @@
 Usage: python -m benchmarks.faults.simulate_outages EXPERIMENT SCENARIO [options]
 cut: isolates the holder's region for 15 s, repeatedly. loss: destroys one region per run.
 pair: destroys each pair of regions in turn. restore: a blackout follows a save, the acceptors are
-restored at block level, and the receiver's region stays off for a while.
+restored at block level, and the receiver's region stays off for a while. If the status asks
+for `parallax recover` after its return, that runs at once.
 Times are simulated. There are no readers or versions, and CPU time is zero except for the codec.
 """
 
@@ -20,7 +21,9 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.pauses import get_pause
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import Readers, load_scenario
+from parallax_walk.testbed.simulator.authority import SimulatedAuthority
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.runner import GC_THRESHOLD
 from parallax_walk.testbed.simulator.schedule import Schedule
@@ -155,14 +158,26 @@ def measure_restore(arguments, seed):
     pause = get_pause(simulation.hosts[min(simulation.hosts.keys() - region)].engine)
     result = {
         "saves_while_off": len(checker.saved) - saved_count,
-        "names_only_the_region": bool(pause and pause.sites and set(pause.sites) <= region),
+        "names_only_the_region": bool(pause and set(pause.sites) <= region),
     }
     start = loop.now
     for site in sorted(region):
         simulation.start_site(site)
-    has_resumed = loop.run_until(lambda: len(checker.saved) > saved_count, 120)
-    stall_s = loop.now - start if has_resumed else None
-    return [result | {"stall_s": stall_s, "is_exempt": checker.is_exempt}]
+    observer = simulation.hosts[min(region)].engine
+
+    def has_resumed():
+        return len(checker.saved) > saved_count
+
+    def needs_recovery():
+        return (pause := get_pause(observer)) and pause.cause is PauseCause.NEEDS_RECOVERY
+
+    loop.run_until(lambda: has_resumed() or needs_recovery(), 120)
+    result["needs_recovery"] = bool(needs_recovery())
+    if result["needs_recovery"]:
+        SimulatedAuthority(simulation).start_recovery()
+    stall_s = loop.now - start if loop.run_until(has_resumed, 120) else None
+    lost_count = sum(not checker.history.newest.has_retained(r) for r in checker.saved.values())
+    return [result | {"stall_s": stall_s, "lost_saves": lost_count, "is_exempt": checker.is_exempt}]
 
 
 def measure_throughput(arguments, seed):
