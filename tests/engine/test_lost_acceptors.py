@@ -93,7 +93,7 @@ def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver(
     simulation.loop.run_for(20)
     assert simulation.hosts[record.author].engine.replica.anchor.slot < record.slot
     for site in restored:
-        simulation.machines[site].disk = backups[site]
+        simulation.machines[site].restore_disk(backups[site], False, simulation.loop.now)
     simulation.start_sites(restored)
     simulation.expect_recovery()
     assert simulation.checker.chosen[record.slot] == record
