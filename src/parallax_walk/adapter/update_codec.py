@@ -6,6 +6,7 @@ sparse segment has a bitmap of its blocks. See journal/weight-codec.md.
 """
 
 import struct
+from collections.abc import Iterator
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -20,7 +21,13 @@ from parallax_walk.adapter.update import (
     select_sum_type,
     split_update,
 )
-from parallax_walk.adapter.weights import CHECKSUM_SIZE, Weights, check_base_size, check_checksum
+from parallax_walk.adapter.weights import (
+    CHECKSUM_SIZE,
+    IntegerArray,
+    Weights,
+    check_base_size,
+    check_checksum,
+)
 from parallax_walk.errors import CorruptDataError
 
 T = TypeVar("T")
@@ -138,15 +145,50 @@ class UpdateDecoder:
             dtype = np.dtype(f"<i{header.item_size}")
             self._builder = WeightsBuilder(self._parent, header.grid_step, dtype)
         elif (length := _get_segment_length(count, builder.segment_count)) > 0:
-            segment, block_indices = _decode_value(frame, _Segment), None
-            if segment.block_bitmap is not None:
-                bitmap = np.frombuffer(segment.block_bitmap, np.uint8)
-                is_changed = np.unpackbits(bitmap, count=count_blocks(length))
-                block_indices = np.flatnonzero(is_changed)
-                length = count_block_values(block_indices, length)
-            builder.add_segment(decode_chunk(segment.chunk, length, builder.dtype), block_indices)
+            builder.add_segment(*_decode_segment(frame, length, builder.dtype))
         else:
             self._checksum = _decode_value(frame, bytes)
+
+
+def decode_deltas(stream: bytes, max_delta_count: int) -> Update | None:
+    """Return the update in a verified diff, up to the segment that reaches `max_delta_count`.
+
+    None means that the diff has another encoding. No weights are needed.
+    """
+    if stream[0] != UPDATE_FORMAT_VERSION:
+        return None
+    frames = _split_frames(memoryview(stream)[1:])
+    header = _decode_value(next(frames), _Header)
+    parts, indices, dtype = [], [], np.dtype(f"<i{header.item_size}")
+    for index, start in enumerate(range(0, header.parameter_count, CHUNK_LENGTH)):
+        length = _get_segment_length(header.parameter_count, index)
+        deltas, block_indices = _decode_segment(next(frames), length, dtype)
+        if block_indices is None:
+            block_indices = np.arange(count_blocks(length))
+        parts.append(deltas)
+        indices.append(block_indices + count_blocks(start))
+        if (max_delta_count := max_delta_count - deltas.size) <= 0:
+            break
+    return Update(np.concatenate(parts), header.grid_step, np.concatenate(indices))
+
+
+def _split_frames(data: memoryview) -> Iterator[memoryview]:
+    while data:
+        end = _LENGTH.size + _LENGTH.unpack_from(data)[0]
+        yield data[_LENGTH.size : end]
+        data = data[end:]
+
+
+def _decode_segment(
+    frame: memoryview, length: int, dtype: np.dtype
+) -> tuple[IntegerArray, IntegerArray | None]:
+    """Return the deltas and the relative block indexes of a segment of `length` weights."""
+    segment, block_indices = _decode_value(frame, _Segment), None
+    if segment.block_bitmap is not None:
+        bitmap = np.frombuffer(segment.block_bitmap, np.uint8)
+        block_indices = np.flatnonzero(np.unpackbits(bitmap, count=count_blocks(length)))
+        length = count_block_values(block_indices, length)
+    return decode_chunk(segment.chunk, length, dtype), block_indices
 
 
 def _get_segment_length(parameter_count: int, index: int) -> int:
