@@ -1,113 +1,82 @@
 """Compares transition policies and sweep variants on a model of the links, without processes.
 
-Usage: python -m benchmarks.handoff.walk_routes [--rounds 20] [--json]
-A handoff takes the fastest path and costs diff_bytes / bottleneck rate + one-way delay.
+Usage: python -m benchmarks.handoff.walk_routes [--visits 1500] [--topology NAME] [--json]
+A handoff takes the fastest path and costs diff_bytes / bottleneck rate + one-way delay. The rate
+decays as in private training, and the agreement between updates is noise, as between like regions.
+`share` is the part of the time left for visits, with the mean visit of `consortium-private.json`.
 """
 
 import argparse
-import heapq
 import json
 import statistics
 import time
 from collections import Counter
 from contextlib import ExitStack
-from functools import cache
+from dataclasses import replace
 from itertools import groupby, pairwise
-from pathlib import Path
 from random import Random
 from unittest.mock import patch
 
+from benchmarks.handoff.topologies import (
+    SCENARIO_DIRECTORY,
+    create_path_finder,
+    generate_view,
+    load_scenario_view,
+)
+from parallax_walk.config.model import TrainingSettings
+from parallax_walk.testbed.scenario import load_scenario
+from parallax_walk.training.privacy.step_size import get_schedule_factor
 from parallax_walk.walk import sweep
 from parallax_walk.walk.policies import advance_walk, repair_walk
+from parallax_walk.walk.region_skew import add_agreement, compute_run_limits
 from parallax_walk.walk.state import WalkState, add_steps, encode_walk_state
-from parallax_walk.walk.view import Edge, NetworkView
 
-SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
-RELAY_COST_S = 0.001
-NO_LIMIT = 10**9
-# Name: policy, whether the policy is told the diff size, overrides of walk.sweep constants.
+# That of the scenarios' 16 MB adapter.
+PARAMETER_COUNT = 4_000_000
+# Name: policy, region mixing, whether the planner knows the diff size, constants of walk.sweep.
 VARIANTS = {
-    "sweep": ("sweep", True, {}),
-    "sweep, rate-blind": ("sweep", False, {}),
-    "sweep, no transfer discount": ("sweep", True, {"TRANSFER_DISCOUNT": 0.0}),
-    "sweep, no pending-neighbor penalty": ("sweep", True, {"PENDING_NEIGHBOR_PENALTY": 0.0}),
-    "sweep, relay penalty 0.6": ("sweep", True, {"RELAY_PENALTY": 0.6}),
-    "sweep, 40 expansions": ("sweep", True, {"SEARCH_EXPANSION_COUNT": 40}),
-    "sweep, region limit 3": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 3}),
-    "sweep, region limit 12": ("sweep", True, {"MAX_REGION_RUN_LENGTH": 12}),
-    "sweep, no region limit": ("sweep", True, {"MAX_REGION_RUN_LENGTH": NO_LIMIT}),
-    "metropolis": ("metropolis", True, {}),
-    "simple": ("simple", True, {}),
+    "adaptive": ("sweep", "adaptive", True, {}),
+    "skewed": ("sweep", "skewed", True, {}),
+    "alternate": ("sweep", "alternate", True, {}),
+    "local": ("sweep", "local", True, {}),
+    "local, rate-blind": ("sweep", "local", False, {}),
+    "local, no transfer discount": ("sweep", "local", True, {"TRANSFER_DISCOUNT": 0.0}),
+    "local, no pending penalty": ("sweep", "local", True, {"PENDING_NEIGHBOR_PENALTY": 0.0}),
+    "local, relay penalty 0.6": ("sweep", "local", True, {"RELAY_PENALTY": 0.6}),
+    "local, 40 expansions": ("sweep", "local", True, {"SEARCH_EXPANSION_COUNT": 40}),
+    "metropolis": ("metropolis", "local", True, {}),
+    "simple": ("simple", "local", True, {}),
+}
+TOPOLOGIES = {
+    "consortium-private": (lambda: load_scenario_view("consortium-private"), 150_000),
+    "consortium": (lambda: load_scenario_view("consortium"), 450_000),
+    "consortium-tiny": (lambda: load_scenario_view("consortium-tiny"), 14_000),
+    "uneven-600": (lambda: generate_view([380, 120, 60, 25, 10, 5], 0.0), 450_000),
+    "hubs-600": (lambda: generate_view([60] * 10, 0.9), 450_000),
+    "large-2000": (lambda: generate_view([250] * 8, 0.3), 450_000),
 }
 
 
-def create_view(regions, uplinks_mbit_s, links):
-    """`links` maps a pair of site indexes to its round trip in milliseconds."""
-    uplinks = tuple(mbit_s * 1e6 / 8 for mbit_s in uplinks_mbit_s)
-    edges = [[] for _ in regions]
-    for (a, b), rtt_ms in links.items():
-        edges[a].append(Edge(b, rtt_ms / 2000, min(uplinks[a], uplinks[b])))
-        edges[b].append(Edge(a, rtt_ms / 2000, min(uplinks[a], uplinks[b])))
-    sites = frozenset(range(len(regions)))
-    return NetworkView(tuple(regions), uplinks, edges, sites, sites, sites, sites)
+def measure_variant(view, find_path, policy, mixing, diff_bytes, visit_count):
+    generator, settings = Random(0), TrainingSettings()
 
+    def plan_walk(function, state, origin, step, *arguments):
+        factor = get_schedule_factor(settings, PARAMETER_COUNT, step + len(state.route))
+        limits = compute_run_limits(state.skew, view.regions, mixing, factor)
+        return function(
+            state, view, origin, policy, diff_bytes, b"benchmark", *arguments, run_limits=limits
+        )
 
-def load_scenario_view(name):
-    scenario = json.loads((SCENARIO_DIRECTORY / f"{name}.json").read_text())
-    sites = scenario["sites"]
-    indexes = {site["id"]: index for index, site in enumerate(sites)}
-    links = {(indexes[link["a"]], indexes[link["b"]]): link["rtt_ms"] for link in scenario["links"]}
-    return create_view([s["region"] for s in sites], [s["uplink_mbit_s"] for s in sites], links)
-
-
-def generate_view(region_sizes, hub_share):
-    """Return ring-connected regions with random chords, `hub_share` of which end at a hub."""
-    random = Random(1)
-    regions, uplinks, links = [], [], {}
-    for region, size in enumerate(region_sizes):
-        sites = range(len(regions), len(regions) + size)
-        hubs = sites[::10]
-        regions += [f"r{region}"] * size
-        uplinks += [
-            1000 if site in hubs else random.choice([20, 50, 100, 100, 300]) for site in sites
-        ]
-        for site in sites:
-            chord = random.choice(hubs if random.random() < hub_share else sites)
-            for other in (sites[(site - sites[0] + 1) % size], chord):
-                if other != site:
-                    links[min(site, other), max(site, other)] = random.uniform(4, 20)
-        for _ in range(2 + size // 10 if region else 0):
-            links[random.randrange(sites[0]), random.choice(sites)] = random.uniform(30, 120)
-    return create_view(regions, uplinks, links)
-
-
-def create_path_finder(view, diff_bytes):
-    @cache
-    def find_path(source, target):
-        """Return the seconds and hops of the fastest path."""
-        queue, delays = [(0.0, 0.0, 0.0, 0, source)], {}
-        while True:
-            _, delay_s, transfer_s, hops, site = heapq.heappop(queue)
-            if site == target:
-                return delay_s + transfer_s, hops
-            if delay_s < delays.get(site, float("inf")):
-                delays[site] = delay_s
-                for edge in view.edges[site]:
-                    label = (delay_s + edge.delay_s, max(transfer_s, diff_bytes / edge.bytes_per_s))
-                    cost_s = sum(label) + RELAY_COST_S * hops
-                    heapq.heappush(queue, (cost_s, *label, hops + 1, edge.neighbor))
-
-    return find_path
-
-
-def measure_variant(view, find_path, policy, diff_bytes, round_count):
-    state = repair_walk(WalkState(), view, 0, policy, diff_bytes, b"benchmark", False)
+    state = plan_walk(repair_walk, WalkState(), 0, 0, False)
     visits, advance_s, encode_s, sizes = [], [], [], []
-    for _ in range(round_count * len(view.members)):
+    for step in range(visit_count):
         visits.append(state.route[0])
         start = time.perf_counter()
-        state = advance_walk(state, view, visits[-1], policy, diff_bytes, b"benchmark")
+        state = plan_walk(advance_walk, state, visits[-1], step)
         advanced = time.perf_counter()
+        if step:
+            skew = add_agreement(state.skew, view.regions, visits[-2:], generator.gauss(0, 1))
+            state = replace(state, skew=skew)
         state = add_steps(state, visits[-1], 4)
         sizes.append(len(encode_walk_state(state)))
         encode_s.append(time.perf_counter() - advanced)
@@ -137,31 +106,31 @@ def measure_variant(view, find_path, policy, diff_bytes, round_count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=20)
+    parser.add_argument("--visits", type=int, default=6000)
+    parser.add_argument("--topology", action="append", choices=TOPOLOGIES)
+    parser.add_argument("--variant", action="append", choices=VARIANTS)
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
-    topologies = {
-        "consortium-private": (load_scenario_view("consortium-private"), 150_000),
-        "consortium": (load_scenario_view("consortium"), 450_000),
-        "consortium-tiny": (load_scenario_view("consortium-tiny"), 14_000),
-        "uneven-600": (generate_view([380, 120, 60, 25, 10, 5], 0.0), 450_000),
-        "hubs-600": (generate_view([60] * 10, 0.9), 450_000),
-        "large-2000": (generate_view([250] * 8, 0.3), 450_000),
-    }
-    for topology, (view, diff_bytes) in topologies.items():
+    scenario = load_scenario(SCENARIO_DIRECTORY / "consortium-private.json")
+    visit_ms = 1000 * statistics.mean(map(scenario.get_visit_s, scenario.sites))
+    for topology in arguments.topology or TOPOLOGIES:
+        create_view, diff_bytes = TOPOLOGIES[topology]
+        view = create_view()
         find_path = create_path_finder(view, diff_bytes)
-        for variant, (policy, is_rate_aware, overrides) in VARIANTS.items():
+        for variant in arguments.variant or VARIANTS:
+            policy, mixing, is_rate_aware, overrides = VARIANTS[variant]
             with ExitStack() as stack:
                 for name, value in overrides.items():
                     stack.enter_context(patch.object(sweep, name, value))
                 result = measure_variant(
-                    view, find_path, policy, diff_bytes * is_rate_aware, arguments.rounds
+                    view, find_path, policy, mixing, diff_bytes * is_rate_aware, arguments.visits
                 )
+            result["share"] = round(visit_ms / (visit_ms + result["handoff_ms"]), 3)
             if arguments.json:
                 print(json.dumps({"topology": topology, "variant": variant, **result}), flush=True)
             else:
                 fields = " ".join(f"{name}={value}" for name, value in result.items())
-                print(f"{topology:16}{variant:36}{fields}", flush=True)
+                print(f"{topology:20}{variant:30}{fields}", flush=True)
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ from typing import NamedTuple
 import msgspec
 import torch
 
-from benchmarks.handoff.walk_routes import generate_view
+from benchmarks.handoff.topologies import generate_view
 from parallax_walk.adapter.codec import encode_weights
 from parallax_walk.adapter.update import apply_update
 from parallax_walk.adapter.weights import create_initial_weights
@@ -34,12 +34,11 @@ from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import create_held_out_batches, create_step_batches
 from parallax_walk.training.optimizer import GramOptimizer
 from parallax_walk.training.visit import VisitState, compute_gradients, compute_mean_loss
-from parallax_walk.walk import sweep
 from parallax_walk.walk.policies import advance_walk, repair_walk
+from parallax_walk.walk.region_skew import MAX_RUN_LENGTH
 from parallax_walk.walk.state import WalkState
 
 REGION_COUNT = 6
-DEFAULT_REGION_RUN_LENGTH = sweep.MAX_REGION_RUN_LENGTH
 # The float32 arms start from the same distribution, on a grid too fine to matter.
 FINE_GRID_RATIO = 0.01
 
@@ -53,13 +52,13 @@ class Run(NamedTuple):
 
 
 def create_visit_order(view, run, visit_count):
-    sweep.MAX_REGION_RUN_LENGTH = int(run.order.partition("=")[2] or DEFAULT_REGION_RUN_LENGTH)
+    limits = dict.fromkeys(view.regions, int(run.order.partition("=")[2] or MAX_RUN_LENGTH))
     seed, diff_bytes = str(run.seed).encode(), 500_000
-    state = repair_walk(WalkState(), view, 0, "sweep", diff_bytes, seed, False)
+    state = repair_walk(WalkState(), view, 0, "sweep", diff_bytes, seed, False, run_limits=limits)
     sites = []
     while len(sites) < visit_count:
         sites.append(state.route[0])
-        state = advance_walk(state, view, sites[-1], "sweep", diff_bytes, seed)
+        state = advance_walk(state, view, sites[-1], "sweep", diff_bytes, seed, run_limits=limits)
     if run.order == "shuffled":
         random.Random(run.seed).shuffle(sites)
     return sites

@@ -8,8 +8,8 @@ import pytest
 
 from parallax_walk.walk.bounds import get_max_gap_hops, get_max_gap_updates
 from parallax_walk.walk.policies import advance_walk, repair_walk
+from parallax_walk.walk.region_skew import MAX_RUN_LENGTH
 from parallax_walk.walk.state import ROUTE_LENGTH, WalkState
-from parallax_walk.walk.sweep import MAX_REGION_RUN_LENGTH
 from tests.walk.views import create_view, remove_sites
 
 DIFF_BYTES = 1_000_000
@@ -163,7 +163,7 @@ def test_region_runs_are_limited(region_sizes):
     view = create_view(region_sizes)
     visits = list_visits(view, 5 * sum(region_sizes))
     runs = [len(list(run)) for _, run in groupby(visits, view.regions.__getitem__)]
-    assert max(runs) <= MAX_REGION_RUN_LENGTH
+    assert max(runs) <= MAX_RUN_LENGTH
 
 
 def test_dominant_region_is_split_evenly():

@@ -42,6 +42,11 @@ def test_encoding_round_trips(route, planned, additions):
         assert get_data_position(decoded, site) == expected
 
 
+def test_state_without_a_skew_estimate_opens():
+    data = msgpack.encode([2, [5, 1], [0, 1], b"\x02", 3, zstandard.compress(b"")])
+    assert decode_walk_state(data) == WalkState((5, 1), (2, 3), 2, 3)
+
+
 def test_encoding_stays_small_at_600_sites():
     view = create_view([100] * 6)
     state = repair_walk(WalkState(), view, 0, "sweep", 1000, b"", drop_head=False)
@@ -63,8 +68,9 @@ def test_encoding_stays_small_at_600_sites():
         msgpack.encode([1, [1], [0], b"", 0, b"not a frame"]),
         msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(bytes(7))]),
         msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(bytes(1 << 22))]),
+        msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(b""), [[[0, 999]]]]),
     ],
-    ids=["type", "truncated", "rounds", "site", "frame", "alignment", "oversized"],
+    ids=["type", "truncated", "rounds", "site", "frame", "alignment", "oversized", "tally"],
 )
 def test_malformed_encoding_is_refused(data):
     with pytest.raises(CorruptDataError, match="walk state does not decode"):

@@ -2,7 +2,7 @@
 
 import json
 
-from benchmarks.handoff.walk_routes import (
+from benchmarks.handoff.topologies import (
     SCENARIO_DIRECTORY,
     create_path_finder,
     generate_view,

@@ -12,6 +12,7 @@ from parallax_walk.protocol.versions import Version
 MANIFEST_FORMAT_VERSION = 1
 
 Policy = Literal["sweep", "metropolis", "simple"]
+RegionMixing = Literal["adaptive", "skewed", "alternate", "local"]
 Placement = Literal["spread", "route"]
 
 
@@ -51,6 +52,12 @@ class WalkSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_slots_in_flight: int = 16
     # Upper limit on the upcoming sites that receive weights before their visit.
     max_prefetch_depth: int = 16
+    # How often the sweep changes region. "adaptive" measures whether regions differ, and then
+    # takes the route of "skewed" or of "local". Those two save its first 50 visits if the answer
+    # is known, and are off because a wrong answer costs handoff time or up to twice the visits.
+    # "alternate" changes region at every visit, which doubles the time on the links for good; set
+    # it if visits take so long that handoffs do not matter. See journal/region-mixing.md.
+    region_mixing: RegionMixing = "adaptive"
 
 
 class Rollback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,6 +1,7 @@
 """Maintains the route of upcoming holders under the selected transition policy."""
 
 from bisect import bisect
+from collections.abc import Mapping
 from dataclasses import replace
 from random import Random
 
@@ -18,6 +19,7 @@ def advance_walk(
     diff_bytes: int,
     seed: bytes,
     lookahead_depth: int = 0,
+    run_limits: Mapping[str, float] | None = None,
 ) -> WalkState | None:
     """Return the state after the visit of `origin`, which is `state.route[0]`.
 
@@ -25,7 +27,7 @@ def advance_walk(
     """
     # A route shorter than the member count leaves the bound of P5 as it is.
     length = min(ROUTE_LENGTH + 2 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
-    return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length)
+    return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length, run_limits)
 
 
 def repair_walk(
@@ -37,11 +39,13 @@ def repair_walk(
     seed: bytes,
     drop_head: bool,
     min_length: int = 0,
+    run_limits: Mapping[str, float] | None = None,
 ) -> WalkState | None:
     """Return `state` with a full route of trainable sites, as seen from any site `origin`.
 
     `drop_head` ends the turn of `state.route[0]` in its round. None means that no site is
     trainable, or that the next visit would start a round without a reachable majority.
+    `run_limits` are those of `region_skew.compute_run_limits`.
     """
     if not view.trainable:
         return None
@@ -79,7 +83,9 @@ def repair_walk(
             planned = 0
         if policy == "sweep":
             pending = trainable_mask & ~planned
-            site = choose_sweep_site(view, source, pending, run_length, diff_bytes, random)
+            site = choose_sweep_site(
+                view, source, pending, run_length, run_limits or {}, diff_bytes, random
+            )
         else:
             site = _choose_neighbor(view, source, policy, random)
         run_length = run_length + 1 if view.regions[site] == view.regions[source] else 1

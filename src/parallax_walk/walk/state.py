@@ -1,6 +1,6 @@
 """The part of the token that describes the walk: the route, the round and the data positions."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from typing import Annotated
 
@@ -9,6 +9,7 @@ import numpy as np
 import zstandard
 
 from parallax_walk.errors import CorruptDataError
+from parallax_walk.walk.region_skew import SkewEstimate
 
 ROUTE_LENGTH = 16
 # Lookahead lengthens the route up to this.
@@ -32,6 +33,7 @@ class WalkState:
     planned: int = 0
     region_run_length: int = 0
     data_positions: bytes = b""
+    skew: SkewEstimate = field(default_factory=SkewEstimate)
 
     @property
     def round(self) -> int:
@@ -50,6 +52,8 @@ class _EncodedState(msgspec.Struct, array_like=True):
     planned: Annotated[bytes, msgspec.Meta(max_length=MAX_SITE_COUNT // 8)]
     region_run_length: _Count
     compressed_positions: bytes
+    # Absent before release 0.4.0.
+    skew: SkewEstimate = SkewEstimate()
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -90,6 +94,7 @@ def encode_walk_state(state: WalkState) -> bytes:
             planned,
             state.region_run_length,
             _COMPRESSOR.compress(planes.tobytes()),
+            state.skew,
         )
     )
 
@@ -118,6 +123,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         int.from_bytes(encoded.planned, "little"),
         encoded.region_run_length,
         positions.tobytes(),
+        encoded.skew,
     )
 
 

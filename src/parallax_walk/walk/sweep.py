@@ -3,15 +3,15 @@
 A set of sites is an int with one bit per site index. journal/sweep-route.md derives the weights.
 """
 
+from collections.abc import Mapping
 from functools import lru_cache
 from heapq import heappop, heappush
 from math import inf
 from random import Random
 
+from parallax_walk.walk.region_skew import MAX_RUN_LENGTH
 from parallax_walk.walk.view import NetworkView
 
-# Consecutive visits in one region. Longer runs make the adapter forget other regions' topics.
-MAX_REGION_RUN_LENGTH = 6
 # Sites expanded by the search after it has found its first candidate.
 SEARCH_EXPANSION_COUNT = 300
 # The share of a candidate's own minimum transfer time that its score omits: every route pays it.
@@ -38,13 +38,21 @@ def _create_region_masks(regions: tuple[str, ...]) -> dict[str, int]:
 
 
 def choose_sweep_site(
-    view: NetworkView, source: int, pending: int, run_length: int, diff_bytes: int, random: Random
+    view: NetworkView,
+    source: int,
+    pending: int,
+    run_length: int,
+    run_limits: Mapping[str, float],
+    diff_bytes: int,
+    random: Random,
 ) -> int:
     """Return a site of the non-empty set `pending`.
 
     `run_length` counts the consecutive visits in the region of `source`, including its own.
+    A fractional limit is rounded at random, and a region without one has MAX_RUN_LENGTH.
     """
-    targets = _select_targets(view, source, pending & ~(1 << source) or pending, run_length)
+    candidates = pending & ~(1 << source) or pending
+    targets = _select_targets(view, source, candidates, run_length, run_limits, random)
     site = _search_best_target(view, source, targets, pending, diff_bytes, random)
     if site is None:
         # The only target is `source`, or the link state in `view` lags behind its site sets.
@@ -52,7 +60,14 @@ def choose_sweep_site(
     return site
 
 
-def _select_targets(view: NetworkView, source: int, pending: int, run_length: int) -> int:
+def _select_targets(
+    view: NetworkView,
+    source: int,
+    pending: int,
+    run_length: int,
+    run_limits: Mapping[str, float],
+    random: Random,
+) -> int:
     """Return the pending sites in the regions that may take the next visit."""
     masks = _create_region_masks(tuple(view.regions))
     counts = {region: (mask & pending).bit_count() for region, mask in masks.items()}
@@ -62,21 +77,24 @@ def _select_targets(view: NetworkView, source: int, pending: int, run_length: in
     separator_count = pending_count - counts[largest]
     if separator_count == 0:
         return pending
+    run_limit = run_limits.get(current, MAX_RUN_LENGTH)
 
     # The other regions' sites split the largest region into runs. If they are scarce, they are
     # visited one at a time, and if they are too few for the limit, at equal intervals.
-    run_limit = MAX_REGION_RUN_LENGTH
-    if counts[largest] > run_limit * (separator_count - 1):
+    if counts[largest] > run_limits.get(largest, MAX_RUN_LENGTH) * (separator_count - 1):
         if current != largest:
             return pending & masks[largest]
-        run_limit = max(run_limit, (counts[largest] + run_length) // (separator_count + 1))
-        return pending & (masks[largest] if run_length < run_limit else ~masks[largest])
+        run_limit = max(run_limit, (counts[largest] + run_length) / (separator_count + 1))
+        if _draw_continuation(run_limit - run_length, random):
+            return pending & masks[largest]
+        targets = 0
+    else:
+        targets = masks[current] if _draw_continuation(run_limit - run_length, random) else 0
 
     # Another region may be entered if its pending share is at least the mean of the others.
     trainable = create_site_mask(view.trainable)
     other_pending_count = pending_count - counts[current]
     other_site_count = (trainable & ~masks[current]).bit_count()
-    targets = masks[current] if run_length < run_limit else 0
     for region, mask in masks.items():
         site_count = (mask & trainable).bit_count()
         if region != current and counts[region] * other_site_count >= (
@@ -84,6 +102,10 @@ def _select_targets(view: NetworkView, source: int, pending: int, run_length: in
         ):
             targets |= mask
     return pending & targets
+
+
+def _draw_continuation(remaining_length: float, random: Random) -> bool:
+    return remaining_length >= 1 or (remaining_length > 0 and random.random() < remaining_length)
 
 
 def _estimate_link_cost_s(view: NetworkView, diff_bytes: int) -> float:

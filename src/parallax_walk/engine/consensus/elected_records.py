@@ -5,6 +5,7 @@ from dataclasses import replace
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.visits.record_builder import create_committee
+from parallax_walk.engine.visits.region_mixing import plan_run_limits
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Entry, Kind
@@ -28,8 +29,16 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
         parent.kind is Kind.REGENERATE or not context.topology.is_running(parent.next_holder)
     )
     state = decode_walk_state(chain.entries[-1].walk_state)
+    limits = plan_run_limits(context.manifest, view.regions, state, parent.step)
     return repair_walk(
-        state, view, context.site, settings.policy, parent.diff_size, parent.hash, has_failed
+        state,
+        view,
+        context.site,
+        settings.policy,
+        parent.diff_size,
+        parent.hash,
+        has_failed,
+        run_limits=limits,
     )
 
 

@@ -13,6 +13,7 @@ from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.record_builder import RecordBuilder
+from parallax_walk.engine.visits.region_mixing import AgreementMeter, plan_run_limits
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush
 from parallax_walk.engine.weights.store import WeightStore
@@ -77,6 +78,7 @@ class Turn:
         self._is_working = self._has_early_result = False
         self._outcome: Outcome | None = None
         self._push: UpdatePush | None = None
+        self._meter: AgreementMeter | None = None
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -125,7 +127,9 @@ class Turn:
                 self._outcome, self._is_working = None, False
             return None
         if outcome.visit is not None:
+            assert self._meter is not None
             walk = add_steps(walk, context.site, outcome.visit.step_count)
+            walk = self._meter.record_agreement(walk)
         entry = self._builder.create_entry(
             chain,
             outcome.kind,
@@ -155,6 +159,7 @@ class Turn:
 
     def _start_visit(self, base: CachedWeights) -> None:
         context, parent = self._context, self.parent
+        self._meter = meter = AgreementMeter(context, parent, base.diff)
 
         def get_push(update: Update) -> UpdatePush:
             if self._push is None:
@@ -170,6 +175,7 @@ class Turn:
             if isinstance(result, ParallaxError):
                 finish_update(None, result)
             elif not self.is_ended and self._outcome is None:
+                meter.measure_update(result.update)
                 get_push(result.update).finish(partial(finish_update, result.visit))
 
         def finish_update(visit: Visit | None, result: CachedWeights | ParallaxError) -> None:
@@ -188,6 +194,7 @@ class Turn:
             if not self.is_ended and (walk := self._plan_walk()):
                 self._sender.plan_handoff(walk.route)
                 context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
+                meter.start_decoding()
 
         self._is_working, self._push, self._has_early_result = True, None, False
         has_result = self._lookahead.has_result
@@ -236,7 +243,8 @@ class Turn:
             self._planned_view = view
             policy = context.manifest.walk.policy
             depth = context.manifest.training.get_lookahead_depth(parent.step)
+            limits = plan_run_limits(context.manifest, view.regions, self.walk, parent.step)
             self._planned_walk = advance_walk(
-                self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth
+                self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth, limits
             )
         return self._planned_walk
