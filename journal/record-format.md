@@ -42,3 +42,27 @@ newest cheap. The size includes the election fields and the review, which were a
 Raising the version in `Hello` would let a 0.2.0 listener refuse first, with its own terse text.
 `Hello` therefore keeps version 1 and gains a list of wire versions. The newer end refuses, whichever
 end dialed, and its explanation appears in both logs.
+
+## The format could grow only at its end
+
+A review of 0.3.0 found that the promise above held for `Payload` and `Visit` alone. `Version` and
+`Review` were named tuples, which msgspec decodes at an exact length, so an older reader refused a
+record with one more field in either. And an older holder built its child from the fields that it knew,
+so one such site on the route erased a new field for everybody after it.
+
+| Option | Result |
+|---|---|
+| A last field `unknown_fields` in each struct | Not built. Outside a record, as in a list of versions, the next release's field takes that position |
+| Copy the parent's trailing fields by position | Not built. A new staged version would inherit the measurements of the old one, and a version that moves from `staged` to `published` would lose its own |
+| **Copy them by identity** | Chosen |
+
+The header, the payload and the review each have one identity, a version is identified by its step and
+weights, and any other value by its known fields. The child's encoder appends what the parent had for
+the same identity. That costs one untyped decoding of the parent for each record that a site creates,
+and nothing for records that it only reads. A field that an older holder copies is stale, not wrong, so
+a new field must be one for which the parent's value is a valid value; any other needs a new format
+version. A held version's cause became a string, because an enumeration refuses a new member too.
+
+The negotiated wire version was stored and never read, and could not have been: relays pass a message
+on unchanged, so its encoding cannot depend on the link. The handshake now only checks that the peer
+offers this release's version.
