@@ -53,6 +53,6 @@ def test_deltas_are_decoded_without_weights(sparsity):
     assert np.array_equal(decoded.deltas, update.deltas)
     assert np.array_equal(gather_blocks(weights.values - 1, decoded.block_indices), update.deltas)
     prefix = decode_deltas(diff, 1)
-    assert prefix.block_indices[-1] < count_blocks(CHUNK_LENGTH)
+    assert prefix.deltas.size < update.deltas.size
     assert np.array_equal(prefix.deltas, update.deltas[: prefix.deltas.size])
     assert decode_deltas(encode_weights(weights, parent), count) is None

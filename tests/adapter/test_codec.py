@@ -166,7 +166,7 @@ def test_encoded_update_decodes_to_the_applied_update(size, share):
             target = apply_update(base, update)
             decoded = decode_weights(encode_update(base, update)[1], base)
             assert decoded == target
-            assert (decoded.origin is None) == (share is None or grid_step != base.grid_step)
+            assert decoded.weights_hash == Weights(decoded.values, grid_step).weights_hash
 
 
 def test_sparse_diff_size_is_proportional_to_its_blocks():

@@ -36,7 +36,10 @@ def test_initial_weights_are_pinned_across_releases():
     model = create_tiny_model_spec(0.05)
     settings = TrainingSettings(steps_per_visit=4, learning_rate=1e-3, grid_ratio=2.0)
     weights = create_initial_weights(model, settings)
-    assert weights.weights_hash.hex()[:16] == "939a015772344a47"
+    assert weights.weights_hash.hex()[:16] == "35bff83ab917e5c5"
+    flat_hash_prefix = bytes.fromhex("939a015772344a47")
+    assert weights.match_hash(flat_hash_prefix).weights_hash.startswith(flat_hash_prefix)
+    assert weights.match_hash(bytes(8)) is None
     assert create_initial_weights(msgspec.structs.replace(model, seed=1), settings) != weights
 
 

@@ -191,7 +191,7 @@ class Checks:
         torch.set_num_threads(1)
         model, training = self.manifest.model, self.manifests[min(self.manifests)].training
         notes = [load_node_config(self.cluster.get_config_path(s)).notes for s in self.site_ids]
-        weights = create_initial_weights(model, training)
+        weights = create_initial_weights(model, training).match_hash(self.records[0].weights_hash)
         by_hash, by_step = {weights.weights_hash: weights}, {0: weights}
         for record in self.records[1:]:
             if record.kind == "update":

@@ -41,7 +41,7 @@ class Chunk(msgspec.Struct, array_like=True):
 
     radius: int
     digits: memoryview
-    outlier_count: Annotated[int, msgspec.Meta(ge=0, le=CHUNK_LENGTH)] = 0
+    outlier_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     outlier_gaps: list[memoryview] = []
     values: list[memoryview] = []
 
@@ -111,6 +111,8 @@ def decode_chunk(chunk: Chunk, length: int, dtype: np.dtype) -> IntegerArray:
     rows[1:] -= rows[:-1] * np.uint8(radix)
     rows -= chunk.radius
     values: IntegerArray = rows.reshape(-1).view(np.int8)[:length]
+    if chunk.outlier_count > length:
+        raise CorruptDataError(f"a chunk of {length} weights has {chunk.outlier_count} outliers")
     if chunk.outlier_count:
         gaps = _decompress_planes(chunk.outlier_gaps, chunk.outlier_count, _GAP_TYPE)
         indices = np.cumsum(gaps, dtype=np.int64)

@@ -15,11 +15,12 @@ from parallax_walk.adapter.weights import (
     CHECKSUM_SIZE,
     IntegerArray,
     Weights,
-    WeightsHasher,
     change_grid,
     check_base_size,
     check_checksum,
+    split_pages,
 )
+from parallax_walk.adapter.weights_hash import compute_page_digests, compute_paged_hash
 from parallax_walk.errors import CorruptDataError
 
 FORMAT_VERSION = 1
@@ -52,20 +53,20 @@ _blob_decoder = msgspec.msgpack.Decoder(_Blob)
 
 def encode_weights(target: Weights, base: Weights | None) -> bytes:
     """Return `target` as a diff from `base`, or in full if `base` is None."""
-    values, grid_step = target.values, target.grid_step
+    count, dtype, grid_step = target.parameter_count, target.dtype, target.grid_step
     if base is not None:
-        check_base_size(base.values.size, values.size)
+        check_base_size(base.parameter_count, count)
     chunks = []
-    for start in range(0, values.size, CHUNK_LENGTH):
-        difference = values[start : start + CHUNK_LENGTH]
+    for start in range(0, count, CHUNK_LENGTH):
+        difference = target.get_range(start, CHUNK_LENGTH).astype(dtype, copy=False)
         if base is not None:
-            old = change_grid(base.values[start : start + CHUNK_LENGTH], base.grid_step, grid_step)
+            old = change_grid(base.get_range(start, CHUNK_LENGTH), base.grid_step, grid_step)
             # The subtraction may wrap around, and the decoder's addition then wraps back.
-            difference = difference - old.astype(values.dtype, copy=False)
-        chunks.append(encode_chunk(difference, values.dtype))
+            difference = difference - old.astype(dtype, copy=False)
+        chunks.append(encode_chunk(difference, dtype))
     checksum = target.weights_hash[:CHECKSUM_SIZE]
     return _serialize_blob(
-        _Blob(base is not None, values.size, values.itemsize, grid_step, checksum, chunks)  # type: ignore[arg-type]
+        _Blob(base is not None, count, dtype.itemsize, grid_step, checksum, chunks)  # type: ignore[arg-type]
     )
 
 
@@ -83,7 +84,7 @@ def decode_weights(blob: bytes, base: Weights | None) -> Weights:
         return check_checksum(Weights(values, parsed.grid_step), parsed.checksum)
     if base is None:
         raise CorruptDataError("the encoded weights are a diff, but base is None")
-    check_base_size(base.values.size, parsed.parameter_count)
+    check_base_size(base.parameter_count, parsed.parameter_count)
     builder = WeightsBuilder(base, parsed.grid_step, parsed.dtype)
     for index in range(len(parsed.chunks)):
         builder.add_segment(parsed.decode_values(index), None)
@@ -107,22 +108,25 @@ def create_snapshot(blob: bytes, base_snapshot: bytes | None, weights_hash: byte
         if base is None or base.has_base:
             raise CorruptDataError("the encoded weights are a diff, but no snapshot is their base")
         check_base_size(base.parameter_count, parsed.parameter_count)
-    hasher, chunks = WeightsHasher(), []
+    digests, chunks = [], []
     for index in range(len(parsed.chunks)):
         values = parsed.decode_values(index).astype(parsed.dtype, copy=False)
         if base is not None:
             old = change_grid(base.decode_values(index), base.grid_step, parsed.grid_step)
             np.add(values, old, out=values, casting="unsafe")
             chunks.append(encode_chunk(values, parsed.dtype))
-        hasher.add_values(values)
-    if (
-        parsed.checksum != weights_hash[:CHECKSUM_SIZE]
-        or hasher.compute_hash(parsed.grid_step) != weights_hash
+        digests.append(compute_page_digests(split_pages(values)))
+    if base is not None:
+        blob = _serialize_blob(msgspec.structs.replace(parsed, has_base=False, chunks=chunks))
+    paged_hash = compute_paged_hash(
+        np.concatenate(digests), parsed.grid_step, parsed.parameter_count
+    )
+    # Only a version of an earlier release, which has a flat hash, is decoded whole.
+    if parsed.checksum != weights_hash[:CHECKSUM_SIZE] or (
+        paged_hash != weights_hash and decode_weights(blob, None).weights_hash != weights_hash
     ):
         raise CorruptDataError(f"the blob does not encode weights {weights_hash.hex()[:16]}")
-    if base is None:
-        return blob
-    return _serialize_blob(msgspec.structs.replace(parsed, has_base=False, chunks=chunks))
+    return blob
 
 
 def _serialize_blob(blob: _Blob) -> bytes:

@@ -10,15 +10,16 @@ from numpy.typing import NDArray
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.adapter.weights import (
     IntegerArray,
-    SparseOrigin,
     Weights,
-    WeightsHasher,
     change_grid,
     get_magnitude,
+    split_pages,
 )
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH, compute_page_digests
 from parallax_walk.errors import CorruptDataError
 
 BLOCK_LENGTH = 256
+BLOCKS_PER_PAGE = PAGE_LENGTH // BLOCK_LENGTH
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,78 +68,105 @@ def scatter_blocks(values: NDArray[Any], block_indices: IntegerArray, source: ND
 
 def apply_update(parent: Weights, update: Update) -> Weights:
     builder = WeightsBuilder(parent, update.grid_step, select_sum_type(parent, update))
-    for deltas, block_indices in split_update(update, parent.values.size):
+    for deltas, block_indices in split_update(update, parent.parameter_count):
         builder.add_segment(deltas, block_indices)
     return builder.get_result()
-
-
-def prepare_result(parent: Weights) -> None:
-    """Do the work of `apply_update` that needs no update: scan `parent`, and fault in memory."""
-    _ = parent.magnitude
-    # The allocator keeps the freed pages for the result.
-    np.ones_like(parent.values)
 
 
 def select_sum_type(parent: Weights, update: Update) -> np.dtype:
     """Return the smallest of int16, int32 and int64 in which no sum can overflow."""
     deltas = update.deltas
-    bound = parent.magnitude * (parent.grid_step / update.grid_step) + 1
+    bound = parent.magnitude_bound * (parent.grid_step / update.grid_step) + 1
     bound += 128 if deltas.itemsize == 1 else get_magnitude(deltas)
     return np.dtype("<i2" if bound < 2**15 else "<i4" if bound < 2**31 else "<i8")
 
 
 def split_update(
-    update: Update, parameter_count: int
+    update: Update, parameter_count: int, segment_length: int = CHUNK_LENGTH
 ) -> Iterator[tuple[IntegerArray, IntegerArray | None]]:
-    """Yield the deltas and the relative block indexes for each CHUNK_LENGTH weights."""
+    """Yield the deltas and the relative block indexes for each `segment_length` weights."""
     indices, deltas = update.block_indices, update.deltas
     if indices is not None and indices.size and indices[-1] >= count_blocks(parameter_count):
         raise CorruptDataError(f"block {indices[-1]} is outside {parameter_count} weights")
     count = parameter_count if indices is None else count_block_values(indices, parameter_count)
     if count != deltas.size:
         raise CorruptDataError(f"expected {count} deltas, got {deltas.size}")
-    for start in range(0, parameter_count, CHUNK_LENGTH):
+    for start in range(0, parameter_count, segment_length):
         if indices is None:
-            yield deltas[start : start + CHUNK_LENGTH], None
+            yield deltas[start : start + segment_length], None
             continue
         first_block = start // BLOCK_LENGTH
-        low, high = indices.searchsorted([first_block, first_block + count_blocks(CHUNK_LENGTH)])
+        low, high = indices.searchsorted([first_block, first_block + count_blocks(segment_length)])
         yield deltas[low * BLOCK_LENGTH : high * BLOCK_LENGTH], indices[low:high] - first_block
 
 
 class WeightsBuilder:
-    """Adds deltas to `parent`, and hashes each CHUNK_LENGTH sums while they are in the cache."""
+    """Adds deltas to `parent` by segments, and hashes the changed pages while they are in cache."""
 
-    def __init__(self, parent: Weights, grid_step: float, dtype: np.dtype) -> None:
+    def __init__(
+        self, parent: Weights, grid_step: float, dtype: np.dtype, segment_length: int = CHUNK_LENGTH
+    ) -> None:
         self.dtype = dtype
         self.segment_count = 0
+        self._segment_length = segment_length
         self._parent = parent
         self._grid_step = grid_step
-        self._values = np.empty(parent.values.size, dtype)
-        self._hasher = WeightsHasher()
-        self._changed_blocks: list[IntegerArray] = []
+        self._pages = parent.pages.copy()
+        self._digests = parent.page_digests.copy()
+        self._magnitude_bound = self._changed_count = 0
 
     def add_segment(self, deltas: IntegerArray, block_indices: IntegerArray | None) -> None:
-        start = self.segment_count * CHUNK_LENGTH
-        output = self._values[start : start + CHUNK_LENGTH]
-        values = self._parent.values[start : start + CHUNK_LENGTH]
-        values = change_grid(values, self._parent.grid_step, self._grid_step)
-        if block_indices is None:
-            np.add(values, deltas, out=output, dtype=self.dtype, casting="unsafe")
-        else:
-            output[:] = values
-            changed = gather_blocks(output, block_indices)
-            np.add(changed, deltas, out=changed, casting="unsafe")
-            scatter_blocks(output, block_indices, changed)
-            self._changed_blocks.append(block_indices + start // BLOCK_LENGTH)
-        self._hasher.add_values(output)
+        parent, start = self._parent, self.segment_count * self._segment_length
         self.segment_count += 1
+        first_page = start // PAGE_LENGTH
+        if block_indices is not None and parent.grid_step == self._grid_step:
+            self._change_pages(first_page, deltas, block_indices)
+            return
+        values = parent.get_range(start, self._segment_length)
+        values = change_grid(values, parent.grid_step, self._grid_step)
+        # Only a view of the parent is read-only.
+        values = values.astype(self.dtype, copy=not values.flags.writeable)
+        pages = self._add_deltas(values, deltas, block_indices)
+        changed = slice(first_page, first_page + len(pages))
+        self._pages[changed], self._digests[changed] = pages, compute_page_digests(pages)
 
     def get_result(self) -> Weights:
-        parent, origin = self._parent, None
-        if len(self._changed_blocks) == self.segment_count and parent.grid_step == self._grid_step:
-            origin = SparseOrigin(parent.weights_hash, np.concatenate(self._changed_blocks))
-        return Weights(self._values, self._grid_step, origin, self._hasher)
+        return self._parent.replace_pages(
+            self._pages, self._digests, self._grid_step, self._magnitude_bound, self._changed_count
+        )
+
+    def _change_pages(
+        self, first_page: int, deltas: IntegerArray, block_indices: IntegerArray
+    ) -> None:
+        """Replace only the pages that contain one of the blocks."""
+        self._magnitude_bound = max(self._magnitude_bound, self._parent.magnitude_bound)
+        if not block_indices.size:
+            return
+        page_offsets, block_offsets = np.divmod(block_indices, BLOCKS_PER_PAGE)
+        is_first = np.diff(page_offsets, prepend=-1) > 0
+        indices = (page_offsets[is_first] + first_page).tolist()
+        values = np.concatenate([self._pages[index] for index in indices], dtype=self.dtype)
+        block_offsets += (is_first.cumsum() - 1) * BLOCKS_PER_PAGE
+        pages = self._add_deltas(values, deltas, block_offsets)
+        self._digests[indices] = compute_page_digests(pages)
+        for index, page in zip(indices, pages, strict=True):
+            # A view would keep all of `values` in memory until its last page is replaced.
+            self._pages[index] = page.copy()
+
+    def _add_deltas(
+        self, values: IntegerArray, deltas: IntegerArray, block_indices: IntegerArray | None
+    ) -> list[IntegerArray]:
+        """Add to `values` in place, and return its pages."""
+        if block_indices is None or deltas.size == values.size:
+            np.add(values, deltas, out=values, casting="unsafe")
+        else:
+            changed = gather_blocks(values, block_indices)
+            np.add(changed, deltas, out=changed, casting="unsafe")
+            scatter_blocks(values, block_indices, changed)
+        self._magnitude_bound = max(self._magnitude_bound, get_magnitude(values))
+        pages = split_pages(values)
+        self._changed_count += len(pages)
+        return pages
 
 
 def _split_rows(values: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:

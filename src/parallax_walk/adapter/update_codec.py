@@ -1,7 +1,7 @@
 """The encoding of one visit's update, as a stream that is sent and applied while it is produced.
 
 After its format version, the stream is a series of frames, each a 32-bit length and a MessagePack
-value: a header, one segment for each CHUNK_LENGTH weights, and the start of the result's hash. A
+value: a header, one segment for each range of weights, and the start of the result's hash. A
 sparse segment has a bitmap of its blocks. See journal/weight-codec.md.
 """
 
@@ -35,6 +35,8 @@ T = TypeVar("T")
 UPDATE_FORMAT_VERSION = 2
 
 _LENGTH = struct.Struct("<I")
+# A segment has a fixed cost, so those of a sparse update are lengthened to about this many deltas.
+_SEGMENT_DELTA_COUNT = 200_000
 
 
 class _Header(msgspec.Struct, array_like=True):
@@ -42,6 +44,15 @@ class _Header(msgspec.Struct, array_like=True):
     # The size of the type in which the sums are computed.
     item_size: Literal[2, 4, 8]
     grid_step: Annotated[float, msgspec.Meta(gt=0)]
+    # The number of weights that one segment covers.
+    segment_length: Annotated[int, msgspec.Meta(gt=0, multiple_of=CHUNK_LENGTH)] = CHUNK_LENGTH
+
+    @property
+    def dtype(self) -> np.dtype:
+        return np.dtype(f"<i{self.item_size}")
+
+    def get_segment_length(self, index: int) -> int:
+        return min(self.segment_length, self.parameter_count - index * self.segment_length)
 
 
 class _Segment(msgspec.Struct, array_like=True):
@@ -54,13 +65,15 @@ class UpdateEncoder:
 
     def __init__(self, parent: Weights, update: Update) -> None:
         self.delta_count = update.deltas.size
-        self._parameter_count = count = parent.values.size
-        self._segments = list(split_update(update, count))
-        self._builder = WeightsBuilder(parent, update.grid_step, select_sum_type(parent, update))
+        count, dtype = parent.parameter_count, select_sum_type(parent, update)
+        chunk_count = _SEGMENT_DELTA_COUNT * count // (CHUNK_LENGTH * max(1, self.delta_count))
+        length = CHUNK_LENGTH * max(1, chunk_count)
+        self._segments = list(split_update(update, count, length))
+        self._builder = WeightsBuilder(parent, update.grid_step, dtype, length)
         self._encoded_count = 0
         self._parts: list[bytes] = []
-        header = _Header(count, self._builder.dtype.itemsize, update.grid_step)  # type: ignore[arg-type]
-        self._prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(header)
+        self._header = _Header(count, dtype.itemsize, update.grid_step, length)  # type: ignore[arg-type]
+        self._prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(self._header)
 
     def can_encode(self, ready_count: int) -> bool:
         """Return whether there is a next segment within the first `ready_count` deltas."""
@@ -77,7 +90,7 @@ class UpdateEncoder:
         index, bitmap = len(self._parts), None
         deltas, block_indices = self._segments[index]
         if block_indices is not None:
-            length = _get_segment_length(self._parameter_count, index)
+            length = self._header.get_segment_length(index)
             is_changed = np.zeros(count_blocks(length), bool)
             is_changed[block_indices] = True
             bitmap = np.packbits(is_changed).tobytes()
@@ -113,6 +126,7 @@ class UpdateDecoder:
         self._parent = parent
         self._pending = memoryview(b"")
         self._has_version = False
+        self._header: _Header | None = None
         self._builder: WeightsBuilder | None = None
         self._checksum: bytes | None = None
 
@@ -138,13 +152,14 @@ class UpdateDecoder:
         return check_checksum(self._builder.get_result(), self._checksum)
 
     def _decode_frame(self, frame: memoryview) -> None:
-        builder, count = self._builder, self._parent.values.size
-        if builder is None:
-            header = _decode_value(frame, _Header)
-            check_base_size(count, header.parameter_count)
-            dtype = np.dtype(f"<i{header.item_size}")
-            self._builder = WeightsBuilder(self._parent, header.grid_step, dtype)
-        elif (length := _get_segment_length(count, builder.segment_count)) > 0:
+        header, builder, parent = self._header, self._builder, self._parent
+        if header is None or builder is None:
+            header = self._header = _decode_value(frame, _Header)
+            check_base_size(parent.parameter_count, header.parameter_count)
+            self._builder = WeightsBuilder(
+                parent, header.grid_step, header.dtype, header.segment_length
+            )
+        elif (length := header.get_segment_length(builder.segment_count)) > 0:
             builder.add_segment(*_decode_segment(frame, length, builder.dtype))
         else:
             self._checksum = _decode_value(frame, bytes)
@@ -159,10 +174,10 @@ def decode_deltas(stream: bytes, max_delta_count: int) -> Update | None:
         return None
     frames = _split_frames(memoryview(stream)[1:])
     header = _decode_value(next(frames), _Header)
-    parts, indices, dtype = [], [], np.dtype(f"<i{header.item_size}")
-    for index, start in enumerate(range(0, header.parameter_count, CHUNK_LENGTH)):
-        length = _get_segment_length(header.parameter_count, index)
-        deltas, block_indices = _decode_segment(next(frames), length, dtype)
+    parts, indices = [], []
+    for index, start in enumerate(range(0, header.parameter_count, header.segment_length)):
+        length = header.get_segment_length(index)
+        deltas, block_indices = _decode_segment(next(frames), length, header.dtype)
         if block_indices is None:
             block_indices = np.arange(count_blocks(length))
         parts.append(deltas)
@@ -186,13 +201,9 @@ def _decode_segment(
     segment, block_indices = _decode_value(frame, _Segment), None
     if segment.block_bitmap is not None:
         bitmap = np.frombuffer(segment.block_bitmap, np.uint8)
-        block_indices = np.flatnonzero(np.unpackbits(bitmap, count=count_blocks(length)))
+        block_indices = np.flatnonzero(np.unpackbits(bitmap, count=count_blocks(length)).view(bool))
         length = count_block_values(block_indices, length)
     return decode_chunk(segment.chunk, length, dtype), block_indices
-
-
-def _get_segment_length(parameter_count: int, index: int) -> int:
-    return min(CHUNK_LENGTH, parameter_count - index * CHUNK_LENGTH)
 
 
 def _encode_frame(value: object) -> bytes:

@@ -1,16 +1,21 @@
 """Adapter weights as integers on a uniform grid, so that every copy is bit-identical."""
 
+import copy
 import math
-import struct
 from collections.abc import Iterator
-from dataclasses import dataclass
-from functools import cached_property
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
+from parallax_walk.adapter.weights_hash import (
+    PAGE_LENGTH,
+    Digests,
+    compute_flat_hash,
+    compute_page_digests,
+    compute_paged_hash,
+)
 from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
 from parallax_walk.errors import CorruptDataError
 
@@ -19,82 +24,106 @@ IntegerArray = NDArray[np.signedinteger[Any]]
 # The bytes of a hash that an encoding carries, to detect a wrong base.
 CHECKSUM_SIZE = 8
 
-_HASH_TRAILER = struct.Struct("<8sdQB")
 _INT16, _INT32 = np.dtype("<i2"), np.dtype("<i4")
 
 
-class SparseOrigin(NamedTuple):
-    """Outside `block_indices`, the values and the grid are those of the weights `parent_hash`."""
-
-    parent_hash: bytes
-    block_indices: IntegerArray
-
-
-@dataclass(frozen=True, eq=False, init=False)
 class Weights:
     """An immutable flat array. Weight i is `values[i] * grid_step`.
 
-    `values` is int16 if every element fits, and int32 otherwise. The constructor takes any
-    integer sequence. It takes ownership of a contiguous array of the right type without a copy,
-    and makes that array read-only. `origin` is set if a sparse update produced the weights.
-    `hasher` has already been given all of `values`.
+    It is held in pages of PAGE_LENGTH values, and the result of an update shares the unchanged
+    pages of its parent. The constructor takes any integer sequence. It takes ownership of a
+    contiguous array of the right type without a copy, and makes that array read-only.
     """
 
-    values: IntegerArray
-    grid_step: float
-    weights_hash: bytes
-    origin: SparseOrigin | None
-
-    def __init__(
-        self,
-        values: ArrayLike,
-        grid_step: float = 1.0,
-        origin: SparseOrigin | None = None,
-        hasher: "WeightsHasher | None" = None,
-    ) -> None:
-        if not 0 < grid_step < math.inf:
-            raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
+    def __init__(self, values: ArrayLike, grid_step: float = 1.0) -> None:
         array = convert_to_canonical_type(np.asarray(values))
-        array.flags.writeable = False
-        object.__setattr__(self, "values", array)
-        object.__setattr__(self, "origin", origin)
-        object.__setattr__(self, "grid_step", float(grid_step))
-        if hasher is None or hasher.item_size != array.itemsize:
-            hasher = WeightsHasher()
-            hasher.add_values(array)
-        object.__setattr__(self, "weights_hash", hasher.compute_hash(grid_step))
+        self.parameter_count = array.size
+        pages = split_pages(array)
+        self._set_pages(pages, compute_page_digests(pages), grid_step)
+        self._values: IntegerArray | None = array
+        self._magnitude_bound: int | None = None
+        # The share of the pages that are not shared with the weights from which these were made.
+        self.changed_share = 1.0
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Weights) and self.weights_hash == other.weights_hash
+        return isinstance(other, Weights) and self._paged_hash == other._paged_hash
 
     def __hash__(self) -> int:
-        return hash(self.weights_hash)
+        return hash(self._paged_hash)
+
+    @property
+    def values(self) -> IntegerArray:
+        """All values, as int16 if they fit and otherwise as int32. This may copy every page."""
+        if self._values is not None:
+            return self._values
+        values = np.concatenate(self.pages)
+        values.flags.writeable = False
+        return values
+
+    @property
+    def dtype(self) -> np.dtype:
+        """The type of `values`."""
+        is_narrow = self.magnitude_bound < 2**15 or all(page.itemsize == 2 for page in self.pages)
+        return _INT16 if is_narrow else _INT32
 
     @property
     def nbytes(self) -> int:
-        return self.values.nbytes
+        return self.parameter_count * self.dtype.itemsize
 
-    @cached_property
-    def magnitude(self) -> int:
-        return get_magnitude(self.values)
+    @property
+    def magnitude_bound(self) -> int:
+        """At least the largest absolute value."""
+        if self._magnitude_bound is None:
+            self._magnitude_bound = get_magnitude(self.values)
+        return self._magnitude_bound
+
+    def get_range(self, start: int, length: int) -> IntegerArray:
+        """Return up to `length` values from `start`. Both are multiples of PAGE_LENGTH."""
+        if self._values is not None:
+            return self._values[start : start + length]
+        return np.concatenate(self.pages[start // PAGE_LENGTH : (start + length) // PAGE_LENGTH])
+
+    def replace_pages(
+        self,
+        pages: list[IntegerArray],
+        digests: Digests,
+        grid_step: float,
+        magnitude_bound: int,
+        changed_count: int,
+    ) -> "Weights":
+        """Return weights of the same size. `pages` are as `split_pages` returns them."""
+        result = copy.copy(self)
+        result._set_pages(pages, digests, grid_step)
+        result._values, result._magnitude_bound = None, magnitude_bound
+        result.changed_share = changed_count / len(pages)
+        return result
+
+    def match_hash(self, prefix: bytes) -> "Weights | None":
+        """Return these weights under the hash that starts with `prefix`, or None if neither does.
+
+        Weights that an earlier release stored keep their flat hash as `weights_hash`.
+        """
+        if self.weights_hash.startswith(prefix):
+            return self
+        result = copy.copy(self)
+        result.weights_hash = self._paged_hash
+        if self.weights_hash == self._paged_hash:
+            result.weights_hash = compute_flat_hash(self.values, self.grid_step)
+        return result if result.weights_hash.startswith(prefix) else None
+
+    def _set_pages(self, pages: list[IntegerArray], digests: Digests, grid_step: float) -> None:
+        if not 0 < grid_step < math.inf:
+            raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
+        self.pages, self.page_digests, self.grid_step = pages, digests, float(grid_step)
+        self._paged_hash = compute_paged_hash(digests, grid_step, self.parameter_count)
+        self.weights_hash = self._paged_hash
 
 
-class WeightsHasher:
-    """Hashes the concatenation of contiguous arrays of one type."""
-
-    def __init__(self) -> None:
-        self.item_size = 0
-        self._hasher = blake3()
-        self._parameter_count = 0
-
-    def add_values(self, values: IntegerArray) -> None:
-        self._hasher.update(values.data.cast("B"))
-        self._parameter_count += values.size
-        self.item_size = values.itemsize
-
-    def compute_hash(self, grid_step: float) -> bytes:
-        trailer = _HASH_TRAILER.pack(b"weights1", grid_step, self._parameter_count, self.item_size)
-        return self._hasher.copy().update(trailer).digest()
+def split_pages(values: IntegerArray) -> list[IntegerArray]:
+    """Make `values` read-only, and return its pages, each in its own canonical type."""
+    values.flags.writeable = False
+    pages = [values[start : start + PAGE_LENGTH] for start in range(0, values.size, PAGE_LENGTH)]
+    return pages if values.dtype == _INT16 else list(map(convert_to_canonical_type, pages))
 
 
 def get_magnitude(values: IntegerArray) -> int:
@@ -109,11 +138,12 @@ def check_base_size(base_count: int, parameter_count: int) -> None:
 
 
 def check_checksum(weights: Weights, checksum: bytes) -> Weights:
-    if weights.weights_hash[:CHECKSUM_SIZE] != checksum:
+    result = weights.match_hash(checksum) if len(checksum) == CHECKSUM_SIZE else None
+    if result is None:
         raise CorruptDataError(
             "the decoded weights fail their checksum: wrong base or damaged data"
         )
-    return weights
+    return result
 
 
 def convert_to_canonical_type(array: NDArray[Any]) -> IntegerArray:

@@ -58,7 +58,9 @@ def replay_record(
     ancestor = visit.ancestor or Ancestor(record.step - 1, parent.weights_hash, 0)
     base, age = earlier_weights[ancestor.weights_hash], ancestor.max_age
     inputs = (ancestor.step + age, visit.data_position, visit.step_count)
-    return apply_update(parent, _replay_update(base, model, settings, notes_config, *inputs, age))
+    update = _replay_update(base, model, settings, notes_config, *inputs, age)
+    weights = apply_update(parent, update)
+    return weights.match_hash(record.weights_hash) or weights
 
 
 def _replay_update(

@@ -81,15 +81,15 @@ class _Session:
         async with self._load_lock:
             if weights.weights_hash in self._loaded_hashes:
                 return
-            shared = await asyncio.to_thread(
-                self.connection.buffer.write_values, weights.values, weights.grid_step
-            )
+            shared = await asyncio.to_thread(self.connection.buffer.write_weights, weights)
             if self.error is None:
                 self._loaded_hashes &= {
                     key for stream in self.streams.values() for key in stream.weights_hashes
                 }
                 self._load_finished.clear()
-                self.connection.send(LoadVersion(shared, list(self._loaded_hashes)))
+                self.connection.send(
+                    LoadVersion(weights.weights_hash, shared, list(self._loaded_hashes))
+                )
                 await self._load_finished.wait()
                 self._loaded_hashes.add(weights.weights_hash)
 

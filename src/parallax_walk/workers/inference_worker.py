@@ -3,7 +3,7 @@
 import time
 from collections import deque
 
-from parallax_walk.adapter.weights import Weights
+from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.errors import ConfigurationError, ContextLengthError
 from parallax_walk.evaluation.local_scoring import score_local_notes
 from parallax_walk.evaluation.local_types import LocalScores
@@ -42,7 +42,7 @@ class InferenceWorker:
         self._channel = channel
         self._buffer = buffer
         self._model = model
-        self._versions: dict[bytes, Weights] = {}
+        self._versions: dict[bytes, tuple[IntegerArray, float]] = {}
         # None stands for the base model.
         self._active_hash: bytes | None = b""
         self._untokenized: dict[int, deque[Generate]] = {}
@@ -78,9 +78,8 @@ class InferenceWorker:
     def _handle_message(self, message: Message) -> None:
         if isinstance(message, LoadVersion):
             values = self._buffer.get_values(message.weights.item_size).copy()
-            weights = Weights(values, message.weights.grid_step)
             self._versions = {key: self._versions[key] for key in message.retained_hashes}
-            self._versions[weights.weights_hash] = weights
+            self._versions[message.weights_hash] = (values, message.weights.grid_step)
             self._channel.send(VersionLoaded())
         elif isinstance(message, Generate):
             self._untokenized.setdefault(message.request.client_id, deque()).append(message)
@@ -123,8 +122,8 @@ class InferenceWorker:
         if weights_hash is None:
             self._model.flat_weights.zero_()
         else:
-            weights, self._active_hash = self._versions[weights_hash], b""
-            self._model.load_values(weights.values, weights.grid_step)
+            self._active_hash = b""
+            self._model.load_values(*self._versions[weights_hash])
         self._active_hash = weights_hash
 
     def _advance_measurement(self, request_id: int) -> None:

@@ -91,6 +91,7 @@ class Finished(Message, frozen=True):
 class LoadVersion(Message, frozen=True):
     """Copy the shared weights, and drop every other version that is not in `retained_hashes`."""
 
+    weights_hash: bytes
     weights: SharedWeights
     retained_hashes: list[bytes]
 

@@ -114,8 +114,8 @@ class TrainerClient:
         """Run the visit that follows `step`, for at most `deadline_s`, in place of any other."""
         self.cancel_visit()
         loop, count = asyncio.get_running_loop(), self._model.parameter_count
-        if weights.values.size != count:
-            error = WorkerError(f"expected {count} weights, got {weights.values.size}")
+        if weights.parameter_count != count:
+            error = WorkerError(f"expected {count} weights, got {weights.parameter_count}")
             loop.call_soon(callback, error)
         elif (runner := self._start_worker()) is None:
             loop.call_soon(callback, WorkerError(self.error or "the trainer is closed"))

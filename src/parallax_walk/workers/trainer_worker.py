@@ -9,7 +9,7 @@ from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudge
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.contribution import store_slow_contribution
-from parallax_walk.training.loading import load_blocks
+from parallax_walk.training.loading import load_pages
 from parallax_walk.training.padding import PassTimer
 from parallax_walk.training.plain_trainer import PlainTrainer
 from parallax_walk.training.privacy.budget import open_budget
@@ -90,11 +90,11 @@ class TrainerWorker:
 
     def _load_weights(self, shared: SharedWeights) -> None:
         values = self._buffer.get_values(shared.item_size)
-        indices = decode_indices(shared.changed_blocks)
+        indices = decode_indices(shared.changed_pages)
         if self._loaded is None or indices is None:
             self._model.load_values(values, shared.grid_step)
         else:
-            load_blocks(self._model, values, shared.grid_step, indices)
+            load_pages(self._model, values, shared.grid_step, indices)
         self._loaded = shared
 
     def _handle_train(self, message: Train) -> None:

@@ -6,8 +6,9 @@ import os
 import msgspec
 import numpy as np
 
-from parallax_walk.adapter.update import Update, gather_blocks, scatter_blocks
+from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, Weights
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH, Digests
 
 _MAX_ITEM_SIZE = 4
 _INDEX_TYPE = np.dtype("<i8")
@@ -16,12 +17,12 @@ _INDEX_TYPE = np.dtype("<i8")
 class SharedWeights(msgspec.Struct, frozen=True, array_like=True):
     """Describes the weights in the shared memory.
 
-    `changed_blocks` lists the blocks that differ from the previous description. None means all.
+    `changed_pages` lists the pages that differ from the previous description. None means all.
     """
 
     item_size: int
     grid_step: float
-    changed_blocks: bytes | None = None
+    changed_pages: bytes | None = None
 
 
 class SharedUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -47,36 +48,27 @@ class WeightBuffer:
         os.ftruncate(descriptor, 2 * self._deltas_offset)
         self._memory = mmap.mmap(descriptor, 2 * self._deltas_offset)
         self._parameter_count = parameter_count
-        self._weights_hash: bytes | None = None
-        self._item_size = 0
+        # The item size, the grid and the page digests of the weights in the memory.
+        self._format: tuple[int, float] | None = None
+        self._digests: Digests | None = None
 
     def get_values(self, item_size: int) -> IntegerArray:
         return np.frombuffer(self._memory, f"<i{item_size}", self._parameter_count)
 
-    def write_values(self, values: IntegerArray, grid_step: float) -> SharedWeights:
-        self._weights_hash, self._item_size = None, values.itemsize
-        np.copyto(self.get_values(values.itemsize), values)
-        return SharedWeights(values.itemsize, grid_step)
-
-    def _find_changed_blocks(self, weights: Weights) -> IntegerArray | None:
-        """Return the blocks in which `weights` differ from the memory, or None for all."""
-        if weights.weights_hash == self._weights_hash:
-            return np.empty(0, _INDEX_TYPE)
-        origin = weights.origin
-        if origin is None or origin.parent_hash != self._weights_hash:
-            return None
-        return origin.block_indices if weights.values.itemsize == self._item_size else None
-
     def write_weights(self, weights: Weights) -> SharedWeights:
-        """Write only the blocks that differ from the weights of the previous call."""
-        values, indices = weights.values, self._find_changed_blocks(weights)
-        if indices is None:
-            self.write_values(values, weights.grid_step)
+        """Write only the pages that differ from the weights of the previous call."""
+        item_size, indices = weights.dtype.itemsize, None
+        output = self.get_values(item_size)
+        if self._format == (item_size, weights.grid_step):
+            indices = np.flatnonzero(weights.page_digests != self._digests)
+        if indices is None or indices.size > len(weights.pages) // 2:
+            indices = None
+            np.concatenate(weights.pages, out=output)
         else:
-            output = self.get_values(values.itemsize)
-            scatter_blocks(output, indices, gather_blocks(values, indices))
-        self._weights_hash = weights.weights_hash
-        return SharedWeights(values.itemsize, weights.grid_step, encode_indices(indices))
+            for index in indices.tolist():
+                output[index * PAGE_LENGTH : (index + 1) * PAGE_LENGTH] = weights.pages[index]
+        self._format, self._digests = (item_size, weights.grid_step), weights.page_digests
+        return SharedWeights(item_size, weights.grid_step, encode_indices(indices))
 
     def get_update(self, shared: SharedUpdate) -> Update:
         """Return a view, which is valid until the next `write_update`."""

@@ -221,8 +221,10 @@ class Archive:
         host, manifest = self._context.host, self._context.manifest
 
         def store_weights(result: Weights | ParallaxError) -> None:
-            if isinstance(result, Weights) and result.weights_hash == manifest.genesis.weights_hash:
-                self.store_weights(result)
+            if isinstance(result, Weights) and (
+                weights := result.match_hash(manifest.genesis.weights_hash)
+            ):
+                self.store_weights(weights)
 
         if self._neighbor_lists and not self._has_recreated_initial_weights:
             self._has_recreated_initial_weights = True

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.update import Update, prepare_result
+from parallax_walk.adapter.update import Update
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
@@ -193,7 +193,6 @@ class Turn:
         def plan_handoff() -> None:
             if not self.is_ended and (walk := self._plan_walk()):
                 self._sender.plan_handoff(walk.route)
-                context.host.run_compute(lambda: prepare_result(base.weights), lambda _: None)
                 meter.start_decoding()
 
         self._is_working, self._push, self._has_early_result = True, None, False

@@ -58,7 +58,7 @@ class WeightCache:
     def is_empty(self) -> bool:
         return not self._entries and not self._version_diffs
 
-    def __contains__(self, weights_hash: bytes) -> bool:
+    def __contains__(self, weights_hash: bytes | None) -> bool:
         return weights_hash in self._entries
 
     def get(self, weights_hash: bytes) -> CachedWeights | None:
@@ -75,10 +75,18 @@ class WeightCache:
         self._entries.setdefault(entry.weights.weights_hash, entry)
         self.get(entry.weights.weights_hash)
         budget = ACCEPTOR_MEMORY_BUDGET_BYTES if self.is_acceptor else MEMORY_BUDGET_BYTES
-        capacity = budget // entry.weights.nbytes
-        while len(self._entries) > max(MIN_ENTRY_COUNT, min(capacity, MAX_ENTRY_COUNT)):
+        while len(self._entries) > MIN_ENTRY_COUNT and (
+            len(self._entries) > MAX_ENTRY_COUNT or self._count_bytes() > budget
+        ):
             del self._entries[next(iter(self._entries))]
         self._context.request_poll()
+
+    def _count_bytes(self) -> float:
+        """Estimate the memory in use. An entry shares its unchanged pages with its base."""
+        return sum(
+            entry.weights.nbytes * (entry.weights.changed_share if entry.base_hash in self else 1)
+            for entry in self._entries.values()
+        )
 
     def add_version_diff(self, weights_hash: bytes, base_hash: bytes, diff: bytes) -> None:
         self._version_diffs[weights_hash] = (diff, base_hash, self._context.get_time())

@@ -299,8 +299,9 @@ class Fetcher:
 
     def _create_initial_weights(self) -> CachedWeights:
         manifest = self._context.manifest
-        weights = self._context.host.trainer.create_initial_weights(manifest)
-        if weights.weights_hash != manifest.genesis.weights_hash:
+        initial = self._context.host.trainer.create_initial_weights(manifest)
+        weights = initial.match_hash(manifest.genesis.weights_hash)
+        if weights is None:
             self._can_create_initial_weights = False
             raise CorruptDataError("the current settings do not reproduce the genesis weights")
         return CachedWeights(weights)

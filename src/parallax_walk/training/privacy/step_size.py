@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from parallax_walk.adapter.update import count_blocks
+from parallax_walk.adapter.update import BLOCKS_PER_PAGE, count_blocks
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
 
@@ -27,6 +27,9 @@ _MAX_CHANGED_WEIGHT_COUNT = 600_000
 _MAX_SPARSITY = 16
 # A sparse step changes a weight by at most this multiple of the learning rate.
 _MAX_SPARSE_GAIN = 2.5
+# Blocks are drawn in aligned runs of up to a page, so that a handoff copies and hashes few pages,
+# but in at least this many runs. See journal/paged-weights.md.
+_MIN_RUN_COUNT = 64
 
 
 class StepSize(NamedTuple):
@@ -95,4 +98,8 @@ def draw_block_indices(parameter_count: int, block_count: int) -> IntegerArray |
     total_count = count_blocks(parameter_count)
     if block_count >= total_count:
         return None
-    return np.sort(np.random.default_rng().choice(total_count, block_count, replace=False))
+    run_length = min(BLOCKS_PER_PAGE, 1 << max(0, (block_count // _MIN_RUN_COUNT).bit_length() - 1))
+    run_count = -(-total_count // run_length)
+    runs = np.random.default_rng().choice(run_count, round(block_count / run_length), replace=False)
+    indices = (np.sort(runs)[:, None] * run_length + np.arange(run_length)).reshape(-1)
+    return indices[indices < total_count]
