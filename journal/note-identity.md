@@ -83,8 +83,9 @@ withdrawal. Times include about 0.5 s for the command's start.
 | 20,000 notes | 0.86 s | 1.09 s | 104 MB | 0.53 s |
 | 2,000,000 notes | 1.25 s | 1.17 s | 177 MB | 0.56 s |
 
-With the small history, the stored notes and units equal those of one clean export. Merges across the
-splits leave 2,718 of the 376,558 notes withheld, which a clean import would use. Another 25 seeds of 25
+With both histories, the stored notes and units equal those of one clean export. Merges across the
+splits withhold 2,718 of 376,558 notes and 3,128 of 2,357,207,
+which a clean import would use. Another 25 seeds of 25
 nights, with notes of up to 40 kB, also gave equal stores and left no replaced text in any file.
 
 The first simulation drew merged patients in proportion to their notes. One patient then grew to a
