@@ -76,8 +76,8 @@ def test_plan_depends_on_two_digits_of_the_unit_count():
 def test_given_noise_is_a_minimum_and_given_batches_are_maximums():
     privacy = PrivacySettings(noise_multiplier=0.8, expected_batch_size=64, max_sample_rate=0.01)
     settings = TrainingSettings(privacy=privacy)
-    assert plan_step(settings, 200_000, 0.0) == pytest.approx((64 / 200_000, 0.8, 64))
-    assert plan_step(settings, 2_000, 0.0) == pytest.approx((0.01, 0.8, 20))
+    assert plan_step(settings, 200_000, 0.0) == pytest.approx((64 / 200_000, 0.8, 64, 1))
+    assert plan_step(settings, 2_000, 0.0) == pytest.approx((0.01, 0.8, 20, 3.2))
     assert plan_step(settings, 200_000, 0.0, max_batch_size=5).expected_batch_size == 5
     strict = replace(settings, privacy=replace(privacy, epsilon=1))
     assert plan_step(strict, 20_000, 0.0).noise_multiplier > 1.2

@@ -291,7 +291,7 @@ def test_most_of_the_compute_goes_to_notes(distribution, max_note_count, note_co
         np.bincount(np.searchsorted(widths, values.clip(max=1024)), minlength=len(widths)) / 20_000
         for values in (lengths, totals)
     ]
-    rate, noise = survey.plan_survey(plan)
+    rate, noise = survey.plan_survey(plan, 20_000)
     histogram = LengthHistogram(*shares, 2**0.5 * noise / 2048, rate)
     layout = plan_layout(plan, 20_000, histogram, 64, 2048)
     assert (layout.packed_length is None) == (max_note_count == 1)

@@ -23,6 +23,10 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_sample_rate: float = 1.0
     # A visit changes one in this many weights. None selects it from the adapter's size.
     sparsity: int | None = None
+    # The most notes of one unit in a step, on average. With 1, a unit gives exactly one note.
+    max_notes_per_unit: int = 8
+    # A site takes a batch above 256 only as far as its step stays within this time.
+    target_step_s: float | None = None
 
     def __post_init__(self) -> None:
         ranges = {
@@ -33,6 +37,8 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "expected_batch_size": (1, 1_000_000),
             "max_sample_rate": (1e-6, 1),
             "sparsity": (1, 1024),
+            "max_notes_per_unit": (1, 16),
+            "target_step_s": (0.001, 86_400),
         }
         for name, (minimum, maximum) in ranges.items():
             value = getattr(self, name)

@@ -29,6 +29,9 @@ class Contribution(msgspec.Struct, frozen=True):
     spent_share: float | None = None
     # True if the batch or the steps were cut to fit `walk.visit_deadline_s`.
     is_limited_by_speed: bool = False
+    # The estimated mean number of notes per unit, and the tokens of a private step with padding.
+    note_count: float = 1.0
+    token_count: int | None = None
 
     def describe_steps(self) -> str:
         cause = "this machine is too slow for a full visit within walk.visit_deadline_s"
@@ -38,7 +41,11 @@ class Contribution(msgspec.Struct, frozen=True):
                 cause += " for the privacy settings"
         if self.step_scale == 0:
             return f"skips its visits, because {cause}"
-        text = f"steps of {self.step_scale:.0%} size, batch {self.expected_batch_size:.3g}"
+        text = f"steps of {self.step_scale:.0%} size, batch {self.expected_batch_size:.4g}"
+        if self.note_count >= 1.05:
+            text += f" with {self.note_count:.1f} notes each"
+        if self.token_count is not None:
+            text += f", {self.token_count:,} tokens"
         if self.noise_multiplier is not None:
             text += f", noise {self.noise_multiplier:.2f}"
         if self.step_scale < WEAK_STEP_SCALE:

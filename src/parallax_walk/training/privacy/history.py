@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import sqlite3
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -77,7 +78,7 @@ class History(msgspec.Struct):
             for (declared_split, order), cost in self.declarations.items()
             if declared_split == split
         ]
-        return sum(costs, 0.0)
+        return math.fsum(costs)
 
     def merge_copy(self, other: "History") -> None:
         for name, value in msgspec.structs.asdict(other).items():

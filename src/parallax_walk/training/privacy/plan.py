@@ -20,7 +20,10 @@ from parallax_walk.training.privacy.accountant import (
 
 # Visit n may spend in proportion to 1 / (n + this), so that a short run is not held to the
 # noise of a long one. See journal/privacy-accountant.md.
-_SPENDING_OFFSET = 10
+_SPENDING_OFFSET = 40
+# A site with a smaller batch reads several notes of each unit, up to this many in all. A machine
+# that is short of its target time keeps this batch. See journal/signal-per-epsilon.md.
+BASE_BATCH_SIZE = 256
 # Beyond some sample rate the noise must grow with the batch, and further notes add no signal.
 # The batch stops where the signal has this share of its limit.
 _SIGNAL_SHARE = 0.8
@@ -37,6 +40,8 @@ class SitePlan(NamedTuple):
     sample_rate: float
     noise_multiplier: float
     expected_batch_size: float
+    # The mean number of notes to read of each unit, if it has as many.
+    note_count: float
 
     @property
     def signal(self) -> float:
@@ -54,7 +59,7 @@ def plan_step(
 ) -> SitePlan:
     """Return the next step of a site whose training has cost `spent` so far.
 
-    Raises PrivacyBudgetError if the budget is spent.
+    `max_batch_size` limits its notes. Raises PrivacyBudgetError if the budget is spent.
     """
     privacy = settings.privacy
     accountant = create_filter(privacy.epsilon, privacy.delta)
@@ -74,7 +79,9 @@ def plan_step(
     )
     sample_rate = round_significant(useful_rate, 3, math.floor)
     noise = max(min_noise, accountant.find_noise_multiplier(sample_rate, allowance))
-    return SitePlan(sample_rate, noise, sample_rate * public_count)
+    expected_size = sample_rate * public_count
+    note_count = max(1.0, min(batch_size, BASE_BATCH_SIZE) / expected_size)
+    return SitePlan(sample_rate, noise, expected_size, min(note_count, privacy.max_notes_per_unit))
 
 
 def _plan_runs(
@@ -103,7 +110,7 @@ def count_affordable_visits(settings: TrainingSettings, unit_count: int) -> int:
 
 
 def describe_plan(
-    settings: TrainingSettings, plan: SitePlan, scale: float, spent: float, is_slow: bool = False
+    settings: TrainingSettings, plan: SitePlan, scale: float, spent: float
 ) -> Contribution:
     accountant = create_filter(settings.privacy.epsilon, settings.privacy.delta)
     return Contribution(
@@ -112,7 +119,6 @@ def describe_plan(
         noise_multiplier=plan.noise_multiplier,
         epsilon=accountant.convert_to_epsilon(spent),
         spent_share=spent / accountant.limit,
-        is_limited_by_speed=is_slow,
     )
 
 

@@ -6,14 +6,14 @@ import math
 import random
 import string
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.note import Note, get_note_text
+from parallax_walk.notes.note import Conversation, Note, PromptCompletion, get_note_text
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.layout import MAX_ROW_NOTE_COUNT, Layout, Shape, UnitSize
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
@@ -26,7 +26,11 @@ _ENCODING_TIME_MARGIN = 1.25
 _NOTE_READ_S = 1e-4
 _SAMPLE_READ_S = 0.02
 # Time is reserved for a sample that is this many standard deviations above its mean size.
-_SAMPLE_DEVIATIONS = 8
+_SAMPLE_DEVIATIONS = 5
+# An example with more messages counts as a whole window of text, because each is rendered.
+_MAX_SHORT_MESSAGE_COUNT = 3
+# A packed row reads at most one note for each this many of its tokens.
+_MIN_NOTE_LENGTH = 8
 
 
 class UnitSampler:
@@ -47,8 +51,10 @@ class UnitSampler:
         self._wait_until = wait_until
         # No note tokenizes more than this much text.
         self._max_character_count = sequence_length * PRIVATE_CHARACTERS_PER_TOKEN
-        self._long_note_s = self._measure_note_s(self._max_character_count)
-        self._short_note_s = self._measure_note_s(1)
+        self._long_note_s = self._measure_note_s(
+            lambda: list_slowest_examples(_create_random_text(self._max_character_count))
+        )
+        self._short_note_s = self._measure_note_s(lambda: [PromptCompletion("a", "a")])
         padding_text = _create_random_text(self._max_character_count)
         self._padding_tokens = np.array(tokenizer.encode_text(padding_text), np.int64)
         self._time_factor = 1
@@ -66,12 +72,19 @@ class UnitSampler:
         row_indices = [SECRET_RANDOM.sample(range(count), count) for count, _ in shapes]
         overflow_draws = [SECRET_RANDOM.random() for _ in shapes]
         units: list[list[list[Row]]] = [[] for _ in shapes]
-        row_length = shapes[-1].width if is_packed else 0
-        with self.reserve_time(self._get_max_sample_size(sample_rate), row_length):
+        with self.reserve_time(self._get_max_sample_size(sample_rate), shapes * is_packed):
             for unit_index in sample_poisson_indices(self._notes.training_unit_count, sample_rate):
-                shape_index, rows = self._read_unit(unit_index, layout)
-                if rows:
-                    units[shape_index].append(rows)
+                notes = self._read_notes(unit_index, MAX_ROW_NOTE_COUNT if is_packed else 1)
+                first_note, first_row = next(notes)
+                if not first_row.labels:
+                    continue
+                shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
+                members, (row_count, width) = units[shape_index], shapes[shape_index]
+                # A unit beyond `row_count` makes the overflow certain, so its row is not filled.
+                width *= len(members) < row_count
+                members.append(
+                    self._fill_row(itertools.chain([(first_note, first_row)], notes), width)
+                )
             batches = []
             for shape, indices, draw, members in zip(
                 shapes, row_indices, overflow_draws, units, strict=True
@@ -97,41 +110,42 @@ class UnitSampler:
         return [next(self._read_notes(index, 1))[1] for index in unit_indices]
 
     @contextlib.contextmanager
-    def reserve_time(self, unit_count: float, packed_length: int = 0) -> Iterator[None]:
-        """End the block at a time that covers `unit_count` units of the greatest length.
+    def reserve_time(
+        self, unit_count: float, packed_shapes: Sequence[Shape] = ()
+    ) -> Iterator[None]:
+        """End the block at a time that covers a long note of `unit_count` units, and full shapes.
 
         If the machine is slower than that, the time doubles until the next survey.
         """
         start = time.monotonic()
-        # The last note of a packed row may add a whole window to the characters that fill it.
-        window_count = 1 + packed_length / self._sequence_length
-        unit_s = window_count * self._long_note_s
-        if packed_length:
-            unit_s += MAX_ROW_NOTE_COUNT * self._short_note_s
-        read_s = math.floor(window_count) * self._notes.max_read_s
-        duration_s = _SAMPLE_READ_S + read_s + unit_count * unit_s
+        duration_s = _SAMPLE_READ_S + self._notes.max_read_s + unit_count * self._long_note_s
+        for row_count, width in packed_shapes:
+            row_s = width / self._sequence_length * self._long_note_s
+            duration_s += row_count * (row_s + _get_max_note_count(width) * self._short_note_s)
+        if packed_shapes:
+            window_count = math.ceil(packed_shapes[-1].width / self._sequence_length)
+            duration_s += (window_count - 1) * self._notes.max_read_s
         yield
         while time.monotonic() > start + self._time_factor * duration_s:
             self._time_factor *= 2
         self._wait_until(start + self._time_factor * duration_s)
 
-    def _read_unit(self, unit_index: int, layout: Layout) -> tuple[int, list[Row]]:
-        """Return the index of the unit's shape, and as many of its notes as fit that shape."""
-        max_note_count = 1 if layout.packed_length is None else MAX_ROW_NOTE_COUNT
-        notes = self._read_notes(unit_index, max_note_count)
-        first_note, first_row = next(notes)
-        shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
-        free_length = layout.shapes[shape_index].width
-        free_character_count, rows = free_length * PRIVATE_CHARACTERS_PER_TOKEN, []
-        for note, row in itertools.chain([(first_note, first_row)], notes):
+    def _fill_row(self, notes: Iterator[tuple[Note, Row]], width: int) -> list[Row]:
+        """Return as many of `notes` as fit `width`, and read a bounded amount of text for it."""
+        free_length, free_character_count = width, width * PRIVATE_CHARACTERS_PER_TOKEN
+        rows = []
+        for note, row in itertools.islice(notes, _get_max_note_count(width)):
             # A text may be cut anywhere, but an example needs its whole answer.
             if row.labels and (isinstance(note, str) or len(row.labels) <= free_length):
                 rows.append(Row(row.tokens[: free_length + 1], row.labels[:free_length]))
                 free_length -= len(rows[-1].labels)
-            free_character_count -= min(len(get_note_text(note)), self._max_character_count)
+            character_count = self._max_character_count
+            if _count_messages(note) <= _MAX_SHORT_MESSAGE_COUNT:
+                character_count = min(character_count, len(get_note_text(note)))
+            free_character_count -= character_count
             if min(free_length, free_character_count) <= 0:
                 break
-        return shape_index, rows
+        return rows
 
     def _read_notes(self, unit_index: int, max_note_count: int) -> Iterator[tuple[Note, Row]]:
         """Yield notes in random order, and then an empty one."""
@@ -165,16 +179,27 @@ class UnitSampler:
         mean = sample_rate * unit_count
         return min(unit_count, mean + _SAMPLE_DEVIATIONS * math.sqrt(mean))
 
-    def _measure_note_s(self, character_count: int) -> float:
-        """Return the time to reserve for the slowest kind of note."""
+    def _measure_note_s(self, create_notes: Callable[[], Sequence[Note]]) -> float:
+        """Return the time to reserve for the slowest of the notes."""
         durations = []
         for _ in range(3):
             durations.append(0.0)
-            for note in list_slowest_examples(_create_random_text(character_count)):
+            for note in create_notes():
                 start = time.monotonic()
                 self._encode_note(note)
                 durations[-1] = max(durations[-1], time.monotonic() - start)
         return _ENCODING_TIME_MARGIN * min(durations) + _NOTE_READ_S
+
+
+def _get_max_note_count(width: int) -> int:
+    return min(MAX_ROW_NOTE_COUNT, math.ceil(width / _MIN_NOTE_LENGTH))
+
+
+def _count_messages(note: Note) -> int:
+    if isinstance(note, str):
+        return 0
+    parts = (note.messages,) if isinstance(note, Conversation) else (note.prompt, note.completion)
+    return sum(1 if isinstance(part, str) else len(part) for part in parts)
 
 
 def _create_random_text(character_count: int) -> str:

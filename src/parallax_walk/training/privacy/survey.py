@@ -11,11 +11,12 @@ import torch
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.training.privacy.layout import LengthHistogram, StepPlan, UnitSize, list_widths
+from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 
-# A survey reads as many units as this many steps.
-_SURVEY_STEP_COUNT = 8
+# A survey reads as many units as this many steps, and at most this many unless one step has more.
+_SURVEY_STEP_COUNT, _MAX_SURVEY_SIZE = 8, 2048
 # A survey is repeated with this probability after each step, which needs no durable counter.
 _REPEAT_PROBABILITY = 0.01
 # It is also repeated after this relative change of the unit count.
@@ -48,7 +49,7 @@ class LengthSurveys:
     def get_histogram(
         self, plan: StepPlan, unit_count: int, sampler: UnitSampler
     ) -> LengthHistogram:
-        survey, (sample_rate, noise_multiplier) = self._survey, plan_survey(plan)
+        survey, (sample_rate, noise_multiplier) = self._survey, plan_survey(plan, unit_count)
         if (
             survey is None
             or survey.sequence_length != plan.sequence_length
@@ -72,9 +73,10 @@ class LengthSurveys:
                 self._path.write_bytes(msgspec.json.encode(survey))
 
 
-def plan_survey(plan: StepPlan) -> tuple[float, float]:
+def plan_survey(plan: StepPlan, unit_count: int) -> tuple[float, float]:
     """Return a sample rate and a noise multiplier that cost about as much as one step."""
-    sample_rate = min(1.0, _SURVEY_STEP_COUNT * plan.sample_rate)
+    max_rate = max(plan.sample_rate, _MAX_SURVEY_SIZE / get_public_count(unit_count))
+    sample_rate = min(1.0, max_rate, _SURVEY_STEP_COUNT * plan.sample_rate)
     divergence = math.expm1(min(100, plan.noise_multiplier**-2))
     return sample_rate, math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5
 
@@ -84,7 +86,7 @@ def _release_histogram(sizes: list[UnitSize], plan: StepPlan, unit_count: int) -
 
     The first count is of the units without a row.
     """
-    sample_rate, noise_multiplier = plan_survey(plan)
+    sample_rate, noise_multiplier = plan_survey(plan, unit_count)
     expected_count, widths = sample_rate * unit_count, [0, *list_widths(plan.sequence_length)]
     deviation = math.sqrt(len(UnitSize._fields)) * noise_multiplier
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from typing import NamedTuple
 
 import torch
+from msgspec.structs import replace
 
 from parallax_walk.adapter.update import BLOCK_LENGTH, Update
 from parallax_walk.adapter.weights import IntegerArray
@@ -19,7 +20,7 @@ from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM
 from parallax_walk.training.privacy.layout import StepPlan
-from parallax_walk.training.privacy.plan import SitePlan, describe_plan, plan_step
+from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE, SitePlan, describe_plan, plan_step
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import LengthSurveys
 from parallax_walk.training.rounding import convert_to_integers
@@ -50,6 +51,8 @@ class VisitPlan(NamedTuple):
     block_indices: IntegerArray | None
     is_limited_by_speed: bool
     step_s: float
+    note_count: float
+    token_count: int
 
     @property
     def step(self) -> StepPlan:
@@ -57,7 +60,8 @@ class VisitPlan(NamedTuple):
 
 
 def _create_step_plan(settings: TrainingSettings, site: SitePlan) -> StepPlan:
-    return StepPlan(site.sample_rate, site.noise_multiplier, settings.sequence_length)
+    note_count = site.note_count if settings.privacy.max_notes_per_unit > 1 else 0.0
+    return StepPlan(site.sample_rate, site.noise_multiplier, settings.sequence_length, note_count)
 
 
 class PrivateTrainer:
@@ -86,25 +90,24 @@ class PrivateTrainer:
         unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
         self._budget.verify_history(data_position)
         spent = self._budget.get_spent_cost("training", settings.privacy)
-        site = plan_step(settings, unit_count, spent)
-        # Neither the speed nor the shapes depend on a sample, so the batch size reveals nothing.
-        token_s = 0.0
-        if limit_s < math.inf:
-            token_count = self._steps.count_tokens(_create_step_plan(settings, site))
-            token_s = self._steps.measure_token_s(settings.sequence_length, token_count)
-        max_step_s, max_batch_size = limit_s * _DEADLINE_UTILIZATION, math.inf
-        while True:
-            step_s = token_s * self._steps.count_tokens(_create_step_plan(settings, site))
-            if step_s <= max_step_s or max_batch_size <= 1:
-                break
-            # A smaller batch has a larger share of padding, so one reduction may not suffice.
-            factor = min(_MAX_BATCH_REDUCTION_FACTOR, max_step_s / step_s)
-            max_batch_size = factor * min(max_batch_size, site.expected_batch_size)
-            site = plan_step(settings, unit_count, spent, max_batch_size)
-        is_slow = max_batch_size < math.inf
-        size = step_size.select_step_size(settings, parameter_count, site.signal)
+        site, is_slow, step_s = self._fit_to_machine(settings, spent, limit_s)
+        layout = self._steps.plan_layout(_create_step_plan(settings, site))
+        # The mean of k independent notes has sqrt(k) times the signal of one.
+        signal = site.signal * math.sqrt(layout.note_count)
+        size = step_size.select_step_size(settings, parameter_count, signal)
         indices = step_size.draw_block_indices(parameter_count, size.block_count)
-        plan = VisitPlan(settings, data_position, unit_count, site, size, indices, is_slow, step_s)
+        plan = VisitPlan(
+            settings,
+            data_position,
+            unit_count,
+            site,
+            size,
+            indices,
+            is_slow,
+            step_s,
+            layout.note_count,
+            layout.token_count,
+        )
         self._steps.prepare_step(plan.step, indices)
         self._plan = plan
 
@@ -134,8 +137,11 @@ class PrivateTrainer:
         grid_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
         update = create_update(sum(changes[1:], changes[0]), grid_step, plan.block_indices)
         visit = Visit(request.data_position, len(changes), planned_count, timer.train_s, None, None)
-        contribution = describe_plan(
-            settings, plan.site, plan.size.scale, spent, plan.is_limited_by_speed
+        contribution = replace(
+            describe_plan(settings, plan.site, plan.size.scale, spent),
+            is_limited_by_speed=plan.is_limited_by_speed,
+            note_count=plan.note_count,
+            token_count=plan.token_count,
         )
         return VisitResult(update, visit, contribution)
 
@@ -165,6 +171,34 @@ class PrivateTrainer:
         finally:
             wait([charge])
         return direction, charge.result()
+
+    def _fit_to_machine(
+        self, settings: TrainingSettings, spent: float, limit_s: float
+    ) -> tuple[SitePlan, bool, float]:
+        """Return the step, whether the deadline has cut it, and its expected seconds.
+
+        Neither the speed nor the shapes depend on a sample, so the result reveals nothing.
+        """
+        unit_count, target_s = self._notes.training_unit_count, settings.privacy.target_step_s
+        site = plan_step(settings, unit_count, spent)
+        if limit_s == math.inf:
+            return site, False, 0.0
+        token_count = self._steps.count_tokens(_create_step_plan(settings, site))
+        token_s = self._steps.measure_token_s(settings.sequence_length, token_count)
+        deadline_step_s, is_slow = limit_s * _DEADLINE_UTILIZATION, False
+        max_batch_size = site.expected_batch_size * site.note_count
+        while True:
+            step_s = token_s * self._steps.count_tokens(_create_step_plan(settings, site))
+            max_step_s, min_batch_size = deadline_step_s, 1
+            if target_s is not None and max_batch_size > BASE_BATCH_SIZE:
+                max_step_s, min_batch_size = min(max_step_s, target_s), BASE_BATCH_SIZE
+            if step_s <= max_step_s or max_batch_size <= 1:
+                return site, is_slow, step_s
+            # A smaller batch has a larger share of padding, so one reduction may not suffice.
+            factor = min(_MAX_BATCH_REDUCTION_FACTOR, max_step_s / step_s)
+            max_batch_size = max(min_batch_size, factor * max_batch_size)
+            previous, site = site, plan_step(settings, unit_count, spent, max_batch_size)
+            is_slow |= min_batch_size == 1 and site.sample_rate < previous.sample_rate
 
     def _take_plan(self, request: VisitRequest) -> VisitPlan:
         plan, limit_s = self._plan, request.deadline - time.monotonic()
