@@ -11,7 +11,8 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.ledger.stored_rows import LedgerScanner
 from parallax_walk.engine.versions.publisher import Publisher
-from parallax_walk.engine.visits import lookahead, turn
+from parallax_walk.engine.visits import turn
+from parallax_walk.engine.visits.early_visit import EarlyVisit
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.protocol import (
     candidate,
@@ -228,11 +229,11 @@ def keep_abandoned_rows(monkeypatch):
 
 
 def keep_work_on_discarded_ancestor(monkeypatch):
-    monkeypatch.setattr(lookahead, "is_discarded", lambda visit, tail: False)
+    monkeypatch.setattr(EarlyVisit, "is_discarded", lambda visit, tail: False)
 
 
 def keep_old_early_visit(monkeypatch):
-    monkeypatch.setattr(lookahead, "is_too_old", lambda visit, tail: False)
+    monkeypatch.setattr(EarlyVisit, "is_too_old", lambda visit, tail, overtaken_count: False)
 
 
 PLANTED_BUGS = [

@@ -31,7 +31,7 @@ def test_depth_changes_while_the_walk_runs():
     assert not any(list_ancestors(simulation, 10))
     simulation.authority.set_lookahead_depth(4)
     assert measure_update_rate(simulation) > 3.5 * sequential_rate
-    assert all(0 < ancestor.max_age <= 16 for ancestor in list_ancestors(simulation, 20))
+    assert all(0 < ancestor.max_age <= 4 for ancestor in list_ancestors(simulation, 20))
     simulation.authority.set_lookahead_depth(0)
     assert measure_update_rate(simulation) < 1.2 * sequential_rate
     assert not any(list_ancestors(simulation, 10))
@@ -47,15 +47,43 @@ def test_automatic_depth_rises_as_the_rate_falls():
     assert min(ancestor.max_age for ancestor in list_ancestors(simulation, 10)) >= 3
 
 
-def test_slow_site_starts_earlier():
-    simulation = ScriptedSimulation(16, lookahead_depth=2)
+def create_simulation_with_slow_site(slowdown):
+    simulation = ScriptedSimulation(24, lookahead_depth=2)
     scenario = simulation.schedule.scenario
-    sites = (replace(scenario.sites[0], slowdown=3.0), *scenario.sites[1:])
+    sites = (replace(scenario.sites[0], slowdown=slowdown), *scenario.sites[1:])
     simulation.schedule = replace(simulation.schedule, scenario=replace(scenario, sites=sites))
-    simulation.wait_for_saves(100)
-    records = [record for record in simulation.checker.chosen if record.visit][-48:]
-    ages = {record.author: record.visit.ancestor.max_age for record in records}
-    assert ages.pop(0) > max(ages.values())
+    return simulation
+
+
+def list_ages(simulation):
+    """Return the author and the age of every update."""
+    return [
+        (record.author, record.step - 1 - record.visit.ancestor.step)
+        for record in simulation.checker.chosen
+        if record.visit
+    ]
+
+
+def test_slow_site_is_overtaken_and_still_trains_once_a_round():
+    simulation = create_simulation_with_slow_site(4.0)
+    counts = count_events(simulation)
+    simulation.wait_for_saves(140)
+    authors, ages = zip(*list_ages(simulation), strict=True)
+    for start in range(0, 5 * 24, 24):
+        assert sorted(authors[start : start + 24]) == simulation.sites
+    assert max(age for author, age in list_ages(simulation) if author == 0) > 5
+    assert sum(ages) <= 2 * len(ages)
+    assert counts["early_visit_dropped"] == 0
+
+
+def test_token_waits_for_a_site_at_its_age_limit():
+    simulation = create_simulation_with_slow_site(30.0)
+    counts = count_events(simulation)
+    simulation.wait_for_saves(140, timeout_s=200)
+    ancestors = list_ancestors(simulation, 140)
+    limit = simulation.manifest.training.get_max_overtaken_count(0)
+    assert max(ancestor.overtaken_count for ancestor in ancestors) == limit
+    assert counts["early_visit_dropped"] == 0
 
 
 def get_newest_route(simulation):

@@ -159,7 +159,9 @@ class Checks:
 
     def _check_ancestor(self, record: Record, hashes: dict[int, bytes], rollback_step: int) -> None:
         """An early visit's ancestor is committed, recent, and not before the last rollback."""
-        step, weights_hash, max_age = record.visit.ancestor
+        ancestor = record.visit.ancestor
+        step, weights_hash = ancestor.step, ancestor.weights_hash
+        max_age = ancestor.max_age + ancestor.overtaken_count
         limit = self.manifests[record.manifest_serial].training.get_max_age(record.step)
         message = f"slot {record.slot} at step {record.step} has {record.visit.ancestor}"
         self.check(hashes.get(step) == weights_hash and step >= rollback_step, "lookahead", message)

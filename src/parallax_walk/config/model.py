@@ -14,8 +14,9 @@ _SCHEDULE_LEVELS_PER_OCTAVE = 4
 # With privacy, the rate is at most 1 / sqrt(1 + step / this) of the learning rate.
 _PRIVATE_DECAY_STEP_COUNT = 80
 MAX_LOOKAHEAD_DEPTH = 16
-# A slow site may train on an ancestor this many times older than a fixed depth, or than "auto".
-_MAX_AGE_RATIO, _MAX_AUTO_AGE_RATIO = 4, 12
+# In units of the depth: the age at which a site with a slow link may start a visit, and the turns
+# that may overtake a late site.
+_MAX_START_AGE_RATIO, _MAX_OVERTAKEN_RATIO = 4, 8
 # The delay tolerance of a model that was not measured, in units of the learning rate.
 _DEFAULT_DELAY_RATIO = 2
 
@@ -179,8 +180,13 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def get_max_age(self, step: int) -> int:
         """Return the most updates between the weights that a slow site trains on and changes."""
-        ratio = _MAX_AUTO_AGE_RATIO if self.lookahead_depth == "auto" else _MAX_AGE_RATIO
-        return ratio * self.get_lookahead_depth(step)
+        return self.get_max_start_age(step) + self.get_max_overtaken_count(step)
+
+    def get_max_start_age(self, step: int) -> int:
+        return _MAX_START_AGE_RATIO * self.get_lookahead_depth(step)
+
+    def get_max_overtaken_count(self, step: int) -> int:
+        return _MAX_OVERTAKEN_RATIO * self.get_lookahead_depth(step)
 
     def get_age_factor(self, age: int) -> float:
         """Return the largest factor on the learning rate for a gradient `age` updates old."""

@@ -74,7 +74,7 @@ class SiteEngine:
             context, replica, weights, watchdog, proposer, resumer, notices
         )
         self._receiver = receiver = ReceiverRole(context, replica, weights)
-        self._lookahead = Lookahead(context, replica, weights, self.publisher)
+        self._lookahead = Lookahead(context, replica, weights, self.publisher, proposer.sender)
         self._holder = HolderRole(
             context, replica, weights, proposer, receiver, self.publisher, self._lookahead
         )

@@ -25,6 +25,7 @@ class Kind(StrEnum):
     GENESIS = "genesis"
     UPDATE = "update"
     SKIP = "skip"
+    YIELD = "yield"
     REGENERATE = "regenerate"
     MEMBERSHIP = "membership"
     ROLLBACK = "rollback"
@@ -66,8 +67,10 @@ class Ancestor(Extensible, frozen=True):
 
     step: int
     weights_hash: bytes
-    # The age for which the rate was chosen. The parent's step is at most `step` plus this.
+    # The age for which the rate was chosen. The parent's step is at most `step` plus this, plus
+    # the number of turns that overtook the site while it was late.
     max_age: int
+    overtaken_count: int = 0
 
 
 class Visit(Extensible, frozen=True):

@@ -48,6 +48,7 @@ def summarize_walk(
         if save.step == parent.step + 1
     ]
     diff_sizes = [record.diff_size for record in records if record.kind is Kind.UPDATE]
+    ages = [r.step - 1 - r.visit.ancestor.step for r in records if r.visit and r.visit.ancestor]
     gaps = measure_gaps(scenario, history, records)
     running_since = duration_s - RUNNING_ALLOWANCE_S - 2 * max(visit_s.values())
     return {
@@ -65,6 +66,10 @@ def summarize_walk(
             1000 * (sum(save.train_s for save in saves) - sum_visit_time(saves)), len(saves)
         ),
         "diff_bytes_mean": compute_ratio(sum(diff_sizes), len(diff_sizes)),
+        "age_mean": compute_ratio(sum(ages), len(diff_sizes)),
+        "age_max": max(ages, default=0),
+        "yield_count": sum(record.kind is Kind.YIELD for record in records),
+        "dropped_visit_count": len(list(history.select_events("early_visit_dropped"))),
         "hops_per_update": compute_ratio(sum(save.hops for save in saves), len(saves)),
         "max_visit_gap_hops": max(gap.hops for gap in gaps),
         "max_visit_gap_updates": max(gap.updates for gap in gaps),

@@ -95,8 +95,10 @@ def repair_walk(
 
     if route_rounds[0] > state.round and not view.has_majority:
         return None
+    waiting = route[: bisect(route_rounds, state.round)]
     return replace(
         state,
+        late_sites=tuple(item for item in state.late_sites if item.site in waiting),
         route=tuple(route),
         route_rounds=tuple(route_rounds),
         planned=planned,

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,6 +16,17 @@ ROUTE_LENGTH = 16
 MAX_ROUTE_LENGTH = 48
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
+
+
+_Count = Annotated[int, msgspec.Meta(ge=0)]
+_SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_SITE_COUNT)]
+
+
+class LateSite(NamedTuple):
+    """A site that has yielded its turn in the current round, and is still on the route."""
+
+    site: _SiteIndex
+    overtaken_count: _Count
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,15 +45,12 @@ class WalkState:
     region_run_length: int = 0
     data_positions: bytes = b""
     skew: SkewEstimate = field(default_factory=SkewEstimate)
+    late_sites: tuple[LateSite, ...] = ()
 
     @property
     def round(self) -> int:
         """The round of `route[0]`. The first round is 1, and the initial state has 0."""
         return self.route_rounds[0] if self.route_rounds else 0
-
-
-_Count = Annotated[int, msgspec.Meta(ge=0)]
-_SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_SITE_COUNT)]
 
 
 class _EncodedState(msgspec.Struct, array_like=True):
@@ -54,6 +62,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     compressed_positions: bytes
     # Absent before release 0.4.0.
     skew: SkewEstimate = SkewEstimate()
+    late_sites: Annotated[tuple[LateSite, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)] = ()
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -95,6 +104,7 @@ def encode_walk_state(state: WalkState) -> bytes:
             state.region_run_length,
             _COMPRESSOR.compress(planes.tobytes()),
             state.skew,
+            state.late_sites,
         )
     )
 
@@ -124,6 +134,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.region_run_length,
         positions.tobytes(),
         encoded.skew,
+        encoded.late_sites,
     )
 
 

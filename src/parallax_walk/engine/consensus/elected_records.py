@@ -12,6 +12,7 @@ from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.protocol.state import Candidacy
 from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.policies import repair_walk
+from parallax_walk.walk.readiness import select_receiver
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 
 
@@ -30,7 +31,7 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
     )
     state = decode_walk_state(chain.entries[-1].walk_state)
     limits = plan_run_limits(context.manifest, view.regions, state, parent.step)
-    return repair_walk(
+    walk = repair_walk(
         state,
         view,
         context.site,
@@ -40,6 +41,8 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
         has_failed,
         run_limits=limits,
     )
+    limit = context.manifest.training.get_max_overtaken_count(parent.step)
+    return walk and select_receiver(walk, (), limit)
 
 
 def create_elected_entry(

@@ -9,6 +9,7 @@ from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.turn import Handoff, Turn
+from parallax_walk.engine.visits.walk_clock import WalkClock
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol import holder
 from parallax_walk.protocol.candidate import has_quorum
@@ -35,6 +36,7 @@ class HolderRole:
         self._receiver = receiver
         self._publisher = publisher
         self._lookahead = lookahead
+        self._clock = WalkClock(context)
         self._turn: Turn | None = None
         self._heartbeat_at = 0.0
         context.network.subscribe(Reject, self._receive_rejection)
@@ -56,6 +58,8 @@ class HolderRole:
         if self._turn is None and holder.has_token(replica.state):
             self._start_turn()
         turn = self._turn
+        if turn is None:
+            self._clock.observe_entry(replica.latest.chain.entries[-1])
         if turn is None or not replica.is_active:
             return
         if now - self._heartbeat_at >= timeouts.PROPOSAL_REPEAT_INTERVAL_S:
@@ -86,6 +90,7 @@ class HolderRole:
             self._publisher,
             self._lookahead,
             entry,
+            self._clock.take_local_time(entry.record),
             self.poll,
         )
         self._heartbeat_at = turn.received_at
@@ -104,13 +109,15 @@ class HolderRole:
         return replica.latest.chain.uncommitted_count > 0 and stalled_s > timeout_s
 
     def _propose_child(self, turn: Turn, handoff: Handoff) -> None:
-        self._turn, turn.is_ended = None, True
+        self._turn = None
+        turn.end()
         if handoff.update is not None:
             self._weights.add(handoff.update)
         self._proposer.propose(ProposeChild(handoff.entry), handoff.route, handoff.update)
 
     def _drop_token(self, turn: Turn, cause: str) -> None:
-        self._turn, turn.is_ended = None, True
+        self._turn = None
+        turn.end()
         self._replica.apply_input(DropToken())
         self._context.log_event(events.TokenDropped(slot=turn.parent.slot + 1, cause=cause))
 

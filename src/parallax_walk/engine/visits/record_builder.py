@@ -23,7 +23,10 @@ VISIT_ESTIMATE_GROWTH = 1.03
 
 
 class RecordBuilder:
-    def __init__(self, context: Context, publisher: Publisher) -> None:
+    """`parent_time` is the local time at which the walk's time was that of the parent."""
+
+    def __init__(self, context: Context, publisher: Publisher, parent_time: float) -> None:
+        self._parent_time = parent_time
         self._context = context
         self._publisher = publisher
 
@@ -32,17 +35,16 @@ class RecordBuilder:
         chain: Chain,
         kind: Kind,
         walk: WalkState,
-        received_at: float,
         update: CachedWeights | None,
         visit: Visit | None,
         rollback: Rollback | None,
     ) -> Entry:
-        """Return the child of `chain.tail`, whose token this site took at `received_at`."""
+        """Return the child of `chain.tail`."""
         context, parent, receiver = self._context, chain.tail, walk.route[0]
         changes: dict[str, Any] = {} if visit is None else _update_estimates(parent, visit)
         if rollback is not None:
             changes |= {"rollback_serial": rollback.serial, "recent_loss": None}
-        walk_time_ms = self._get_walk_time_ms(parent, received_at)
+        walk_time_ms = self._get_walk_time_ms(parent)
         walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
@@ -72,10 +74,10 @@ class RecordBuilder:
             **changes,
         )
 
-    def has_pending_change(self, chain: Chain, received_at: float) -> bool:
+    def has_pending_change(self, chain: Chain) -> bool:
         """Return whether an idle walk needs a record to publish or to replace an acceptor."""
         parent = chain.tail
-        walk_time_ms = self._get_walk_time_ms(parent, received_at)
+        walk_time_ms = self._get_walk_time_ms(parent)
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if self._publisher.choose_versions(parent, current) != get_version_fields(parent):
             return True
@@ -87,8 +89,8 @@ class RecordBuilder:
         walk = decode_walk_state(chain.entries[-1].walk_state)
         return self._choose_acceptors(chain, walk) is not None
 
-    def _get_walk_time_ms(self, parent: Record, received_at: float) -> int:
-        return parent.walk_time_ms + round(1000 * (self._context.get_time() - received_at))
+    def _get_walk_time_ms(self, parent: Record) -> int:
+        return parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
 
     def _choose_acceptors(self, chain: Chain, walk: WalkState) -> Committee | None:
         """Return the next term's acceptors. At most one uncommitted record closes a term."""
@@ -102,13 +104,13 @@ class RecordBuilder:
             for voter in committee
             if voter.site not in known or topology.get_voter(voter.site) == voter
         }
+        placement = context.manifest.walk.placement
+        slot_count = 1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot
+        if placement == "spread":
+            # A new acceptor fetches complete weights, so a faster walk has longer terms.
+            slot_count //= 1 + context.manifest.training.get_lookahead_depth(parent.step) // 2
         sites = choose_next_acceptors(
-            topology.get_view(),
-            list(usable),
-            walk.route,
-            context.manifest.walk.placement,
-            1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot,
-            parent.hash,
+            topology.get_view(), list(usable), walk.route, placement, slot_count, parent.hash
         )
         if sites is None:
             return None

@@ -1,11 +1,15 @@
-"""What the holder does with one token: train a visit, carry out an order, or skip."""
+"""What the holder does with one token: train a visit, carry out an order, skip or yield."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.delay_correction import correct_update
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
@@ -14,19 +18,22 @@ from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter, plan_run_limits
+from parallax_walk.engine.visits.update_job import UpdateJob
 from parallax_walk.engine.weights.cache import CachedWeights
-from parallax_walk.engine.weights.diff_sender import UpdatePush
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.policies import advance_walk
+from parallax_walk.walk.readiness import get_overtaken_count, select_receiver, yield_turn
 from parallax_walk.walk.state import WalkState, add_steps, decode_walk_state, get_data_position
 from parallax_walk.walk.view import NetworkView
 
 # Planning the handoff takes CPU time, so it waits until the trainer has its request.
 PLANNING_DELAY_S = 0.002
+# A yield costs about two handoffs, so a holder waits this long for a result that may be due.
+YIELD_DELAY_S = 0.05
 
 
 @dataclass(slots=True)
@@ -37,6 +44,8 @@ class Outcome:
     update: CachedWeights | None = None
     visit: Visit | None = None
     rollback: Rollback | None = None
+    # The order after a yield.
+    walk: WalkState | None = None
 
 
 @dataclass(slots=True)
@@ -50,6 +59,7 @@ class Turn:
     """Works towards a child of `entry`. Nothing here can break the safety of the protocol.
 
     `on_outcome` is called when a visit ends, so that the handoff need not wait for a poll.
+    `parent_time` is the local time at which the walk's time was that of the parent.
     """
 
     def __init__(
@@ -60,6 +70,7 @@ class Turn:
         publisher: Publisher,
         lookahead: Lookahead,
         entry: Entry,
+        parent_time: float,
         on_outcome: Callable[[], None],
     ) -> None:
         self._context = context
@@ -67,18 +78,18 @@ class Turn:
         self._sender = sender
         self._publisher = publisher
         self._lookahead = lookahead
-        self._builder = RecordBuilder(context, publisher)
+        self._builder = RecordBuilder(context, publisher, parent_time)
         self._on_outcome = on_outcome
         self.parent = entry.record
         self.walk = decode_walk_state(entry.walk_state)
         self.received_at = context.get_time()
         # Set when the turn cannot produce a child, so that the holder must resign.
         self.failure: str | None = None
-        self.is_ended = False
-        self._is_working = self._has_early_result = False
+        self._is_ended = self._is_working = self._is_visit_logged = False
         self._outcome: Outcome | None = None
-        self._push: UpdatePush | None = None
-        self._meter: AgreementMeter | None = None
+        self._meter = AgreementMeter(context, self.parent, weights)
+        self._job: UpdateJob | None = None
+        self._is_yield_scheduled = self._is_result_overdue = False
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -88,7 +99,7 @@ class Turn:
 
     @property
     def is_sending_early_update(self) -> bool:
-        return self._has_early_result and self._is_working and self._outcome is None
+        return self._job is not None and self._get_depth() > 0
 
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
@@ -100,17 +111,24 @@ class Turn:
         elif rollback := self._publisher.get_pending_rollback(parent):
             self._start_rollback(rollback)
         elif self._publisher.is_walk_idle(parent):
-            if self._builder.has_pending_change(chain, self.received_at):
+            if self._builder.has_pending_change(chain):
                 self._outcome = Outcome(Kind.MEMBERSHIP)
-        elif not context.host.trainer.is_ready():
+        elif not context.host.trainer.is_ready() and not self._lookahead.has_result:
             self._outcome = Outcome(Kind.SKIP)
+        elif self._get_depth():
+            self._poll_early_visit(chain)
         elif base := self._get_parent_weights():
             self._start_visit(base)
 
     def skip_visit(self) -> None:
         """Abandon a running visit."""
         if self._is_working and self._outcome is None:
+            self._cancel_job()
             self._outcome = Outcome(Kind.SKIP)
+
+    def end(self) -> None:
+        self._is_ended = True
+        self._cancel_job()
 
     def create_handoff(self, chain: Chain) -> Handoff | None:
         """Return the child once the work is done and some site can take the token."""
@@ -121,25 +139,21 @@ class Turn:
         ends_turn = outcome.kind is Kind.SKIP or (
             outcome.kind is Kind.UPDATE and bool(context.topology.get_view().trainable)
         )
-        walk = self._plan_walk() if ends_turn else self.walk
+        walk = self._plan_walk() if ends_turn else outcome.walk or self.walk
         if walk is None or (outcome.kind is Kind.SKIP and walk.route[0] == context.site):
             if outcome.kind is Kind.SKIP:
                 self._outcome, self._is_working = None, False
             return None
         if outcome.visit is not None:
-            assert self._meter is not None
             walk = add_steps(walk, context.site, outcome.visit.step_count)
             walk = self._meter.record_agreement(walk)
         entry = self._builder.create_entry(
-            chain,
-            outcome.kind,
-            walk,
-            self.received_at,
-            outcome.update,
-            outcome.visit,
-            outcome.rollback,
+            chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback
         )
         return Handoff(entry, walk.route, outcome.update)
+
+    def _get_depth(self) -> int:
+        return self._context.manifest.training.get_lookahead_depth(self.parent.step)
 
     def _get_parent_weights(self) -> CachedWeights | None:
         """Return the weights once the follower has obtained them. Fail if they stop coming."""
@@ -158,61 +172,97 @@ class Turn:
         return entry
 
     def _start_visit(self, base: CachedWeights) -> None:
-        context, parent = self._context, self.parent
-        self._meter = meter = AgreementMeter(context, parent, base.diff)
+        context, job = self._context, self._create_job(base)
+        position = get_data_position(self.walk, context.site)
+        context.host.trainer.start_visit(
+            context.manifest, base.weights, self.parent.step, position, job.finish, job.send_deltas
+        )
+        context.host.clock.call_later(PLANNING_DELAY_S, self._plan_handoff)
+        self._log_visit()
 
-        def get_push(update: Update) -> UpdatePush:
-            if self._push is None:
-                route = walk.route if (walk := self._plan_walk()) else ()
-                self._push = self._sender.start_push(base.weights, update, route)
-            return self._push
+    def _poll_early_visit(self, chain: Chain) -> None:
+        """Apply the result of this site's early visit, or yield while there is none."""
+        lookahead = self._lookahead
+        visit = lookahead.require_visit(chain, self.walk)
+        if visit is None:
+            self._get_parent_weights()
+            self._yield_if_late(math.inf)
+            return
+        if not self._is_visit_logged:
+            self._log_visit()
+        if visit.result is None:
+            self._meter.start_decoding()
+            self._yield_if_late(lookahead.estimate_remaining_s(visit))
+        elif isinstance(visit.result, ParallaxError):
+            lookahead.release_visit()
+            self._fail_visit(visit.result)
+        elif base := self._get_parent_weights():
+            lookahead.release_visit()
+            update, details = visit.result
+            assert details.ancestor is not None
+            count = get_overtaken_count(self.walk, self._context.site)
+            details = replace(details, ancestor=replace(details.ancestor, overtaken_count=count))
+            if self._context.manifest.training.privacy.enabled:
+                update = correct_update(update, visit.weights, base.weights)
+            finish_job = partial(self._create_job(base).finish, TrainedUpdate(update, details))
+            self._context.host.clock.call_later(0, finish_job)
 
-        def send_deltas(update: Update, ready_count: int) -> None:
-            if not self.is_ended and self._outcome is None:
-                get_push(update).send_deltas(ready_count)
+    def _yield_if_late(self, remaining_s: float) -> None:
+        context = self._context
+        ready = self._lookahead.ready_sites.list_ready(self.walk)
+        limit = context.manifest.training.get_max_overtaken_count(self.parent.step)
+        walk = yield_turn(self.walk, ready, limit)
+        if walk is None or walk.route[0] not in context.topology.get_view().trainable:
+            return
+        if remaining_s > YIELD_DELAY_S or self._is_result_overdue:
+            self._outcome = Outcome(Kind.YIELD, walk=walk)
+        elif not self._is_yield_scheduled:
+            self._is_yield_scheduled = True
+            context.host.clock.call_later(YIELD_DELAY_S, self._mark_result_overdue)
 
-        def finish_visit(result: TrainedUpdate | ParallaxError) -> None:
-            if isinstance(result, ParallaxError):
-                finish_update(None, result)
-            elif not self.is_ended and self._outcome is None:
-                meter.measure_update(result.update)
-                get_push(result.update).finish(partial(finish_update, result.visit))
+    def _mark_result_overdue(self) -> None:
+        self._is_result_overdue = True
+        self._context.request_poll()
 
-        def finish_update(visit: Visit | None, result: CachedWeights | ParallaxError) -> None:
-            if self.is_ended or self._outcome is not None:
-                return
-            if isinstance(result, ParallaxError):
-                context.log_event(events.VisitFailed(slot=parent.slot + 1, cause=str(result)))
-                context.visit_backoff.record_failure(context.get_time() - self.received_at)
-                self._outcome = Outcome(Kind.SKIP)
-            else:
-                context.visit_backoff.record_success()
-                self._outcome = Outcome(Kind.UPDATE, result, visit)
-            self._on_outcome()
+    def _create_job(self, base: CachedWeights) -> UpdateJob:
+        self._is_working = True
+        self._job = UpdateJob(self._sender, base.weights, self._plan_route, self._finish_job)
+        return self._job
 
-        def plan_handoff() -> None:
-            if not self.is_ended and (walk := self._plan_walk()):
-                self._sender.plan_handoff(walk.route)
-                meter.start_decoding()
+    def _cancel_job(self) -> None:
+        if self._job is not None:
+            self._job.cancel()
+        self._job = None
 
-        self._is_working, self._push, self._has_early_result = True, None, False
-        has_result = self._lookahead.has_result
-        if self._lookahead.take_visit(parent, base.weights, self.walk, finish_visit):
-            self._has_early_result = has_result
+    def _finish_job(
+        self, trained: TrainedUpdate | None, result: CachedWeights | ParallaxError
+    ) -> None:
+        self._job = None
+        if isinstance(result, ParallaxError):
+            self._fail_visit(result)
         else:
-            position = get_data_position(self.walk, context.site)
-            context.host.trainer.start_visit(
-                context.manifest, base.weights, parent.step, position, finish_visit, send_deltas
-            )
-        if not self._has_early_result:
-            context.host.clock.call_later(PLANNING_DELAY_S, plan_handoff)
+            assert trained is not None
+            self._meter.measure_update(trained.update)
+            self._context.visit_backoff.record_success()
+            self._outcome = Outcome(Kind.UPDATE, result, trained.visit)
+        self._on_outcome()
+
+    def _fail_visit(self, error: ParallaxError) -> None:
+        context = self._context
+        context.log_event(events.VisitFailed(slot=self.parent.slot + 1, cause=str(error)))
+        context.visit_backoff.record_failure(context.get_time() - self.received_at)
+        self._outcome = Outcome(Kind.SKIP)
+
+    def _log_visit(self) -> None:
+        context, self._is_visit_logged = self._context, True
         trainable = context.topology.get_view().trainable
-        receiver = next((site for site in self.walk.route[1:] if site in trainable), context.site)
+        late = dict(self.walk.late_sites)
+        upcoming = (site for site in self.walk.route[1:] if site in trainable and site not in late)
         context.log_event(
             events.VisitStarted(
-                slot=parent.slot + 1,
-                epoch=parent.epoch,
-                receiver=context.get_site_id(receiver),
+                slot=self.parent.slot + 1,
+                epoch=self.parent.epoch,
+                receiver=context.get_site_id(next(upcoming, context.site)),
                 wait_s=round(context.get_time() - self.received_at, 4),
             )
         )
@@ -221,29 +271,42 @@ class Turn:
         target = self._publisher.archive.require_weights(rollback.version)
         if target is None or (base := self._get_parent_weights()) is None:
             return
-
-        def finish_encoding(diff: bytes | ParallaxError) -> None:
-            if isinstance(diff, ParallaxError):
-                self._outcome = Outcome(Kind.SKIP)
-            else:
-                update = CachedWeights(target.weights, self.parent.weights_hash, diff)
-                self._outcome = Outcome(Kind.ROLLBACK, update, rollback=rollback)
-            self._context.request_poll()
-
         self._is_working = True
         self._context.host.run_compute(
-            lambda: encode_weights(target.weights, base.weights), finish_encoding
+            partial(encode_weights, target.weights, base.weights),
+            partial(self._finish_rollback, rollback, target.weights),
         )
 
+    def _finish_rollback(
+        self, rollback: Rollback, weights: Weights, diff: bytes | ParallaxError
+    ) -> None:
+        if isinstance(diff, ParallaxError):
+            self._outcome = Outcome(Kind.SKIP)
+        else:
+            update = CachedWeights(weights, self.parent.weights_hash, diff)
+            self._outcome = Outcome(Kind.ROLLBACK, update, rollback=rollback)
+        self._context.request_poll()
+
+    def _plan_handoff(self) -> None:
+        if not self._is_ended and (route := self._plan_route()):
+            self._sender.plan_handoff(route)
+            self._meter.start_decoding()
+
+    def _plan_route(self) -> tuple[int, ...]:
+        return walk.route if (walk := self._plan_walk()) else ()
+
     def _plan_walk(self) -> WalkState | None:
+        """Return the walk after this turn. It is planned once for each view of the network."""
         context, parent = self._context, self.parent
         view = context.topology.get_view()
         if self._planned_view is not view:
-            self._planned_view = view
-            policy = context.manifest.walk.policy
-            depth = context.manifest.training.get_lookahead_depth(parent.step)
+            policy, depth = context.manifest.walk.policy, self._get_depth()
             limits = plan_run_limits(context.manifest, view.regions, self.walk, parent.step)
-            self._planned_walk = advance_walk(
+            walk = advance_walk(
                 self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth, limits
             )
+            if walk is not None and walk.late_sites:
+                limit = context.manifest.training.get_max_overtaken_count(parent.step)
+                walk = select_receiver(walk, self._lookahead.ready_sites.list_ready(walk), limit)
+            self._planned_view, self._planned_walk = view, walk
         return self._planned_walk

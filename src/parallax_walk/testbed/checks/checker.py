@@ -73,8 +73,8 @@ def check_ancestor(record: Record, earlier_records: Iterable[Record]) -> Iterato
     if record.visit is None or (ancestor := record.visit.ancestor) is None:
         return
     age = record.step - 1 - ancestor.step
-    if age > ancestor.max_age:
-        yield f"P2: slot {record.slot} has an ancestor of age {age}, above {ancestor.max_age}"
+    if age > (max_age := ancestor.max_age + ancestor.overtaken_count):
+        yield f"P2: slot {record.slot} has an ancestor of age {age}, above {max_age}"
     for earlier in earlier_records:
         if (earlier.step, earlier.weights_hash) == (ancestor.step, ancestor.weights_hash):
             return
@@ -130,8 +130,9 @@ def check_visit_gaps(
 ) -> Iterator[str]:
     site_count = len(scenario.sites)
     max_updates = get_max_gap_updates(site_count)
-    max_hops = get_max_gap_hops(site_count, max((save.hops for save in history.saves), default=1))
+    max_path_hops = max((save.hops for save in history.saves), default=1)
     for gap in measure_gaps(scenario, history, records):
+        max_hops = get_max_gap_hops(site_count, max_path_hops, gap.yield_count)
         if gap.stayed_reachable and (gap.updates > max_updates or gap.hops > max_hops):
             yield (
                 f"P5: {gap.site} waited {gap.updates} updates and {gap.hops} hops; "

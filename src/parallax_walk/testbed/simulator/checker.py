@@ -264,7 +264,8 @@ class Checker:
         if self._is_sweep and wait > get_max_gap_updates(len(waits)):
             raise ViolationError(f"P5: site {waits.index(wait)} waited for {wait} updates")
         holder = self.chosen[record.slot - 1].next_holder
-        holder_site = holder.site if holder else None
+        # A site that yields has not had its turn.
+        holder_site = holder.site if holder and record.kind is not Kind.YIELD else None
         self._wait_counts = [
             count if site in trainable and site != holder_site else 0
             for site, count in enumerate(waits)
