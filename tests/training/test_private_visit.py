@@ -22,8 +22,9 @@ from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.privacy.step import PrivateSteps
-from parallax_walk.training.privacy.visit import PrivateTrainer, create_update
+from parallax_walk.training.privacy.visit import PrivateTrainer
 from parallax_walk.training.replay import evaluate_loss, load_model
+from parallax_walk.training.rounding import round_change
 from parallax_walk.training.trainer import VisitRequest, count_planned_steps
 from tests.training.test_private_step import ListCorpus
 from tests.workers.worker_setup import MODEL
@@ -149,7 +150,7 @@ def test_failed_charge_releases_no_update(trainer, tmp_path):
 def test_rounding_keeps_the_step_on_fine_and_coarse_grids(grid_step):
     torch.manual_seed(0)
     change = torch.randn(100_000).clamp_(-1.5, 1.5)
-    rounded = torch.from_numpy(create_update(change.clone(), grid_step, None).deltas) * grid_step
+    rounded = torch.from_numpy(round_change(change.clone(), grid_step, None).deltas) * grid_step
     assert rounded.dot(change) / change.dot(change) == pytest.approx(1, abs=0.2)
 
 

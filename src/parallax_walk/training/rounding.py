@@ -3,6 +3,7 @@
 import functools
 import math
 import warnings
+from collections.abc import Iterator
 
 import numpy as np
 import torch
@@ -22,6 +23,9 @@ _SAMPLE_SIZE = 4096
 _MIN_THRESHOLD = 0.05
 # float32 represents every grid point below this value.
 _VALUE_LIMIT = 2**24
+# On a grid so coarse that no weight changes by this many grid steps, the nearest points would
+# erase the step. It is then rounded at random, without bias.
+_MIN_ROUNDED_MAGNITUDE = 0.8
 
 
 def round_update(
@@ -46,14 +50,10 @@ def round_update(
     threshold = _select_threshold(magnitudes)
     # Changes too rare to be in the sample are clamped: listing them slows the codec by a half.
     limit = max(1.0, float(np.floor(magnitudes.max() + np.float32(1 - threshold))))
-    length = _CPU_SLICE_LENGTH if weights.device.type == "cpu" else _GPU_SLICE_LENGTH
     deltas = torch.empty_like(weights, dtype=_select_type(limit))
     squared_norm = torch.zeros((), device=weights.device)
-    slices = (tensor.split(length) for tensor in (weights, origins, deltas))
-    is_streamed = deltas.is_cpu and deltas.dtype == torch.int8
-    for index, (update, origin, output) in enumerate(zip(*slices, strict=True)):
-        if report_deltas and is_streamed and index and index * length % CHUNK_LENGTH == 0:
-            report_deltas(Update(deltas.numpy(), grid_step), index * length)
+    slices = _stream_slices(deltas, grid_step, None, report_deltas, weights, origins)
+    for update, origin, output in slices:
         update.div_(grid_step).sub_(origin)
         squared_norm += update.dot(update)
         # The conversion to integers truncates, several times faster than `trunc_`.
@@ -73,9 +73,45 @@ def round_update(
     return deltas.cpu().numpy()
 
 
-def convert_to_integers(deltas: torch.Tensor, magnitude: float) -> IntegerArray:
-    """Return whole-numbered `deltas` in the narrowest type that holds `magnitude`."""
-    return deltas.to(_select_type(magnitude)).cpu().numpy()
+def round_change(
+    change: torch.Tensor,
+    grid_step: float,
+    block_indices: IntegerArray | None,
+    report_deltas: DeltasCallback | None = None,
+) -> Update:
+    """Round a private step to the nearest grid points, and overwrite `change`."""
+    magnitude = max(bound.abs().item() for bound in change.aminmax()) / grid_step
+    if not magnitude < 2**31:
+        raise WorkerError(f"the update is refused: a weight changes by {magnitude} grid steps")
+    deltas = torch.empty_like(change, dtype=_select_type(magnitude + 1))
+    for part, output in _stream_slices(deltas, grid_step, block_indices, report_deltas, change):
+        part.div_(grid_step)
+        if magnitude < _MIN_ROUNDED_MAGNITUDE:
+            part.add_(torch.rand_like(part).sub_(0.5))
+        output.copy_(part.round_())
+    return Update(deltas.cpu().numpy(), grid_step, block_indices)
+
+
+def split_slices(*tensors: torch.Tensor) -> Iterator[tuple[torch.Tensor, ...]]:
+    """Yield corresponding slices of flat tensors, for several passes over each slice."""
+    length = _CPU_SLICE_LENGTH if tensors[0].is_cpu else _GPU_SLICE_LENGTH
+    return zip(*(tensor.split(length) for tensor in tensors), strict=True)
+
+
+def _stream_slices(
+    deltas: torch.Tensor,
+    grid_step: float,
+    block_indices: IntegerArray | None,
+    report_deltas: DeltasCallback | None,
+    *inputs: torch.Tensor,
+) -> Iterator[tuple[torch.Tensor, ...]]:
+    """Yield slices of `inputs` and `deltas`, and report the deltas that the caller has written."""
+    is_streamed = deltas.is_cpu and deltas.dtype == torch.int8
+    for index, slices in enumerate(split_slices(*inputs, deltas)):
+        ready_count = index * _CPU_SLICE_LENGTH
+        if report_deltas and is_streamed and index and ready_count % CHUNK_LENGTH == 0:
+            report_deltas(Update(deltas.numpy(), grid_step, block_indices), ready_count)
+        yield slices
 
 
 def _select_type(magnitude: float) -> torch.dtype:

@@ -11,8 +11,9 @@ from parallax_walk.workers.connection import WorkerConnection
 from parallax_walk.workers.messages import Cancel, Load, Rounded, Train
 from parallax_walk.workers.weight_buffer import SharedWeights
 
-# A copy of this size blocks the event loop for under a millisecond.
-_MAX_INLINE_COPY_BYTES = 8 << 20
+# A copy of this many pages blocks the event loop for a few milliseconds at most.
+_MAX_INLINE_PAGE_COUNT = 1024
+_PAGE_BATCH_SIZE = 48
 
 
 @dataclass(slots=True)
@@ -70,7 +71,14 @@ class VisitRunner:
 
     def _write_weights(self, weights: Weights, send: Callable[[SharedWeights], None]) -> None:
         self.is_memory_busy, buffer = True, self.connection.buffer
-        if weights.nbytes <= _MAX_INLINE_COPY_BYTES:
+        indices = buffer.find_changed_pages(weights)
+        if indices is not None and indices.size <= _MAX_INLINE_PAGE_COUNT:
+            # The worker loads each batch while the next one is written.
+            while indices.size > _PAGE_BATCH_SIZE:
+                batch, indices = indices[:_PAGE_BATCH_SIZE], indices[_PAGE_BATCH_SIZE:]
+                self.connection.send(Load(buffer.write_pages(weights, batch)))
+            send(buffer.write_pages(weights, indices))
+        elif len(weights.pages) <= _MAX_INLINE_PAGE_COUNT:
             send(buffer.write_weights(weights))
         else:
             job = asyncio.get_running_loop().run_in_executor(None, buffer.write_weights, weights)

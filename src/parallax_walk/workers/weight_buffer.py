@@ -55,19 +55,27 @@ class WeightBuffer:
     def get_values(self, item_size: int) -> IntegerArray:
         return np.frombuffer(self._memory, f"<i{item_size}", self._parameter_count)
 
+    def find_changed_pages(self, weights: Weights) -> IntegerArray | None:
+        """Return the pages in which `weights` differ from the memory, or None if most do."""
+        if self._format != (weights.dtype.itemsize, weights.grid_step):
+            return None
+        indices = np.flatnonzero(weights.page_digests != self._digests)
+        return None if indices.size > len(weights.pages) // 2 else indices
+
     def write_weights(self, weights: Weights) -> SharedWeights:
-        """Write only the pages that differ from the weights of the previous call."""
-        item_size, indices = weights.dtype.itemsize, None
+        item_size = weights.dtype.itemsize
+        np.concatenate(weights.pages, out=self.get_values(item_size))
+        self._format, self._digests = (item_size, weights.grid_step), weights.page_digests.copy()
+        return SharedWeights(item_size, weights.grid_step)
+
+    def write_pages(self, weights: Weights, indices: IntegerArray) -> SharedWeights:
+        """Write some of the pages that `find_changed_pages` has returned."""
+        assert self._digests is not None
+        item_size = weights.dtype.itemsize
         output = self.get_values(item_size)
-        if self._format == (item_size, weights.grid_step):
-            indices = np.flatnonzero(weights.page_digests != self._digests)
-        if indices is None or indices.size > len(weights.pages) // 2:
-            indices = None
-            np.concatenate(weights.pages, out=output)
-        else:
-            for index in indices.tolist():
-                output[index * PAGE_LENGTH : (index + 1) * PAGE_LENGTH] = weights.pages[index]
-        self._format, self._digests = (item_size, weights.grid_step), weights.page_digests
+        for index in indices.tolist():
+            output[index * PAGE_LENGTH : (index + 1) * PAGE_LENGTH] = weights.pages[index]
+        self._digests[indices] = weights.page_digests[indices]
         return SharedWeights(item_size, weights.grid_step, encode_indices(indices))
 
     def get_update(self, shared: SharedUpdate) -> Update:

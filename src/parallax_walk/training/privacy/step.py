@@ -17,6 +17,7 @@ from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 from parallax_walk.training.privacy.survey import LengthSurveys
+from parallax_walk.training.rounding import split_slices
 
 # The time of a mixture-of-experts model depends on its tokens, so its step is extended to this
 # multiple of the time that padding takes.
@@ -113,7 +114,10 @@ class PrivateSteps:
             clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
             # Reading a value waits for the device.
             clipped_sum[0].item()
-        noisy_sum = noise.mul_(plan.noise_multiplier * CLIPPING_NORM).add_(clipped_sum).float()
+        # Each sum is formed in float64, and then replaces its clipped term.
+        noisy_sum = clipped_sum
+        for part, noise_part in split_slices(noisy_sum, noise):
+            part.copy_(noise_part.mul_(plan.noise_multiplier * CLIPPING_NORM).add_(part))
         if min_duration_s:
             self._wait_until(release_time)
         return noisy_sum

@@ -8,10 +8,10 @@ from typing import NamedTuple
 import torch
 from msgspec.structs import replace
 
-from parallax_walk.adapter.update import BLOCK_LENGTH, Update
+from parallax_walk.adapter.update import BLOCK_LENGTH
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import PrivacyBudgetError, WorkerError
+from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
@@ -23,7 +23,7 @@ from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE, SitePlan, describe_plan, plan_step
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import LengthSurveys
-from parallax_walk.training.rounding import convert_to_integers
+from parallax_walk.training.rounding import round_change
 from parallax_walk.training.trainer import VisitRequest, VisitResult, count_planned_steps
 
 # A step is planned to fill at most this share of the time to the deadline.
@@ -33,9 +33,6 @@ _SURVEY_SUFFIX = ".lengths.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
 _MAX_ENTRY_DEVIATIONS = 1.5
-# On a grid so coarse that no weight changes by this many grid steps, the nearest points would
-# erase the step. It is then rounded at random, without bias.
-_MIN_ROUNDED_MAGNITUDE = 0.8
 # The charge waits this long, so that the passes are running when it takes the interpreter lock.
 _CHARGE_DELAY_S = 0.002
 
@@ -135,7 +132,8 @@ class PrivateTrainer:
             if not request.has_time_for_step(start):
                 break
         grid_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
-        update = create_update(sum(changes[1:], changes[0]), grid_step, plan.block_indices)
+        change = sum(changes[1:], changes[0])
+        update = round_change(change, grid_step, plan.block_indices, request.report_deltas)
         visit = Visit(request.data_position, len(changes), planned_count, timer.train_s, None, None)
         contribution = replace(
             describe_plan(settings, plan.site, plan.size.scale, spent),
@@ -224,16 +222,3 @@ class PrivateTrainer:
 
     def _count_parameters(self) -> int:
         return self._model.spec.parameter_count
-
-
-def create_update(
-    change: torch.Tensor, grid_step: float, block_indices: IntegerArray | None
-) -> Update:
-    """Round `change` to the grid, and overwrite it."""
-    deltas = change.div_(grid_step)
-    magnitude = max(bound.abs().item() for bound in deltas.aminmax())
-    if not magnitude < 2**31:
-        raise WorkerError(f"the update is refused: a weight changes by {magnitude} grid steps")
-    if magnitude < _MIN_ROUNDED_MAGNITUDE:
-        deltas.add_(torch.rand_like(deltas).sub_(0.5))
-    return Update(convert_to_integers(deltas.round_(), magnitude + 1), grid_step, block_indices)
