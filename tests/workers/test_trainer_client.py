@@ -8,7 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
-from parallax_walk.adapter.update import Update, apply_update, count_block_values, count_blocks
+from parallax_walk.adapter.update import (
+    BLOCKS_PER_PAGE,
+    Update,
+    apply_update,
+    count_block_values,
+    count_blocks,
+)
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
@@ -80,15 +86,16 @@ def test_visits_learn_and_replay_bit_for_bit(fork_server, is_forked):
     assert result.visit.step_count == result.visit.planned_step_count == 4
 
 
-@pytest.mark.parametrize("max_inline_size", [0, 1 << 30])
+@pytest.mark.parametrize("max_inline_count", [0, 1 << 30])
 def test_visit_from_a_sparse_child_of_preloaded_weights_replays(
-    fork_server, monkeypatch, max_inline_size
+    fork_server, monkeypatch, max_inline_count
 ):
-    monkeypatch.setattr(visit_runner, "_MAX_INLINE_COPY_BYTES", max_inline_size)
+    monkeypatch.setattr(visit_runner, "_MAX_INLINE_PAGE_COUNT", max_inline_count)
+    monkeypatch.setattr(visit_runner, "_PAGE_BATCH_SIZE", 1)
     random = np.random.default_rng(0)
 
     def create_child(parent, magnitude=3):
-        indices = np.arange(count_blocks(MODEL.parameter_count))[::-3][::-1]
+        indices = np.arange(count_blocks(MODEL.parameter_count))[:: -3 * BLOCKS_PER_PAGE][::-1]
         deltas = random.integers(-3, 4, count_block_values(indices, MODEL.parameter_count))
         deltas[0] = magnitude
         return apply_update(parent, Update(deltas, parent.grid_step, indices))
