@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.handoff.walk_routes [--visits 1500] [--topology NAME] [--json]
 A handoff takes the fastest path and costs diff_bytes / bottleneck rate + one-way delay. The rate
 decays as in private training, and the agreement between updates is noise, as between like regions.
-`share` is the part of the time left for visits, with the mean visit of `consortium-private.json`.
+`share` is the part of the time left for visits, with the slow sites of `consortium-private.json`.
 """
 
 import argparse
@@ -47,22 +47,24 @@ VARIANTS = {
     "metropolis": ("metropolis", "local", True, {}),
     "simple": ("simple", "local", True, {}),
 }
+# Name: a function that creates the view, the diff size, the seconds of a typical visit.
 TOPOLOGIES = {
-    "consortium-private": (lambda: load_scenario_view("consortium-private"), 150_000),
-    "consortium": (lambda: load_scenario_view("consortium"), 450_000),
-    "consortium-tiny": (lambda: load_scenario_view("consortium-tiny"), 14_000),
-    "uneven-600": (lambda: generate_view([380, 120, 60, 25, 10, 5], 0.0), 450_000),
-    "hubs-600": (lambda: generate_view([60] * 10, 0.9), 450_000),
-    "large-2000": (lambda: generate_view([250] * 8, 0.3), 450_000),
+    "consortium-private": (lambda: load_scenario_view("consortium-private"), 150_000, 0.5),
+    "consortium": (lambda: load_scenario_view("consortium"), 450_000, 0.5),
+    "consortium-tiny": (lambda: load_scenario_view("consortium-tiny"), 14_000, 0.04),
+    "uneven-600": (lambda: generate_view([380, 120, 60, 25, 10, 5], 0.0), 450_000, 0.5),
+    "hubs-600": (lambda: generate_view([60] * 10, 0.9), 450_000, 0.5),
+    "large-2000": (lambda: generate_view([250] * 8, 0.3), 450_000, 0.5),
 }
 
 
-def measure_variant(view, find_path, policy, mixing, diff_bytes, visit_count):
+def measure_variant(view, find_path, policy, mixing, diff_bytes, visit_s, visit_count):
     generator, settings = Random(0), TrainingSettings()
+    link_share = sweep.estimate_link_cost_s(view, diff_bytes) / visit_s
 
     def plan_walk(function, state, origin, step, *arguments):
         factor = get_schedule_factor(settings, PARAMETER_COUNT, step + len(state.route))
-        limits = compute_run_limits(state.skew, view.regions, mixing, factor)
+        limits = compute_run_limits(state.skew, view, mixing, factor, link_share)
         return function(
             state, view, origin, policy, diff_bytes, b"benchmark", *arguments, run_limits=limits
         )
@@ -75,7 +77,7 @@ def measure_variant(view, find_path, policy, mixing, diff_bytes, visit_count):
         state = plan_walk(advance_walk, state, visits[-1], step)
         advanced = time.perf_counter()
         if step:
-            skew = add_agreement(state.skew, view.regions, visits[-2:], generator.gauss(0, 1))
+            skew = add_agreement(state.skew, view, visits[-2:], generator.gauss(0, 1))
             state = replace(state, skew=skew)
         state = add_steps(state, visits[-1], 4)
         sizes.append(len(encode_walk_state(state)))
@@ -112,9 +114,9 @@ def main():
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
     scenario = load_scenario(SCENARIO_DIRECTORY / "consortium-private.json")
-    visit_ms = 1000 * statistics.mean(map(scenario.get_visit_s, scenario.sites))
+    slowdown = statistics.mean(site.slowdown for site in scenario.sites)
     for topology in arguments.topology or TOPOLOGIES:
-        create_view, diff_bytes = TOPOLOGIES[topology]
+        create_view, diff_bytes, visit_s = TOPOLOGIES[topology]
         view = create_view()
         find_path = create_path_finder(view, diff_bytes)
         for variant in arguments.variant or VARIANTS:
@@ -123,8 +125,15 @@ def main():
                 for name, value in overrides.items():
                     stack.enter_context(patch.object(sweep, name, value))
                 result = measure_variant(
-                    view, find_path, policy, mixing, diff_bytes * is_rate_aware, arguments.visits
+                    view,
+                    find_path,
+                    policy,
+                    mixing,
+                    diff_bytes * is_rate_aware,
+                    visit_s,
+                    arguments.visits,
                 )
+            visit_ms = 1000 * visit_s * slowdown
             result["share"] = round(visit_ms / (visit_ms + result["handoff_ms"]), 3)
             if arguments.json:
                 print(json.dumps({"topology": topology, "variant": variant, **result}), flush=True)

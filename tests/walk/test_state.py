@@ -68,7 +68,7 @@ def test_encoding_stays_small_at_600_sites():
         msgpack.encode([1, [1], [0], b"", 0, b"not a frame"]),
         msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(bytes(7))]),
         msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(bytes(1 << 22))]),
-        msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(b""), [[[0, 999]]]]),
+        msgpack.encode([1, [1], [0], b"", 0, zstandard.compress(b""), [[[[0, 999]]]]]),
     ],
     ids=["type", "truncated", "rounds", "site", "frame", "alignment", "oversized", "tally"],
 )

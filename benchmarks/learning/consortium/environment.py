@@ -42,7 +42,7 @@ class Environment:
         self.model.tokenizer.encode_text = functools.cache(self.model.tokenizer.encode_text)
         self.scorer = Scorer(run, self.model_directory, base.dtype, topics)
         notes = create_topic_notes(run, topics, AutoTokenizer.from_pretrained(self.model_directory))
-        corpora = create_site_corpora(run, self.network.view.regions, notes)
+        corpora = create_site_corpora(run, self.network.view, notes)
         patient_count = run.patients or base.patient_count
         share_length_samples()
         self.sites = [

@@ -27,6 +27,7 @@ class Network:
     def __init__(self, run):
         scenario = json.loads((SCENARIO_DIRECTORY / f"{SCENARIO_NAME}.json").read_text())
         token_s = scenario["train_ms"] / 1000 / (VISIT_ROW_COUNT * run.tokens)
+        self.typical_visit_ms = scenario["train_ms"]
         self.view = TOPOLOGIES[run.topology]()
         # The seconds that each site takes for one token of a step.
         self.token_times_s = [token_s * site["slowdown"] for site in scenario["sites"]]

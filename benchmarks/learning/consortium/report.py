@@ -6,8 +6,8 @@ Each case is a model, corpus, task, skew and topology. Its baseline is the group
 fields and no settings. `visits`, `time` and `budget` are what a group needs to reach the baseline's
 final quality, as multiples of what the baseline needs; `budget` is that of the smallest sites.
 `visits_all` is the geometric mean of that ratio over the baseline's quality at LEVEL_SHARES of its
-run. Curves are means over seeds, fitted to be monotonic. `worse` counts the sites whose own mix of
-topics ends with a higher loss than under the base model, in the worst seed.
+run. Curves are means over seeds, smoothed and fitted to be monotonic. `worse` counts the sites
+whose own mix of topics ends with a higher loss than under the base model, in the worst seed.
 """
 
 import argparse
@@ -23,12 +23,29 @@ from benchmarks.learning.consortium.run import Run, parse_arm
 
 CASE_FIELDS = ("model", "corpus", "task", "skew", "main_share", "topology")
 LEVEL_SHARES = (0.03, 0.05, 0.08, 0.13, 0.2, 0.3, 0.5)
+# The standard deviation of the smoothing kernel, in the logarithm of the visits.
+SMOOTHING_WIDTH = 0.2
 PRINTED_VISITS = (140, 420, 1000, 3000)
 COSTS = {
     "visits": lambda line: line["visits"],
     "time": lambda line: line["modeled_s"],
     "budget": lambda line: line["spent_share"][0],
 }
+
+
+def smooth_curve(visit_counts, values):
+    """Fit a line around each checkpoint but the first, which has no bias at the end of a run."""
+    logs = np.log(visit_counts[1:])
+    lines = (
+        np.polyfit(
+            logs - log,
+            values[1:],
+            min(1, len(logs) - 1),
+            w=np.exp(-(((logs - log) / SMOOTHING_WIDTH) ** 2) / 4),
+        )
+        for log in logs
+    )
+    return np.array([values[0], *(line[-1] for line in lines)])
 
 
 class Group:
@@ -45,7 +62,9 @@ class Group:
         self.metric = metric if metric in checkpoints[0][0] else "loss"
         self._sign = 1 if self.metric == "accuracy" else -1
         means = [np.mean([line[self.metric] for line in lines]) for lines in checkpoints]
-        self.qualities = isotonic_regression(self._sign * np.array(means)).x
+        self.qualities = isotonic_regression(
+            self._sign * smooth_curve(self.costs["visits"], means)
+        ).x
 
     def get_quality(self, visit_count):
         return np.interp(visit_count, self.costs["visits"], self.qualities, right=math.nan)
@@ -60,7 +79,8 @@ class Group:
 
     def compute_ratio(self, baseline, name, run_share):
         quality = baseline.get_quality(run_share * baseline.costs["visits"][-1])
-        return self.find_cost(name, quality) / baseline.find_cost(name, quality)
+        cost = baseline.find_cost(name, quality)
+        return self.find_cost(name, quality) / cost if cost else math.nan
 
     def count_worse_sites(self):
         return max(
@@ -82,7 +102,7 @@ class Group:
         }
         if baseline is not None:
             ratios = [self.compute_ratio(baseline, "visits", share) for share in LEVEL_SHARES]
-            fields["visits_all"] = f"{np.exp(np.mean(np.log(ratios))):.2f}"
+            fields["visits_all"] = f"{np.exp(np.nanmean(np.log(ratios))):.2f}"
             fields |= {name: f"{self.compute_ratio(baseline, name, 1):.2f}" for name in COSTS}
         return " ".join(f"{name}={value}" for name, value in fields.items())
 

@@ -24,6 +24,7 @@ class PlannedRoute:
         self._view, self._seed = environment.network.view, b"%d" % environment.run.seed
         settings, spec = environment.settings, environment.model.spec
         self._manifest = SimpleNamespace(training=settings.training, walk=settings.walk, model=spec)
+        self._visit_ms = environment.network.typical_visit_ms
         self.state, self._step, self._previous = WalkState(), 0, None
         self._plan_route(
             repair_walk, random.Random(self._seed).choice(sorted(self._view.members)), False
@@ -39,18 +40,17 @@ class PlannedRoute:
         if plan_run_limits and self._previous:
             author, parent_update = self._previous
             if (agreement := compute_agreement(parent_update, update)) is not None:
-                skew = add_agreement(
-                    self.state.skew, self._view.regions, (author, holder), agreement
-                )
+                skew = add_agreement(self.state.skew, self._view, (author, holder), agreement)
                 self.state = replace(self.state, skew=skew)
         self._step, self._previous = self._step + 1, (holder, update)
 
     def _plan_route(self, plan_walk, origin, *arguments):
         view, policy, options = self._view, self._manifest.walk.policy, {}
         if plan_run_limits:
-            options["run_limits"] = plan_run_limits(
-                self._manifest, view.regions, self.state, self._step
+            parent = SimpleNamespace(
+                step=self._step, diff_size=DIFF_BYTES, typical_visit_ms=self._visit_ms
             )
+            options["run_limits"] = plan_run_limits(self._manifest, view, self.state, parent)
         self.state = plan_walk(
             self.state, view, origin, policy, DIFF_BYTES, self._seed, *arguments, **options
         )

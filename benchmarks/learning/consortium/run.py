@@ -14,7 +14,7 @@ class Run(NamedTuple):
     corpus: str = "ontologies"
     # "text" or "label".
     task: str = "label"
-    # What decides a site's main topic: "region", "kind", "size" or "none".
+    # What decides a site's main topic: "region", "kind", "size", "uplink" or "none".
     skew: str = "region"
     # The share of a site's patients that have its main topic. The others have any topic.
     main_share: float = 0.85

@@ -64,18 +64,20 @@ class SiteCorpus(Corpus):
         return cycle * NOTE_OFFSETS[-1] + NOTE_OFFSETS[index]
 
 
-def create_site_corpora(run, regions, topic_notes):
+def create_site_corpora(run, view, topic_notes):
+    regions, uplinks = view.regions, sorted(set(view.uplink_bytes_per_s))
     generator, topic_count = random.Random(run.seed), len(topic_notes)
     size_ranks, kinds = (generator.sample(range(len(regions)), len(regions)) for _ in range(2))
     region_names, topic_order = sorted(set(regions)), list(range(topic_count))
     generator.shuffle(topic_order)
     main_share = 0.0 if run.skew == "none" else run.main_share
     corpora = []
-    for region, size_rank, kind in zip(regions, size_ranks, kinds, strict=True):
+    for site, (size_rank, kind) in enumerate(zip(size_ranks, kinds, strict=True)):
         group = {
-            "region": region_names.index(region),
+            "region": region_names.index(regions[site]),
             "kind": kind,
             "size": size_rank * topic_count // len(regions),
+            "uplink": uplinks.index(view.uplink_bytes_per_s[site]),
             "none": 0,
         }[run.skew]
         shares = [(1 - main_share) / topic_count] * topic_count

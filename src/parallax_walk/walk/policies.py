@@ -1,11 +1,11 @@
 """Maintains the route of upcoming holders under the selected transition policy."""
 
 from bisect import bisect
-from collections.abc import Mapping
 from dataclasses import replace
 from random import Random
 
 from parallax_walk.config.manifest import Policy
+from parallax_walk.walk.region_skew import RunLimits
 from parallax_walk.walk.state import MAX_ROUTE_LENGTH, ROUTE_LENGTH, WalkState
 from parallax_walk.walk.sweep import choose_sweep_site, create_site_mask
 from parallax_walk.walk.view import NetworkView
@@ -19,7 +19,7 @@ def advance_walk(
     diff_bytes: int,
     seed: bytes,
     lookahead_depth: int = 0,
-    run_limits: Mapping[str, float] | None = None,
+    run_limits: RunLimits | None = None,
 ) -> WalkState | None:
     """Return the state after the visit of `origin`, which is `state.route[0]`.
 
@@ -39,7 +39,7 @@ def repair_walk(
     seed: bytes,
     drop_head: bool,
     min_length: int = 0,
-    run_limits: Mapping[str, float] | None = None,
+    run_limits: RunLimits | None = None,
 ) -> WalkState | None:
     """Return `state` with a full route of trainable sites, as seen from any site `origin`.
 

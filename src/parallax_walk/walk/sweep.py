@@ -3,13 +3,12 @@
 A set of sites is an int with one bit per site index. journal/sweep-route.md derives the weights.
 """
 
-from collections.abc import Mapping
 from functools import lru_cache
 from heapq import heappop, heappush
 from math import inf
 from random import Random
 
-from parallax_walk.walk.region_skew import MAX_RUN_LENGTH
+from parallax_walk.walk.region_skew import MAX_RUN_LENGTH, Group, RunLimits, list_uplink_classes
 from parallax_walk.walk.view import NetworkView
 
 # Sites expanded by the search after it has found its first candidate.
@@ -29,11 +28,11 @@ def create_site_mask(sites: frozenset[int]) -> int:
     return sum(1 << site for site in sites)
 
 
-@lru_cache(maxsize=4)
-def _create_region_masks(regions: tuple[str, ...]) -> dict[str, int]:
-    masks = dict.fromkeys(regions, 0)
-    for site, region in enumerate(regions):
-        masks[region] |= 1 << site
+@lru_cache(maxsize=8)
+def _create_group_masks(groups: tuple[Group, ...]) -> dict[Group, int]:
+    masks = dict.fromkeys(groups, 0)
+    for site, group in enumerate(groups):
+        masks[group] |= 1 << site
     return masks
 
 
@@ -42,7 +41,7 @@ def choose_sweep_site(
     source: int,
     pending: int,
     run_length: int,
-    run_limits: Mapping[str, float],
+    run_limits: RunLimits,
     diff_bytes: int,
     random: Random,
 ) -> int:
@@ -53,6 +52,7 @@ def choose_sweep_site(
     """
     candidates = pending & ~(1 << source) or pending
     targets = _select_targets(view, source, candidates, run_length, run_limits, random)
+    targets = _balance_uplinks(view, targets, pending, run_limits)
     site = _search_best_target(view, source, targets, pending, diff_bytes, random)
     if site is None:
         # The only target is `source`, or the link state in `view` lags behind its site sets.
@@ -65,11 +65,11 @@ def _select_targets(
     source: int,
     pending: int,
     run_length: int,
-    run_limits: Mapping[str, float],
+    run_limits: RunLimits,
     random: Random,
 ) -> int:
     """Return the pending sites in the regions that may take the next visit."""
-    masks = _create_region_masks(tuple(view.regions))
+    masks = _create_group_masks(tuple(view.regions))
     counts = {region: (mask & pending).bit_count() for region, mask in masks.items()}
     pending_count = pending.bit_count()
     current = view.regions[source]
@@ -104,11 +104,26 @@ def _select_targets(
     return pending & targets
 
 
+def _balance_uplinks(view: NetworkView, targets: int, pending: int, run_limits: RunLimits) -> int:
+    """Return the targets that keep each class of uplinks within half a run of an even pace.
+
+    Otherwise the slowest sites, which may be one kind of hospital, would all follow each other.
+    """
+    trainable = create_site_mask(view.trainable)
+    pending_share = pending.bit_count() / len(view.trainable)
+    lagging = leading = 0
+    for group, mask in _create_group_masks(list_uplink_classes(view)).items():
+        lead = (mask & trainable).bit_count() * pending_share - (mask & pending).bit_count()
+        if abs(lead) >= run_limits.get(group, inf) / 2:
+            lagging, leading = (lagging, leading | mask) if lead > 0 else (lagging | mask, leading)
+    return targets & lagging or targets & ~leading or targets
+
+
 def _draw_continuation(remaining_length: float, random: Random) -> bool:
     return remaining_length >= 1 or (remaining_length > 0 and random.random() < remaining_length)
 
 
-def _estimate_link_cost_s(view: NetworkView, diff_bytes: int) -> float:
+def estimate_link_cost_s(view: NetworkView, diff_bytes: int) -> float:
     """Return the mean handoff time over the links of evenly spaced sites."""
     sample = view.edges[:: max(1, len(view.edges) // COST_SAMPLE_SIZE)]
     costs = [delay_s + diff_bytes / rate for edges in sample for _, delay_s, rate in edges]
@@ -125,7 +140,7 @@ def _search_best_target(
     Targets with few pending neighbors are preferred, because later they would need relays.
     """
     edges = view.edges
-    link_cost_s = _estimate_link_cost_s(view, diff_bytes)
+    link_cost_s = estimate_link_cost_s(view, diff_bytes)
     relay_penalty_s = RELAY_PENALTY * link_cost_s
     best_site, best_score = None, inf
     remaining_expansions = SEARCH_EXPANSION_COUNT

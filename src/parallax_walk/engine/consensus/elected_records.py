@@ -30,7 +30,7 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
         parent.kind is Kind.REGENERATE or not context.topology.is_running(parent.next_holder)
     )
     state = decode_walk_state(chain.entries[-1].walk_state)
-    limits = plan_run_limits(context.manifest, view.regions, state, parent.step)
+    limits = plan_run_limits(context.manifest, view, state, parent)
     walk = repair_walk(
         state,
         view,

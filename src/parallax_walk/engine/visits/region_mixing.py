@@ -1,6 +1,5 @@
 """Connects the route planner to the learning rate and to the agreement between updates."""
 
-from collections.abc import Sequence
 from dataclasses import replace
 
 from parallax_walk.adapter.agreement import MAX_DECODED_DELTA_COUNT, compute_agreement
@@ -12,23 +11,34 @@ from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.training.privacy.step_size import get_schedule_factor
-from parallax_walk.walk.region_skew import add_agreement, compute_run_limits
+from parallax_walk.walk.region_skew import (
+    RunLimits,
+    add_agreement,
+    compute_run_limits,
+    list_uplink_classes,
+)
 from parallax_walk.walk.state import WalkState
+from parallax_walk.walk.sweep import estimate_link_cost_s
+from parallax_walk.walk.view import NetworkView
 
 # An update that was ready before the token leaves no time for decoding, so few of them pay for it.
 INLINE_DECODING_SHARE = 0.25
 
 
 def plan_run_limits(
-    manifest: Manifest, regions: Sequence[str], state: WalkState, step: int
-) -> dict[str, float]:
-    """Return the limits for the visit that is appended to the route of `state` at `step`."""
-    training, step = manifest.training, step + len(state.route)
+    manifest: Manifest, view: NetworkView, state: WalkState, parent: Record
+) -> RunLimits:
+    """Return the limits for the visit that a child of `parent` appends to the route of `state`."""
+    training, step = manifest.training, parent.step + len(state.route)
     if training.privacy.enabled:
         rate_factor = get_schedule_factor(training, manifest.model.parameter_count, step)
     else:
         rate_factor = training.get_schedule_factor(step)
-    return compute_run_limits(state.skew, regions, manifest.walk.region_mixing, rate_factor)
+    interval_s = max(1, parent.typical_visit_ms) / 1000 / (1 + training.get_lookahead_depth(step))
+    link_share = estimate_link_cost_s(view, parent.diff_size) / interval_s
+    return compute_run_limits(
+        state.skew, view, manifest.walk.region_mixing, rate_factor, link_share
+    )
 
 
 class AgreementMeter:
@@ -38,8 +48,9 @@ class AgreementMeter:
         self._context = context
         self._parent = parent
         self._weights = weights
-        has_regions = len(set(context.topology.get_view().regions)) > 1
-        self._needs_diff = has_regions and parent.kind is Kind.UPDATE
+        view = context.topology.get_view()
+        has_groups = len({*view.regions, *list_uplink_classes(view)}) > 2
+        self._needs_diff = has_groups and parent.kind is Kind.UPDATE
         self._parent_update: Update | None = None
         self._agreement: float | None = None
 
@@ -59,8 +70,8 @@ class AgreementMeter:
         if self._agreement is None:
             return state
         context = self._context
-        regions, sites = context.topology.get_view().regions, (self._parent.author, context.site)
-        return replace(state, skew=add_agreement(state.skew, regions, sites, self._agreement))
+        view, sites = context.topology.get_view(), (self._parent.author, context.site)
+        return replace(state, skew=add_agreement(state.skew, view, sites, self._agreement))
 
     def _take_diff(self) -> bytes | None:
         entry = self._weights.get(self._parent.weights_hash) if self._needs_diff else None

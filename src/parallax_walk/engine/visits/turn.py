@@ -301,7 +301,7 @@ class Turn:
         view = context.topology.get_view()
         if self._planned_view is not view:
             policy, depth = context.manifest.walk.policy, self._get_depth()
-            limits = plan_run_limits(context.manifest, view.regions, self.walk, parent.step)
+            limits = plan_run_limits(context.manifest, view, self.walk, parent)
             walk = advance_walk(
                 self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth, limits
             )
