@@ -77,7 +77,12 @@ def test_site_behind_full_disks_gets_versions_and_the_ledger():
     for neighbor in endpoints[site]:
         simulation.machines[neighbor].disk.is_full = True
     simulation.loop.run_for(12)
-    published = simulation.checker.chosen[-1].published
+    # The route decides how many slow visits lie between the first staging and its publication.
+    chosen = simulation.checker.chosen
+    assert chosen[-1].staged.step > 0
+    slot = chosen[-1].slot
+    simulation.loop.run_until(lambda: chosen[-1].published.step or chosen[-1].slot > slot + 2, 10)
+    published = chosen[-1].published
     assert check_liveness(simulation, set(endpoints[site]))
     assert simulation.hosts[site].engine.publisher.list_published()[-1].step >= published.step > 0
 
