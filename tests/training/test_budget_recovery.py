@@ -111,7 +111,9 @@ def test_corrupt_copy_is_replaced_and_an_unwritable_one_stops_releases(budget):
     charge_step(budget, 1)
     assert budget.copy_paths[0].read_bytes() == budget.copy_paths[1].read_bytes()
     with pytest.raises(StorageError, match="copies"):
-        PrivacyBudget(budget.path, [budget.path / "copy"]).charge_release(REPORT, SHORT_PLAN)
+        PrivacyBudget(budget.path, [budget.path.with_name("unmounted") / "copy"]).charge_release(
+            REPORT, SHORT_PLAN
+        )
 
 
 def test_status_is_read_while_a_writer_holds_the_lock(budget):

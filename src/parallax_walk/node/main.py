@@ -21,6 +21,7 @@ from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
+from parallax_walk.storage.continuity import create_runtime_directory
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
 from parallax_walk.waiting import wait_until
@@ -56,6 +57,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         signed_manifest = Path(config.manifest_file).read_bytes()
         site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
+        create_runtime_directory()
         config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)

@@ -37,6 +37,13 @@ def get_runtime_directory() -> Path:
     return Path(os.environ.get("RUNTIME_DIRECTORY") or f"/dev/shm/parallax-walk-{os.getuid()}")
 
 
+def create_runtime_directory() -> None:
+    directory = get_runtime_directory()
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if directory.lstat().st_uid != os.getuid():
+        raise StorageError(f"{directory} belongs to another user; set RUNTIME_DIRECTORY")
+
+
 class ContinuityMarkers:
     def __init__(self, state_directory: Path, count_path: Path, store_id: int) -> None:
         self._files = MarkerFiles(state_directory, count_path)
@@ -76,7 +83,7 @@ class ContinuityMarkers:
             # The result must not change if this process stops before it has acted on it.
             self._files.delete_files()
             if counters:
-                self._create_runtime_directory()
+                create_runtime_directory()
                 self._counter_path.write_bytes(_RESTORED_COUNTER)
             return Continuity.RESTORED
         if not is_counted:
@@ -102,7 +109,7 @@ class ContinuityMarkers:
         if _read_counter(self._previous_counter_path):
             # A backup of the last run must not match the counter that this one leaves behind.
             self._open_counter(self._previous_counter_path, write_count)
-        self._create_runtime_directory()
+        create_runtime_directory()
         self._open_counter(self._counter_path, write_count)
 
     def record_write_count(self, write_count: int) -> None:
@@ -114,12 +121,6 @@ class ContinuityMarkers:
         if self._counter_descriptor is not None:
             os.close(self._counter_descriptor)
             self._counter_descriptor = None
-
-    def _create_runtime_directory(self) -> None:
-        directory = self._counter_path.parent
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if directory.lstat().st_uid != os.getuid():
-            raise StorageError(f"{directory} belongs to another user; set RUNTIME_DIRECTORY")
 
     def _open_counter(self, path: Path, write_count: int) -> None:
         self.close()

@@ -261,8 +261,10 @@ class LocalCluster:
         self.nodes[site_id].send_signal(signal.SIGCONT)
 
     def wipe_state(self, site_id: str) -> None:
-        shutil.rmtree(self.get_state_directory(site_id))
-        self.get_state_directory(site_id).mkdir()
+        # The worker of a killed node may still be writing its copy of the budget.
+        directory = self.get_state_directory(site_id)
+        shutil.rmtree(directory.rename(directory.with_suffix(".wiped")))
+        directory.mkdir()
 
     def reboot_machine(self, site_id: str) -> None:
         """Clear the volatile storage of a stopped site, as a power loss does."""

@@ -114,11 +114,12 @@ class PrivacyBudget:
 def add_budget_copies(config: NodeConfig, genesis_hash: bytes) -> NodeConfig:
     """Return `config` with copies in the state directory, and in memory, where no backup goes."""
     key = compute_hash(genesis_hash + config.notes.privacy_budget_file.encode())[:8].hex()
-    copies = (
-        *config.notes.privacy_budget_copies,
-        str(Path(config.state_directory, STATE_COPY_NAME)),
-        str(get_runtime_directory() / f"budget.{key}"),
+    paths = (
+        Path(config.state_directory, STATE_COPY_NAME),
+        get_runtime_directory() / f"budget.{key}",
     )
+    # A node has created both directories by now. A command that runs beside it may lack them.
+    copies = (*config.notes.privacy_budget_copies, *(str(p) for p in paths if p.parent.is_dir()))
     return replace(config, notes=replace(config.notes, privacy_budget_copies=copies))
 
 

@@ -133,6 +133,8 @@ class HistoryFiles:
                     yield history
                     for path, copy in copies.items():
                         if copy != history:
+                            # A missing directory, such as an unmounted share, is not created.
+                            path.parent.stat()
                             write_file(path, msgspec.msgpack.encode(history), mode=0o600)
                     if stored != history:
                         _write_database(database, stored, history)
