@@ -36,6 +36,16 @@ def test_init_shows_each_size_of_site_and_a_strict_epsilon_trains(authority):
     assert training.learning_rate == pytest.approx(training.noise_tolerance / 10, rel=0.05)
 
 
+def test_init_measures_the_delay_tolerance_that_an_automatic_depth_follows(authority):
+    assert "training.lookahead_depth=auto" in run_command(*INIT_COMMAND)["lookahead"]
+    run_command("consortium", "set", "training.lookahead_depth=auto")
+    training = Authority(authority).load_manifest().training
+    assert 1 < training.delay_tolerance / training.learning_rate < 8
+    assert training.get_lookahead_depth(0) < training.get_lookahead_depth(1000)
+    with pytest.raises(ConfigurationError, match="auto needs"):
+        run_command("consortium", "set", "training.privacy.enabled=false")
+
+
 def test_settings_that_cannot_train_are_not_signed(authority):
     with pytest.raises(ConfigurationError, match="cannot train"):
         run_command(*INIT_COMMAND, "--set", "training.privacy.noise_multiplier=500")
@@ -50,7 +60,12 @@ def test_settings_that_cannot_train_are_not_signed(authority):
 def test_calibrate_restores_the_defaults_and_keeps_the_guarantee(authority):
     run_command(*INIT_COMMAND, "--set", "training.privacy.epsilon=4")
     expected = Authority(authority).load_manifest().training
-    tuning = ("noise_tolerance=none", "decay_steps=1000", "privacy.noise_multiplier=0.8")
+    tuning = (
+        "noise_tolerance=none",
+        "delay_tolerance=none",
+        "decay_steps=1000",
+        "privacy.noise_multiplier=0.8",
+    )
     run_command("consortium", "set", *(f"training.{assignment}" for assignment in tuning))
     assert run_command("consortium", "calibrate")["serial"] == 3
     assert Authority(authority).load_manifest().training == expected

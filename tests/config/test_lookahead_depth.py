@@ -8,7 +8,9 @@ from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.training.privacy.step_size import get_grid_step, get_rate_factor
 
-AUTO = TrainingSettings(learning_rate=0.002, lookahead_depth="auto")
+AUTO = TrainingSettings(
+    steps_per_visit=1, learning_rate=0.002, delay_tolerance=0.006, lookahead_depth="auto"
+)
 STEPS = range(0, 20_000, 7)
 
 
@@ -17,10 +19,25 @@ def test_depth_only_rises_and_keeps_the_rates_within_the_tolerance(schedule):
     settings = replace(AUTO, **schedule)
     depths = [settings.get_lookahead_depth(step) for step in STEPS]
     assert depths == sorted(depths)
-    assert (depths[0], depths[-1]) == (1, MAX_LOOKAHEAD_DEPTH)
+    assert (depths[0], depths[-1]) == (2, MAX_LOOKAHEAD_DEPTH)
     for step, depth in zip(STEPS, depths, strict=True):
         rate = settings.learning_rate * get_rate_factor(settings, 1000, step, 256, depth)
-        assert (depth + 1) * rate <= 2 * settings.learning_rate * 1.000001
+        assert (depth + 1) * rate <= settings.delay_tolerance * 1.000001
+
+
+def test_rate_above_the_tolerance_starts_sequentially():
+    settings = replace(AUTO, learning_rate=0.01)
+    assert (settings.get_lookahead_depth(0), settings.get_max_age(0)) == (0, 0)
+    assert settings.get_lookahead_depth(10_000) > 0
+
+
+def test_more_steps_and_larger_batches_lower_the_depth_and_smaller_batches_do_not_raise_it():
+    def get_depth(step_count, batch_size):
+        privacy = replace(AUTO.privacy, expected_batch_size=batch_size)
+        return replace(AUTO, steps_per_visit=step_count, privacy=privacy).get_lookahead_depth(1300)
+
+    assert get_depth(1, 256) == get_depth(1, 1) == 11
+    assert get_depth(4, 256) == get_depth(1, 1024) == 2
 
 
 def test_automatic_depth_keeps_the_grid_of_the_sequential_walk():

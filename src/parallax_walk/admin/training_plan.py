@@ -98,11 +98,11 @@ def format_forecasts(settings: TrainingSettings, model: ModelSpec) -> list[str]:
                 f"{forecast.visit_count:,}",
             )
         )
-    return [*lines, _describe_lookahead(settings)]
+    return [*lines, describe_lookahead(settings)]
 
 
-def _describe_lookahead(settings: TrainingSettings) -> str:
-    if settings.lookahead_depth not in (0, "auto"):
+def describe_lookahead(settings: TrainingSettings) -> str:
+    if settings.lookahead_depth not in (0, "auto") or not settings.privacy.enabled:
         return f"Lookahead has a fixed depth of {settings.lookahead_depth}."
     auto = msgspec.structs.replace(settings, lookahead_depth="auto")
     first, later = (auto.get_lookahead_depth(step) + 1 for step in (0, _LOOKAHEAD_STEP))

@@ -19,6 +19,8 @@ MAX_LOOKAHEAD_DEPTH = 16
 _MAX_START_AGE_RATIO, _MAX_OVERTAKEN_RATIO = 4, 8
 # The delay tolerance of a model that was not measured, in units of the learning rate.
 _DEFAULT_DELAY_RATIO = 2
+# The batch size for which the delay tolerance holds.
+_CALIBRATED_BATCH_SIZE = 256
 
 LookaheadDepth = int | Literal["auto"]
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
@@ -108,6 +110,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "auto" when time matters: the depth then rises as the rate falls, and a visit learns as much
     # as without it. A fixed depth lowers the rate instead. See journal/lookahead.md.
     lookahead_depth: LookaheadDepth = 0
+    # The sum of the rates of concurrent visits that the model tolerates, as `consortium init`
+    # measured it. The depth of "auto" follows from it.
+    delay_tolerance: float | None = None
 
     def __post_init__(self) -> None:
         minimums = {
@@ -117,6 +122,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "gradient_accumulation_steps": 1,
             "learning_rate": 1e-8,
             "noise_tolerance": 1e-8,
+            "delay_tolerance": 1e-8,
             "grid_ratio": 0.01,
             "warmup_steps": 0,
             "decay_steps": 0,
@@ -173,9 +179,12 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return how many sites may train besides the holder. It never falls as `step` rises."""
         if self.lookahead_depth != "auto":
             return self.lookahead_depth
-        tolerance = _DEFAULT_DELAY_RATIO * self.learning_rate
         factor = self.get_private_schedule_factor(max(step, self.warmup_steps))
-        visit_count = int(tolerance / self.learning_rate / factor)
+        # More steps, or a larger batch, move the weights further along the gradient.
+        batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)
+        visit_rate = self.learning_rate * factor * self.steps_per_visit * batch_ratio
+        tolerance = self.delay_tolerance or _DEFAULT_DELAY_RATIO * self.learning_rate
+        visit_count = int(tolerance / visit_rate)
         return min(MAX_LOOKAHEAD_DEPTH, max(0, visit_count - 1))
 
     def get_max_age(self, step: int) -> int:

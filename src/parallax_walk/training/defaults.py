@@ -42,13 +42,16 @@ def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> Trainin
     return replace(settings, **{name: getattr(new, name) for name in names})
 
 
-def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> TrainingSettings:
+def reset_tuning(
+    settings: TrainingSettings, noise_tolerance: float, delay_tolerance: float
+) -> TrainingSettings:
     """Return `settings` with the default rate, schedule, steps, batch and noise."""
     privacy = settings.privacy
     defaults = create_default_training(privacy.enabled, noise_tolerance)
     return replace(
         settings,
         **{name: getattr(defaults, name) for name in _TUNED_NAMES},
+        delay_tolerance=delay_tolerance,
         privacy=PrivacySettings(
             privacy.enabled, privacy.epsilon, privacy.delta, privacy.planned_visit_count
         ),

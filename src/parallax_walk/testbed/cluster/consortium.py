@@ -39,12 +39,14 @@ def create_walk_settings(scenario: Scenario, overrides: Mapping[str, Any]) -> Wa
         raise ConfigurationError(f"invalid walk setting: {error}") from error
 
 
-def create_training_settings(scenario: Scenario) -> TrainingSettings:
+def create_training_settings(
+    scenario: Scenario, noise_tolerance: float | None = None
+) -> TrainingSettings:
     """A private scenario has the defaults of `consortium init`, with fewer and shorter notes."""
     plain = create_tiny_training_settings(scenario.adapter_mb, scenario.train_ms / 1000)
     if not scenario.private:
         return plain
-    defaults = create_default_training(is_private=True, noise_tolerance=None)
+    defaults = create_default_training(is_private=True, noise_tolerance=noise_tolerance)
     token_count = plain.steps_per_visit * plain.batch_size * plain.sequence_length
     return replace(
         defaults,
@@ -62,6 +64,14 @@ def enrol_sites(
     links = [Link(indexes[x.a], indexes[x.b], x.mbit_s, x.rtt_ms) for x in scenario.links]
     model = create_tiny_model_spec(scenario.adapter_mb)
     training = replace(create_training_settings(scenario), lookahead_depth=lookahead_depth)
+    if lookahead_depth == "auto":
+        # The depth follows from the rate and the delay tolerance, so both are those of `init`.
+        from parallax_walk.training.calibration import measure_tolerances
+        from parallax_walk.training.replay import load_model
+
+        noise_tolerance, delay_tolerance = measure_tolerances(load_model(model))
+        training = create_training_settings(scenario, noise_tolerance)
+        training = replace(training, lookahead_depth="auto", delay_tolerance=delay_tolerance)
     manifest = create_local_consortium(directory, sites, links, model, training, walk)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.encode(scenario))
     return manifest

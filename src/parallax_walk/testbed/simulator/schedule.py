@@ -14,6 +14,8 @@ SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40
 LARGE_SITE_COUNT = 100
 # "auto" is drawn about as often as all fixed depths together.
 LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(MAX_LOOKAHEAD_DEPTH + 1), *("auto",) * 14)
+# With the default rate and steps, "auto" starts at a depth of 1, 5 or 13.
+DELAY_TOLERANCES = (0.008, 0.024, 0.056)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
 MANIFEST_SIZES = (0, 0, 30_000, 300_000, 1_000_000)
 
@@ -119,6 +121,7 @@ class Schedule(msgspec.Struct, frozen=True):
     # The bytes that a signed manifest occupies on a link.
     manifest_size: int = 0
     lookahead_depth: LookaheadDepth = 0
+    delay_tolerance: float = DELAY_TOLERANCES[0]
     # The times at which the authority sets another depth, and those depths.
     lookahead_changes: tuple[tuple[float, LookaheadDepth], ...] = ()
 
@@ -180,6 +183,7 @@ def draw_schedule(
         retained_version_count=1 if has_short_retention else 4,
         manifest_size=Random(f"manifest {seed}").choice(MANIFEST_SIZES),
         lookahead_depth=lookahead.choice(LOOKAHEAD_DEPTHS) if has_lookahead else 0,
+        delay_tolerance=Random(f"tolerance {seed}").choice(DELAY_TOLERANCES),
         lookahead_changes=tuple(
             (lookahead.uniform(0, duration_s), lookahead.choice(LOOKAHEAD_DEPTHS))
             for _ in range(lookahead.randrange(3) if has_lookahead else 0)

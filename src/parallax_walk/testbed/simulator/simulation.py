@@ -181,7 +181,10 @@ class Simulation:
             sites=self.all_sites[:site_count],
             links=tuple(link for link in self.all_links if max(link.a, link.b) < site_count),
             model=ModelSpec("simulation", 1, (TensorSpec("w", (self.schedule.parameter_count,)),)),
-            training=TrainingSettings(lookahead_depth=self.schedule.lookahead_depth),
+            training=TrainingSettings(
+                lookahead_depth=self.schedule.lookahead_depth,
+                delay_tolerance=self.schedule.delay_tolerance,
+            ),
             walk=self.schedule.walk,
         )
         acceptors = tuple(
