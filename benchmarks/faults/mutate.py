@@ -24,6 +24,7 @@ from mutmut.mutation.diff_apply import get_diff_for_mutant
 from mutmut.mutation.mutators import mutation_operators
 from mutmut.stats import status_by_exit_code
 
+LATE_RESTORE_TEST = "test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver"
 TARGETS = {
     "protocol": ("protocol", ["tests/protocol"]),
     "engine": (
@@ -32,6 +33,7 @@ TARGETS = {
             "tests/engine/test_durable_writes.py",
             "tests/engine/test_fork_alarm.py",
             "tests/engine/test_hung_disks.py",
+            "tests/engine/test_lost_acceptors.py::" + LATE_RESTORE_TEST,
             "tests/engine/test_pause_reasons.py",
             "tests/engine/test_recovery_plans.py",
             "tests/simulator/test_permanent_losses.py",

@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.elected_records import create_elected_entry
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.chain import Proposal
@@ -12,9 +14,10 @@ from parallax_walk.protocol.environment import Process
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inputs import InstallManifest
-from parallax_walk.protocol.records import Ballot, Kind, LedgerRow
+from parallax_walk.protocol.outputs import AcknowledgeSave
+from parallax_walk.protocol.records import Ballot, Kind, LedgerRow, Visit
 from parallax_walk.protocol.rejoin import Identity
-from parallax_walk.protocol.state import PendingSave
+from parallax_walk.protocol.state import Candidacy, PendingSave
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.layout import IDENTITY_KEY, MANIFEST_KEY
 from parallax_walk.testbed.simulator.schedule import draw_schedule
@@ -222,3 +225,97 @@ def test_conflicting_manifest_disconnects_a_running_site():
     assert simulation.loop.run_until(lambda: engine.replica.is_active, 10)
     engine.context.manifest_conflict = "two histories"
     assert not engine.replica.is_active
+
+
+def request_ancestry(site, slot):
+    """Return a list that receives the slots of each reply's rows."""
+    replies, network = [], site.engine.context.network
+    network.send_to_neighbors = lambda _, reply: replies.append([r.record.slot for r in reply.rows])
+    network._dispatch(1, AncestryRequest(slot))
+    return replies
+
+
+def commit_records(site, count):
+    site.advance_time(2 * timeouts.WRITE_TIMEOUT_S)
+    for _ in range(count):
+        site.replica.apply_input(InstallManifest(0, site.create_chain(b"new").entries[-1]))
+
+
+@pytest.mark.parametrize(("slot", "expected_slots"), [(1, [1, 2]), (3, [3])])
+def test_ancestry_reply_includes_the_rows_that_were_not_written_yet(site, slot, expected_slots):
+    commit_records(site, 3)
+    site.wait_for_write("rows")
+    site.advance_time(timeouts.WRITE_TIMEOUT_S / 2)
+    replies = request_ancestry(site, slot)
+    site.finish_write()
+    site.finish_write()
+    assert replies == [expected_slots]
+
+
+def test_idle_full_damaged_and_hung_disks_all_answer_an_ancestry_request(site):
+    commit_records(site, 1)
+    site.wait_for_write("rows")
+    site.finish_write()
+    site.advance_time(2 * timeouts.WRITE_TIMEOUT_S)
+    for error, expected in ((None, [[1]]), (StorageError("damaged"), [[]])):
+        replies = request_ancestry(site, 1)
+        site.finish_write(error)
+        assert replies == expected
+    site.writer.set_value("key", b"value")
+    site.wait_for_write("value")
+    site.finish_write(StorageError("full"))
+    replies = request_ancestry(site, 1)
+    site.finish_write()
+    assert replies == [[1]]
+    site.advance_time(2 * timeouts.WRITE_RETRY_INTERVAL_S)
+    site.advance_time(2 * timeouts.WRITE_TIMEOUT_S)
+    assert request_ancestry(site, 1) == [[]]
+
+
+@pytest.mark.parametrize("has_fork", [False, True])
+def test_recovery_after_a_fork_alarm_is_known_to_have_left_a_history(site, has_fork):
+    site.host.log_event = lambda event: None
+    assert site.replica.has_left_fork is False
+    if has_fork:
+        site.change_state(fork=site.create_change("fork"))
+    recovery = create_child(site.replica.anchor, Kind.RECOVER, 0, b"", generation=1)
+    site.replica.apply_input(InstallManifest(1, recovery))
+    commit_records(site, 1)
+    assert site.replica.has_left_fork == has_fork
+
+
+def test_saved_event_names_the_acknowledged_record(site):
+    logged = []
+    site.host.log_event = logged.append
+    visit = Visit(0, 3, 4, 0.5, 2.5, None)
+    entry = create_child(site.replica.anchor, Kind.UPDATE, 2, b"", visit=visit, epoch=7, step=9)
+    site.replica._handle_outputs([AcknowledgeSave(entry)])
+    (event,) = logged
+    assert (event.slot, event.epoch, event.step) == (1, 7, 9)
+    assert (event.author, event.weights_hash) == (
+        site.engine.context.get_site_id(2),
+        entry.record.weights_hash.hex(),
+    )
+    assert (event.step_count, event.planned_step_count, event.train_s, event.loss) == (
+        3,
+        4,
+        0.5,
+        2.5,
+    )
+
+
+@pytest.mark.parametrize("parent_serial", [0, 9])
+def test_elected_record_lowers_neither_the_manifest_serial_nor_the_walk_time(parent_serial):
+    simulation = Simulation(replace(draw_schedule(3, 7), faults=()))
+    simulation.start()
+    engine = simulation.hosts[0].engine
+    assert simulation.loop.run_until(lambda: engine.replica.anchor.next_holder, 10)
+    chain = engine.replica.committed
+    parent = create_child(
+        chain.tail, Kind.SKIP, 0, chain.entries[0].walk_state, manifest_serial=parent_serial
+    )
+    entry, _ = create_elected_entry(
+        engine.context, chain.append_entry(parent), Candidacy(Ballot(9, 0, 1), None), 2.0
+    )
+    assert entry.record.manifest_serial == max(parent_serial, simulation.manifest.serial)
+    assert entry.record.walk_time_ms == parent.record.walk_time_ms + 2000

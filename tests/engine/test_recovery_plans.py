@@ -1,5 +1,8 @@
 """`parallax recover` finds weights to resume from, and says truly what can be lost."""
 
+from msgspec.structs import replace
+
+from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.storage.layout import ACCEPTOR_KEY
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -58,3 +61,24 @@ def test_no_recovery_is_needed_while_any_site_has_the_weights():
     disk.values = disk.values | {ACCEPTOR_KEY: newest.values[ACCEPTOR_KEY]}
     simulation.start_sites(simulation.sites)
     simulation.wait_for_saves(3)
+
+
+def test_plan_is_refused_without_a_new_generation_and_each_generation_waits_for_the_leases():
+    simulation = ScriptedSimulation(9)
+    stopped = simulation.list_acceptors()[:4]
+    simulation.stop_sites(stopped)
+    planner = simulation.hosts[simulation.list_others(stopped)[0]].engine.recovery_planner
+    results = []
+    planner.plan_recovery(results.append)
+    assert simulation.loop.run_until(lambda: results, 10)
+    assert "has already started" in str(results.pop())
+    for generation in (1, 2):
+        manifest = simulation.manifest
+        simulation.sign_manifest(
+            replace(manifest, serial=manifest.serial + 1, generation=generation)
+        )
+        simulation.install_newest_manifest()
+        planner.plan_recovery(results.append)
+        assert not simulation.loop.run_until(lambda: results, RECOVERY_DELAY_S)
+        assert simulation.loop.run_until(lambda: results, 15)
+        assert results.pop().entry.record.generation == generation

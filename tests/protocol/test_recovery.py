@@ -3,14 +3,23 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import Holder, LedgerRow, Voter
-from parallax_walk.protocol.recovery import explain_loss, list_candidates, may_have_unfenced_quorum
+from parallax_walk.protocol.recovery import (
+    create_recovery_entry,
+    explain_loss,
+    list_candidates,
+    may_have_unfenced_quorum,
+    select_recovered_chain,
+)
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import create_state
+from parallax_walk.protocol.verification import check_child
 from parallax_walk.protocol.versions import HeldVersion, Review, Version
-from tests.protocol.chains import append_record, commit_entry
-from tests.protocol.test_restores import ACCEPTOR, COMMITTED, create_reports
+from tests.protocol.chains import FIRST_BALLOT, append_record, commit_entry
+from tests.protocol.test_restores import ACCEPTOR, COMMITTED, MEMBERS, create_reports
 
 STATE = create_state(Holder(0, 1), ACCEPTOR, Identity(100))
 FORKED_STATE = replace(STATE, fork=Fork(*[LedgerRow(COMMITTED.anchor, None)] * 2))
@@ -68,3 +77,64 @@ def test_fewer_absent_sites_than_the_smaller_quorum_cannot_run_the_old_generatio
     assert not may_have_unfenced_quorum(STATE, COMMITTED, reports, 19)
     small = append_record(COMMITTED, next_acceptors=OTHER_COMMITTEE[:3])
     assert may_have_unfenced_quorum(STATE, small, reports, 19)
+
+
+@pytest.mark.parametrize(
+    ("min_generation", "fenced_generation", "members", "message"),
+    [
+        (0, 0, MEMBERS, "generation 0 has already started"),
+        (2, 1, MEMBERS, "0 of 16 sites have stored generation 2"),
+        (1, 1, MEMBERS | {16, 17}, "9 of 18 sites"),
+        (1, 1, MEMBERS - {0, 1}, "7 of 14 sites"),
+    ],
+)
+def test_recovery_needs_a_majority_that_is_fenced_for_its_generation(
+    min_generation, fenced_generation, members, message
+):
+    state, reports = (
+        replace(STATE, min_generation=min_generation),
+        create_reports(absent=range(9, 16)),
+    )
+    with pytest.raises(ConfigurationError, match=message):
+        select_recovered_chain(state, fenced_generation, reports, members)
+
+
+def test_recovery_continues_accepted_records_and_proposals_with_weights():
+    state, reports = replace(STATE, min_generation=1), create_reports(absent=range(9, 16))
+    accepted = append_record(COMMITTED)
+    reports[0] = replace(reports[0], acceptor=replace(ACCEPTOR, chain=accepted))
+    assert select_recovered_chain(state, 1, reports, MEMBERS | {16}) == accepted
+    proposed = append_record(accepted)
+    latest, hashes = Proposal(FIRST_BALLOT, proposed), [proposed.tail.weights_hash]
+    reports[8] = replace(reports[8], latest=latest, weights_hashes=hashes)
+    assert select_recovered_chain(state, 1, reports, MEMBERS) == proposed
+
+
+@pytest.mark.parametrize(("weights_hash", "expected_step"), [(b"newest", 2), (b"older", 3)])
+def test_recovery_record_publishes_nothing_and_gives_other_weights_a_new_step(
+    weights_hash, expected_step
+):
+    published = Version(2, b"newest", 0, 1.5)
+    parent = append_record(COMMITTED, weights_hash=b"newest", published=published).entries[-1]
+    weights = Version(1, weights_hash, 0)
+    record = create_recovery_entry(parent, weights, {weights_hash: 5}, OTHER_COMMITTEE, 1, 4).record
+    check_child(parent.record, record)
+    assert (record.step, record.weights_hash, record.author) == (expected_step, weights_hash, 5)
+    assert (record.next_holder, record.next_acceptors, record.manifest_serial) == (
+        None,
+        OTHER_COMMITTEE,
+        4,
+    )
+    assert record.published == published
+    assert record.staged == (published if expected_step == 2 else Version(3, b"older", 0))
+
+
+@pytest.mark.parametrize("is_available", [False, True])
+def test_recovery_record_keeps_the_baseline_only_if_a_site_has_its_weights(is_available):
+    review = Review(
+        baseline=Version(1, b"baseline", 0), reference_loss=2.0, consecutive_held_count=1
+    )
+    parent = append_record(COMMITTED, review=review).entries[-1]
+    sources = {WEIGHTS.weights_hash: 0} | ({b"baseline": 1} if is_available else {})
+    record = create_recovery_entry(parent, WEIGHTS, sources, OTHER_COMMITTEE, 1, 1).record
+    assert record.review == (review if is_available else Review(consecutive_held_count=1))

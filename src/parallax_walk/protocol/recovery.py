@@ -1,13 +1,47 @@
 """What an operator's recovery can resume from, and whether it can lose a saved update."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 
+from msgspec.structs import replace
+
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry, get_quorum_size
+from parallax_walk.protocol.holder import create_child
+from parallax_walk.protocol.records import Committee, Entry, Kind, get_quorum_size
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.resumption import SiteReport, classify_acceptors, get_witness_count
+from parallax_walk.protocol.resumption import (
+    SiteReport,
+    classify_acceptors,
+    get_witness_count,
+    list_obtainable_proposals,
+)
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.protocol.versions import Version
+
+
+def select_recovered_chain(
+    state: ReplicaState,
+    fenced_generation: int,
+    reports: Mapping[int, SiteReport],
+    members: Set[int],
+) -> Chain:
+    """Return the newest chain in `reports`, whose sites have stored `fenced_generation`.
+
+    Raises ConfigurationError unless a majority of `members` has stopped voting for this recovery.
+    """
+    generation = state.min_generation
+    if generation <= state.anchor.generation:
+        raise ConfigurationError(f"generation {generation} has already started")
+    report_count = len(members & reports.keys()) if fenced_generation == generation else 0
+    if 2 * report_count <= len(members):
+        raise ConfigurationError(
+            f"{report_count} of {len(members)} sites have stored generation "
+            f"{generation} and answered; a recovery needs a majority"
+        )
+    accepted = [report.acceptor.accepted for report in reports.values()]
+    stored = list_obtainable_proposals(state.committed, reports.values())
+    return select_chain(state.committed, [*accepted, *stored])
 
 
 def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple[Entry, Version]]:
@@ -19,6 +53,40 @@ def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple
         yield chain.entries[0], anchor.staged
     for version in (anchor.published, *reversed(retained)):
         yield chain.entries[0], version
+
+
+def create_recovery_entry(
+    parent_entry: Entry,
+    weights: Version,
+    sources: Mapping[bytes, int],
+    acceptors: Committee,
+    generation: int,
+    manifest_serial: int,
+) -> Entry:
+    """Return the first record of `generation`. `sources` has a site for each available hash.
+
+    Weights other than the parent's get a new step, and are staged rather than published.
+    """
+    parent = parent_entry.record
+    step = parent.step + (weights.weights_hash != parent.weights_hash)
+    version = Version(step, weights.weights_hash, parent.walk_time_ms)
+    published, review = parent.published, parent.review
+    if review.baseline is not None and review.baseline.weights_hash not in sources:
+        review = replace(review, baseline=None, reference_loss=None)
+    return create_child(
+        parent,
+        Kind.RECOVER,
+        sources[weights.weights_hash],
+        parent_entry.walk_state,
+        generation=generation,
+        step=step,
+        next_acceptors=acceptors,
+        next_holder=None,
+        weights_hash=weights.weights_hash,
+        manifest_serial=manifest_serial,
+        staged=version if step > published.step else published,
+        review=review,
+    )
 
 
 def explain_loss(

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from functools import partial
 
-from msgspec.structs import replace
-
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
@@ -12,18 +10,16 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.recovery import (
+    create_recovery_entry,
     explain_loss,
     list_candidates,
     may_have_unfenced_quorum,
+    select_recovered_chain,
 )
-from parallax_walk.protocol.resumption import SiteReport, list_obtainable_proposals
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.resumption import SiteReport
 from parallax_walk.status import RecoveryPlan
 from parallax_walk.walk.placement import choose_initial_acceptors
 
@@ -67,10 +63,10 @@ class RecoveryPlanner:
         """Deliver the plan, or survey again once no acceptor can have a lease any more."""
         context = self._context
         try:
-            self._check_survey(survey, reports)
-            accepted = [report.acceptor.accepted for report in reports.values()]
-            stored = list_obtainable_proposals(self._replica.committed, reports.values())
-            newest = select_chain(self._replica.committed, [*accepted, *stored])
+            members = context.topology.get_view().members
+            newest = select_recovered_chain(
+                self._replica.state, survey.min_generation, reports, members
+            )
             plan = self._create_plan(newest, reports)
         except ConfigurationError as error:
             callback(error)
@@ -83,17 +79,6 @@ class RecoveryPlanner:
             context.host.clock.call_later(expiry - now, partial(self.plan_recovery, callback))
         else:
             callback(plan)
-
-    def _check_survey(self, survey: Survey, reports: dict[int, SiteReport]) -> None:
-        generation, view = self._context.manifest.generation, self._context.topology.get_view()
-        if generation <= self._replica.anchor.generation:
-            raise ConfigurationError(f"generation {generation} has already started")
-        report_count = len(reports) if survey.min_generation == generation else 0
-        if report_count < view.majority_size:
-            raise ConfigurationError(
-                f"{report_count} of {len(view.members)} sites have stored generation "
-                f"{generation} and answered; a recovery needs a majority"
-            )
 
     def _create_plan(self, newest: Chain, reports: dict[int, SiteReport]) -> RecoveryPlan:
         context = self._context
@@ -109,29 +94,13 @@ class RecoveryPlanner:
             raise ConfigurationError(
                 "no reachable site has the newest weights or any retained version"
             )
-        parent_entry, weights = found
-        parent = parent_entry.record
-        step = parent.step + (weights.weights_hash != parent.weights_hash)
-        version = Version(step, weights.weights_hash, parent.walk_time_ms)
-        published, review = parent.published, parent.review
-        if review.baseline is not None and review.baseline.weights_hash not in sources:
-            review = replace(review, baseline=None, reference_loss=None)
-        acceptors = create_committee(context, choose_initial_acceptors(view), parent)
-        entry = create_child(
-            parent,
-            Kind.RECOVER,
-            sources[weights.weights_hash],
-            parent_entry.walk_state,
-            generation=manifest.generation,
-            step=step,
-            next_acceptors=acceptors,
-            next_holder=None,
-            weights_hash=weights.weights_hash,
-            manifest_serial=manifest.serial,
-            staged=version if step > published.step else published,
-            review=review,
+        parent, weights = found
+        acceptors = create_committee(context, choose_initial_acceptors(view), parent.record)
+        entry = create_recovery_entry(
+            parent, weights, sources, acceptors, manifest.generation, manifest.serial
         )
         loss = explain_loss(self._replica.state, newest, weights, reports)
-        summary = f"Resumes after slot {parent.slot} with the weights of step {weights.step}. "
+        slot = parent.record.slot
+        summary = f"Resumes after slot {slot} with the weights of step {weights.step}. "
         summary += loss or "No saved update is lost."
         return RecoveryPlan(entry, loss is not None, summary)
