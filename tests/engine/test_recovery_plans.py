@@ -67,7 +67,8 @@ def test_plan_is_refused_without_a_new_generation_and_each_generation_waits_for_
     simulation = ScriptedSimulation(9)
     stopped = simulation.list_acceptors()[:4]
     simulation.stop_sites(stopped)
-    planner = simulation.hosts[simulation.list_others(stopped)[0]].engine.recovery_planner
+    site = simulation.list_others(stopped)[0]
+    planner = simulation.hosts[site].engine.recovery_planner
     results = []
     planner.plan_recovery(results.append)
     assert simulation.loop.run_until(lambda: results, 10)
@@ -77,8 +78,10 @@ def test_plan_is_refused_without_a_new_generation_and_each_generation_waits_for_
         simulation.sign_manifest(
             replace(manifest, serial=manifest.serial + 1, generation=generation)
         )
-        simulation.install_newest_manifest()
+        simulation.install_newest_manifest(site)
+        simulation.loop.run_for(2)
         planner.plan_recovery(results.append)
-        assert not simulation.loop.run_until(lambda: results, RECOVERY_DELAY_S)
-        assert simulation.loop.run_until(lambda: results, 15)
+        started_at = simulation.loop.now
+        assert simulation.loop.run_until(lambda: results, RECOVERY_DELAY_S + 15)
+        assert simulation.loop.now - started_at >= RECOVERY_DELAY_S, results
         assert results.pop().entry.record.generation == generation
