@@ -10,13 +10,12 @@ from parallax_walk.evaluation.distance import PUBLIC_TEXTS, PUBLIC_TOKEN_COUNT, 
 from parallax_walk.evaluation.private_comparison import compare_privately
 from parallax_walk.evaluation.repetition import contains_shingle
 from parallax_walk.evaluation.scoring import Sample, Scorer, Scores, Steps, read_held_out_units
-from parallax_walk.evaluation.types import MeasurementRequest
+from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRequest
 from parallax_walk.notes.dataset import NoteDataset, open_notes
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Measurement
 
-# The notes that are scored without privacy. Where only some sites evaluate, their choice causes
-# most of the error, and more notes would add little.
-MIN_NOTE_COUNT, MAX_NOTE_COUNT, MAX_SITE_SAMPLE_NOTE_COUNT = 16, 256, 64
+# The notes that are scored without privacy.
+MIN_NOTE_COUNT, MAX_NOTE_COUNT = 16, 256
 
 
 class VersionMeasurer:
@@ -100,7 +99,7 @@ class VersionMeasurer:
             return self._scorer.encode_units(units, request.settings.sequence_length)
 
         row_length = np.mean([len(row.labels) for row in read_notes(MIN_NOTE_COUNT).rows] or [1])
-        max_count = MAX_SITE_SAMPLE_NOTE_COUNT if request.plan.is_site_sample else MAX_NOTE_COUNT
+        max_count = SITE_SAMPLE_NOTE_COUNT if request.plan.is_site_sample else MAX_NOTE_COUNT
         return read_notes(int(np.clip(token_count / row_length, MIN_NOTE_COUNT, max_count)))
 
     def _compare_sample(self, request: MeasurementRequest, sample: Sample) -> Steps[Comparison]:

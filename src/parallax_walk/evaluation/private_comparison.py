@@ -15,7 +15,7 @@ from parallax_walk.evaluation.private_release import (
     release_comparison,
 )
 from parallax_walk.evaluation.scoring import Scorer, Steps
-from parallax_walk.evaluation.types import MeasurementRequest
+from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRequest
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.versions import Comparison
 from parallax_walk.training.batches import IGNORED_LABEL
@@ -37,7 +37,8 @@ def compare_privately(
 ) -> Steps[Comparison | None]:
     """Score about `token_count` tokens. Return None, at no cost, if the units are too few."""
     privacy, length = request.settings.privacy, request.settings.sequence_length
-    sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE))
+    max_size = SITE_SAMPLE_NOTE_COUNT if request.plan.is_site_sample else MAX_SAMPLE_SIZE
+    sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, max_size))
     batch_size = 1 if has_routed_experts(scorer.model) else scorer.get_batch_size(length)
     budget = open_budget(notes_config)
     sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, "held_out")

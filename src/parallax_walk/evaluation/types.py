@@ -8,6 +8,10 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.notes.note import Note
 
+# The notes that a site scores if only some sites evaluate. The choice of sites then causes most
+# of the error, and more notes would add little.
+SITE_SAMPLE_NOTE_COUNT = 32
+
 
 class EvaluationPlan(msgspec.Struct, frozen=True):
     """How all evaluators treat one version. It follows from the manifest and the record."""

@@ -31,7 +31,7 @@ def list_learning_gauges(
         "best_step": (best.step if best else None, "Step of the best version."),
         "consecutive_held_versions": (
             status.consecutive_held_count,
-            "Versions that failed their evaluation since the last publication.",
+            "Versions that were found to be damaged since the last publication.",
         ),
         "batch_size": (
             visit.expected_batch_size if visit else None,

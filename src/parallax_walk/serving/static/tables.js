@@ -47,7 +47,11 @@ export function showTables(network, { ledger, ages, versions }, status) {
   for (const version of versions) {
     const row = rows.get(version.step) ?? insertVersionRow(version.step);
     rows.delete(version.step);
-    const loss = formatLoss(version.held_out_loss) + (version.is_best ? " (best)" : "");
+    const error = version.loss_error ? ` \u00b1${version.loss_error.toFixed(2)}` : "";
+    const accuracy = version.accuracy == null ? "" : `, ${(100 * version.accuracy).toFixed(1)}% exact`;
+    const loss = version.held_out_loss === null && version.distance != null
+      ? `close to ${formatCount(version.compared_step)}`
+      : formatLoss(version.held_out_loss) + error + accuracy + (version.is_best ? " (best)" : "");
     [formatCount(version.step), version.weights_hash.slice(0, 8), loss].forEach((text, index) => setText(row.cells[index], text));
   }
   for (const row of rows.values()) row.remove();
