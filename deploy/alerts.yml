@@ -89,6 +89,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Versions fail their evaluation and are not served. See `parallax status`."
+      - alert: ParallaxEvidenceMissing
+        expr: parallax_evidence_missing == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "Nothing vouches for new versions. `parallax status` says what is missing."
       - alert: ParallaxApiErrors
         expr: >
           sum by (instance) (rate(parallax_api_requests_total{status=~"5.."}[10m]))

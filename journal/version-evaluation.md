@@ -1,13 +1,124 @@
 # Evaluating a version before it is published
 
-## The problem
+## What was wrong with the first design
+
+[The first design](#the-first-design) held a version on evidence of damage and published it otherwise.
+Scored with stock PEFT, it failed in ways that no threshold could mend:
+
+| Seen | Cause |
+|---|---|
+| A loss of -1.16 +-0.03 for a true 0.03 | Losses were chained from clipped differences, centered on the last estimate |
+| `best` at a true 5.26 against a base of 4.54 | It took the lowest estimate and ignored the error |
+| 19 versions served while the loss rose from 4.16 to 5.29 | The budget was spent by the clock, and no report meant no objection |
+| A label never predicted, and served | The damaged site was winsorized away |
+| A pause at 99% accuracy | Unprompted samples of a labelling model are its labels |
+
+The burden of proof is now reversed: publication needs an upper bound on the change from a fixed
+baseline. Everything else follows from making that bound affordable.
+
+## The loss
+
+- **Absolute, not chained.** A private loss is clipped to [0, cap], so its noise is about four times
+  that of a change. A window around the last estimate would halve that, but it is what gave -1.16. The
+  lower end is therefore always 0, and only the cap follows the baseline. The precise figure, the paired
+  change, is shown beside the loss and is never added up.
+- **One error formula.** With weights w, report errors e and a variance v between sites, the error is
+  the root of sum((w e)^2) + v sum((w - 1/N)^2) over all N sites, where a site without a report has
+  w = 0. That covers a sample of sites, a census, and a noisy site that counts less.
+- **Whole windows.** The windows of 64 and 128 tokens read 0.4 to 0.55 too high on long notes, and are
+  gone. Without privacy rows are not padded and the baseline's scores are cached, which pays for it.
+- **Per token without privacy, per patient with it.** Weighting a patient by tokens would make the
+  sensitivity that of the longest note, about seven times the noise on short ones.
+- An example that does not fit has no loss, and as the center of the range it would bias the mean.
+  The share of such units is released too, and the means are divided by it where it is clearly below 1.
+
+## Can a free distance vouch?
+
+`benchmarks/learning/version_distance.py` walks seven skewed topics in one process, and then applies
+four kinds of damage for 1 to 64 steps. Its steps are normalized stand-ins, with a signal share of 1 or
+of 0.16, which is like a private step. d is the larger KL divergence, on public text or on the older
+version's samples. The table has the largest |change| / (d + sqrt(d)) over 46 to 61 pairs, one run each.
+Improvements count, because damage can undo one.
+
+| Task | pythia-14m, 0.16 | pythia-14m, 1 | distilgpt2, 0.16 | distilgpt2, 1 |
+|---|---|---|---|---|
+| Plain text | 0.41 | 0.77 | 0.70 | 0.87 |
+| Labels | 7.6 | 1.3 | 17.5 | 5.2 |
+
+- **Wrong guess: that d alone bounds the change.** Noise raises the loss by about d, but learning is
+  first order: d = 0.16 went with a change of 0.39. Hence the square root.
+- **Wrong guess: that it would see damage to one label.** On distilgpt2, d = 0.011 went with a rise of
+  0.20, and d = 0.025 with 0.55, while noise of d = 0.043 cost 0.008. The first three steps lowered the
+  loss by 4.2 at d = 0.04. A labelling model never learns its prompts, so its samples do not help.
+- So distance vouches only for plain text. Which of the two a consortium has is a fact about notes, so
+  it is released with noise like the rest, and plain text must be shown, not assumed.
+- The samples gave 1.0 to 1.7 times the public distance on text, and are kept for notes that are far
+  from general English.
+
+## Pacing
+
+Options, for 200 held-out patients, a clip of 1 and 21,600 versions, which is 30 days:
+
+| Option | Noise per report | Verdict |
+|---|---|---|
+| Equal shares for every version | 0.57 | Useless against a limit of 0.2 |
+| Report n gets 60 / (n + 60)^2 | 0.07 at first, 1.0 at n = 710 | The first design |
+| Sparse vector, about 18 alarms at an epsilon of 0.3 | a gap of about 0.7 to cover all queries | Not built. It gives no loss, needs all held-out notes for every version and a secret threshold that survives restores |
+| Fewer reports at a fixed precision, paced by the step | 0.1 | Chosen |
+
+These are calculated, not measured. Under a rate that falls as 1 / sqrt(step), a model's squared
+movement grows with the logarithm of the step, so the chosen rule spends in proportion to movement. The
+pace is in the record, because sites that paced themselves would report on different versions. The
+median site sets it, and a smaller one may spend twice the median's share, so it adds noise rather
+than running dry.
+
+The shipped plan, noise and verdict on a modelled healthy run (`tests/evaluation/consortium_model.py`),
+with 12 steps a version, up to step 259,200:
+
+| Sites, patients each | Measurements: text, examples | Error of the change, first to last | Budget left |
+|---|---|---|---|
+| 3, 100 | 12, 14 | 0.18 to 0.35; 0.48 to 0.74 | 12%, 8% |
+| 7, 2,000 | 226, 66 | 0.04 | 30%, 12% |
+| 7, 20,000 | 2,413, 1,066 | 0.02 to 0.04 | 31%, 28% |
+| 600, 100 | 258, 222 | 0.09 to 0.11; 0.10 to 0.23 | 18% |
+| 600, 20,000, to step 30,000 | every version | 0.03 to 0.04 | 98%, 97% |
+
+Thirty held-out patients cannot show that a change is below 0.2, whatever the mechanism. Such a
+consortium gets versions by distance, or when the improvement is large.
+
+## One site
+
+- **Clipping hides one label.** A site that lost 5.5 made a mean change of 0.87, which read 0.18 at a
+  clip of 1 and 0.35 at 2. Hence the wider clip for examples, and the limit at any one site, which lies
+  below the narrowest clip.
+- **Which site is an outlier is decided by the baseline.** The first attempt derived the baseline's loss
+  as the loss minus the change. With privacy the change is clipped, so a badly damaged site looked as if
+  it had always been bad, and the model test published the damage. The outlier is now recorded when a
+  version becomes the baseline.
+- A mislabelled site and a damaged label cannot be told apart in one report, so one site can hold
+  versions but never adds to the pause.
+
+## The best version, and the pause
+
+At two standard errors `best` moved 7 times in 150 versions of equal loss, so it takes 2.5. A version
+that is better by less is remembered as `baseline_regret` and narrows the limit. Without that, the
+model test served versions 0.21 above the true best on sites of 20,000 patients.
+
+A skewed labelling run oscillates, so three held versions in a row are sure to occur in weeks. Three
+versions pause the walk only if they have lost half of the baseline's gain, and otherwise it takes 30.
+
+REAL_RUNS
+
+## The first design
+
+### The problem
 
 Release 0.2.0 published whatever the holder had, and labelled it with a running mean of earlier
 visits' losses. After a learning rate of 0.01, `export --best` gave a loss of 9.93 against the base's
 3.79, reported as 2.70, and retention then deleted every good version. With privacy and 5,000 notes
 a site, no loss was reported at all. A site of one repeated string put it in 32 of 32 samples.
 
-## Which evidence separates damage from learning
+### Which evidence separates damage from learning
 
 One process, seven sites in turn, no privacy, 4 steps of 4 notes and 64 tokens, 24 test notes a site.
 "Change" is the winsorized mean over sites of the paired difference from the best earlier version.
@@ -36,7 +147,7 @@ four samples have.
   separates those. Templated notes still reach 0.57, so a string that two sites have in their notes
   is excused. A chat model's base repeats its own preamble, so the base's strings are excused too.
 
-## Pooling sites
+### Pooling sites
 
 Root mean square error of the change from the base, against the mean of the healthy sites:
 
@@ -56,7 +167,7 @@ version of loss 4.25 was reported as 3.91. A distance of 0.7 clipping radii now 
 same case then reported within 0.05. The outlier rule also failed for the base's own loss under
 privacy, where noise hid the bad site and every loss read 0.58 too high. Winsorized, it read 0.18.
 
-## Privacy
+### Privacy
 
 The standard deviation between notes was 0.1 to 0.4 for a paired difference, so a radius of 1 holds it,
 where 0.2.0 clipped losses at 6. A chain of differences alone would drift downward, since a version

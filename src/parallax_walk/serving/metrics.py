@@ -13,6 +13,7 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from parallax_walk.protocol.versions import HoldCause
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.status import NodeStatus, VersionStatus
 
@@ -32,6 +33,13 @@ def list_learning_gauges(
         "consecutive_held_versions": (
             status.consecutive_held_count,
             "Versions that were found to be damaged since the last publication.",
+        ),
+        "evidence_missing": (
+            any(
+                item.cause == HoldCause.UNVERIFIED and item.step > status.published_step
+                for item in status.held_versions
+            ),
+            "1 while the newest evaluated version is held for lack of evidence.",
         ),
         "batch_size": (
             visit.expected_batch_size if visit else None,
