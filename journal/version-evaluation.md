@@ -83,8 +83,12 @@ with 12 steps a version, up to step 259,200:
 | 600, 100 | 258, 222 | 0.09 to 0.11; 0.10 to 0.23 | 18% |
 | 600, 20,000, to step 30,000 | every version | 0.03 to 0.04 | 98%, 97% |
 
-Thirty held-out patients cannot show that a change is below 0.2, whatever the mechanism. Such a
-consortium gets versions by distance, or when the improvement is large.
+Thirty held-out patients cannot show that a change is below 0.2, whatever the mechanism. The table
+uses them alone, as the first build did. Two upgraded test consortia then never published: one had six
+held-out notes a site, and in the other 0.3.0 had charged the whole held-out budget when privacy was
+turned on. Such sites now use their training units. There are nine times as many, so a tenth of the
+training budget gives a third of the noise that the whole held-out budget does. Over the 14
+measurements of 30 days that takes 21% of the training budget, or 11% of the signal.
 
 ## One site
 
@@ -106,8 +110,6 @@ model test served versions 0.21 above the true best on sites of 20,000 patients.
 
 A skewed labelling run oscillates, so three held versions in a row are sure to occur in weeks. Three
 versions pause the walk only if they have lost half of the baseline's gain, and otherwise it takes 30.
-
-REAL_RUNS
 
 ## The first design
 

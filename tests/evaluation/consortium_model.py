@@ -7,7 +7,7 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.versions.planning import plan_evaluation
 from parallax_walk.engine.versions.review import is_damage_lasting
 from parallax_walk.engine.versions.verdict import judge_version
-from parallax_walk.evaluation.private_release import plan_release, release_comparison
+from parallax_walk.evaluation.private_release import release_comparison, select_release
 from parallax_walk.protocol.versions import (
     AbstentionCause,
     Comparison,
@@ -40,7 +40,7 @@ class ConsortiumModel:
         self.unit_counts = np.broadcast_to(unit_count, site_count).tolist()
         self.has_examples = has_examples
         self.losses = {0: np.broadcast_to(base_loss, site_count)}
-        self.spent_costs = np.zeros(site_count)
+        self.spent_costs = [{"training": 0.0, "held_out": 0.0} for _ in range(site_count)]
         self.published = []
         self.random = np.random.default_rng(0)
 
@@ -82,11 +82,12 @@ class ConsortiumModel:
     def compare_at_site(self, plan, site, step, baseline_step):
         unit_count, release = self.unit_counts[site], None
         if self.manifest.training.privacy.enabled:
-            release = plan_release(plan, ACCOUNTANT, self.spent_costs[site], unit_count, 128)
+            unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
+            release = select_release(plan, ACCOUNTANT, self.spent_costs[site], unit_counts, 128)
             if release is None:
                 return None
-            unit_count, (_, multiplier, rate) = release.sample_size, release.mechanism
-            self.spent_costs[site] += ACCOUNTANT.compute_cost(rate, multiplier)
+            unit_count, (split, multiplier, rate) = release.sample_size, release.mechanism
+            self.spent_costs[site][split] += ACCOUNTANT.compute_cost(rate, multiplier)
         loss = self.losses[step][site]
         distributions = {
             "loss": (loss, min(NOTE_DEVIATION, loss / 3)),

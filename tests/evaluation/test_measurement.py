@@ -17,7 +17,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.notes.note import PromptCompletion
 from parallax_walk.protocol.versions import AbstentionCause
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.evaluation.test_scoring import run_steps
 
 PRIVATE = TrainingSettings(sequence_length=32)
@@ -72,6 +72,15 @@ def test_private_report_is_noisy_and_charged_to_the_held_out_split(measure, tmp_
     assert budget.get_spent_cost("training", PRIVATE.privacy) == 0
 
 
+def test_report_on_training_units_is_charged_to_their_split(measure, tmp_path):
+    budget = PrivacyBudget(tmp_path / "budget")
+    budget.charge_release(Mechanism("held_out", 0.77, 1.0), PRIVATE.privacy)
+    spent_cost = budget.get_spent_cost("held_out", PRIVATE.privacy)
+    assert measure(PRIVATE).comparison is not None
+    assert budget.get_spent_cost("held_out", PRIVATE.privacy) == spent_cost
+    assert budget.get_spent_cost("training", PRIVATE.privacy) > 0
+
+
 def test_private_passes_have_the_same_shapes_for_any_notes(measure, monkeypatch):
     shapes, compute_logits = [], Scorer.compute_logits
 
@@ -91,7 +100,7 @@ def test_private_passes_have_the_same_shapes_for_any_notes(measure, monkeypatch)
     [
         ({"note_count": 0}, AbstentionCause.UNREADABLE),
         ({"abstention_cause": AbstentionCause.NO_CONSENT}, AbstentionCause.NO_CONSENT),
-        ({"plan": replace(PLAN, max_budget_share=1e-9)}, AbstentionCause.TOO_FEW_UNITS),
+        ({"plan": replace(PLAN, max_budget_share=1e-12)}, AbstentionCause.TOO_FEW_UNITS),
     ],
 )
 def test_site_that_cannot_use_its_notes_says_why(measure, options, expected):

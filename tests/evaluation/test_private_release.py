@@ -15,7 +15,9 @@ PLAN = EvaluationPlan(
 
 @pytest.mark.parametrize("unit_count", [16, 100, 5000])
 def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(unit_count):
-    release = plan_release(replace(PLAN, is_plain_text=True), ACCOUNTANT, 0.0, unit_count, 32)
+    release = plan_release(
+        replace(PLAN, is_plain_text=True), ACCOUNTANT, "held_out", ACCOUNTANT.limit, unit_count, 32
+    )
     _, multiplier, sample_rate = release.mechanism
 
     def release_values(value, noise=0.0):
@@ -37,25 +39,28 @@ def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(un
 def test_report_does_not_depend_on_the_exact_unit_count(unit_counts):
     comparisons = set()
     for unit_count in unit_counts:
-        release = plan_release(PLAN, ACCOUNTANT, 0.0, unit_count, 64)
+        release = plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, unit_count, 64)
         columns = dict.fromkeys(release.statistics, np.ones(release.sample_size))
         comparisons.add(release_comparison(release, columns, [1.0] * len(columns)))
     assert len(comparisons) == 1
 
 
 def test_large_site_clips_less():
-    small, large = (plan_release(PLAN, ACCOUNTANT, 0.0, count, 128) for count in (200, 200_000))
+    small, large = (
+        plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, count, 128)
+        for count in (200, 200_000)
+    )
     assert small.statistics["change"].radius == 2 and large.statistics["change"].radius > 3
 
 
 @pytest.mark.parametrize(("unit_count", "spent_share"), [(0, 0), (3, 0), (500, 1)])
 def test_no_report_is_planned_without_units_or_budget(unit_count, spent_share):
-    plan, spent_cost = replace(PLAN, is_plain_text=True), spent_share * ACCOUNTANT.limit
-    assert plan_release(plan, ACCOUNTANT, spent_cost, unit_count, 64) is None
+    plan, cost = replace(PLAN, is_plain_text=True), (1 - spent_share) * ACCOUNTANT.limit
+    assert plan_release(plan, ACCOUNTANT, "held_out", cost, unit_count, 64) is None
 
 
 def test_examples_that_cannot_be_scored_are_left_out_of_the_means():
-    release = plan_release(PLAN, ACCOUNTANT, 0.0, 256, 128)
+    release = plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, 256, 128)
     columns = dict.fromkeys(release.statistics, np.resize([1.0, np.nan], 256))
     columns["scored_share"] = np.resize([1.0, 0.0], 256)
     comparison = release_comparison(release, columns, [0.0] * len(columns))

@@ -1,6 +1,7 @@
 """The rule that publishes or holds a version, and the losses that it reports."""
 
 from collections import Counter
+from copy import deepcopy
 from types import SimpleNamespace
 
 import numpy as np
@@ -57,7 +58,9 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
     model = ConsortiumModel(site_count, unit_count, True, has_examples)
     step = age_budgets(model, 3.0)
     assert model.published and not model.is_paused
-    assert max(model.spent_costs) < 0.99 * ACCOUNTANT.limit
+    for costs in model.spent_costs:
+        assert costs["held_out"] < 0.99 * ACCOUNTANT.limit
+        assert costs["training"] <= 0.25 * ACCOUNTANT.limit * (unit_count == 10)
     if unit_count > 10:
         assert model.published[-1].step > LAST_STEP / 3
     for index in range(1, 61):
@@ -72,9 +75,9 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
 def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_moved():
     model = ConsortiumModel(3, 10, is_private=True)
     model.judge(4.98, 10)
-    spent_costs = model.spent_costs.copy()
+    spent_costs = deepcopy(model.spent_costs)
     assert [model.judge(5 - step / 1000, step) for step in range(30, 160, 10)] == [None] * 13
-    assert all(model.spent_costs == spent_costs)
+    assert model.spent_costs == spent_costs
     assert (model.published[-1].held_out_loss, model.published[-1].compared_step) == (None, 0)
     assert model.judge(4.0, 200) is None and model.review.best.step == 200
 
@@ -88,18 +91,27 @@ def test_distance_never_vouches_for_a_model_of_examples():
 def test_nothing_is_published_without_budget_and_the_status_names_the_sites():
     model = ConsortiumModel(3, 200, is_private=True)
     model.judge(4.0, 10)
-    model.spent_costs[1:] = ACCOUNTANT.limit
+    model.spent_costs[1:] = [dict.fromkeys(["training", "held_out"], ACCOUNTANT.limit)] * 2
     assert model.judge(3.0, 1000) == HoldCause.UNVERIFIED
     notice = explain_publication(model.manifest, model.record)
     assert "s1 has too few" in notice and "s2 has too few" in notice and "pin-texts" in notice
     assert model.review.consecutive_held_count == 0
 
 
+def test_training_units_vouch_where_release_0_3_0_charged_the_whole_held_out_budget():
+    model = ConsortiumModel(4, 30, is_private=True)
+    for costs in model.spent_costs:
+        costs["held_out"] = ACCOUNTANT.limit
+    assert model.judge(4.0, 60) is None
+    assert all(0 < item["training"] <= ACCOUNTANT.limit / 60 for item in model.spent_costs)
+    assert model.judge(4.6, 200) == HoldCause.WORSE_THAN_BEST
+
+
 def test_small_site_among_large_ones_keeps_budget():
     model = ConsortiumModel(4, [2000, 2000, 2000, 40], is_private=True)
     for step in range(100, 10_000, 100):
         model.judge(4.0, step)
-    assert len(model.published) >= 85 and model.spent_costs[3] < ACCOUNTANT.limit / 2
+    assert len(model.published) >= 85 and sum(model.spent_costs[3].values()) < ACCOUNTANT.limit / 2
 
 
 @pytest.mark.parametrize("is_private", [False, True])

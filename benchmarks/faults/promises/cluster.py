@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import shutil
 import sys
 import time
@@ -50,6 +51,20 @@ def create_checked_scenario(seed: int, site_count: int, is_private: bool) -> Sce
     scenario = create_scenario(site_count, REGION_COUNT, **settings)
     links = tuple(replace(link, rtt_ms=random.choice((0, 4, 30))) for link in scenario.links)
     return replace(scenario, links=links)
+
+
+def is_best_plausible(versions: list[dict[str, Any]]) -> bool:
+    """One version is the best, and no loss is below its own by more than three errors."""
+    measured = [item for item in versions if item["held_out_loss"] is not None]
+    best = [item for item in measured if item["is_best"]]
+    return not measured or (
+        len(best) == 1
+        and all(
+            best[0]["held_out_loss"] - item["held_out_loss"]
+            <= 3 * math.hypot(best[0]["loss_error"], item["loss_error"])
+            for item in measured
+        )
+    )
 
 
 class CheckedCluster(LocalCluster):
@@ -286,10 +301,7 @@ class CheckedCluster(LocalCluster):
                 message = f"{site_id} stores {versions}"
                 if not any(item["step"] == 0 for item in versions):
                     raise CommandError(f"step 0 is missing: {message}")
-                losses = [v["held_out_loss"] for v in versions if v["held_out_loss"] is not None]
-                if losses and [v["held_out_loss"] for v in versions if v["is_best"]] != [
-                    min(losses)
-                ]:
+                if not is_best_plausible(versions):
                     raise CommandError(f"the best version is missing or wrong: {message}")
             self.history.final_slot = slot
             return True

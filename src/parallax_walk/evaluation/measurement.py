@@ -65,9 +65,6 @@ class VersionMeasurer:
         token_count = request.target_duration_s / self._token_s
         try:
             self._notes = notes = self._notes or open_notes(self._notes_config)
-            notes.refresh_counts()
-            if notes.held_out_unit_count == 0:
-                return AbstentionCause.TOO_FEW_UNITS
             if request.settings.privacy.enabled:
                 steps = compare_privately(
                     self._scorer, self._notes_config, notes, request, token_count

@@ -1,4 +1,4 @@
-"""Compares a version with its baseline on held-out units, under differential privacy.
+"""Compares a version with its baseline on a site's notes, under differential privacy.
 
 Units are read in a reserved time and scored in batches of one shape, so neither the duration nor a
 unit's score depends on another note.
@@ -11,11 +11,12 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.evaluation.private_release import (
     MAX_SAMPLE_SIZE,
     MIN_SAMPLE_SIZE,
-    plan_release,
     release_comparison,
+    select_release,
 )
 from parallax_walk.evaluation.scoring import Scorer, Steps
 from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRequest
+from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.versions import Comparison
 from parallax_walk.training.batches import IGNORED_LABEL
@@ -41,15 +42,20 @@ def compare_privately(
     sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, max_size))
     batch_size = 1 if has_routed_experts(scorer.model) else scorer.get_batch_size(length)
     budget = open_budget(notes_config)
-    sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, "held_out")
     with notes.hold_snapshot():
         budget.verify_history(request.data_position)
         accountant = create_filter(privacy.epsilon, privacy.delta)
-        spent_cost = budget.get_spent_cost("held_out", privacy)
-        unit_count = notes.held_out_unit_count
-        release = plan_release(request.plan, accountant, spent_cost, unit_count, sample_size)
+        unit_counts: dict[Split, int] = {
+            "training": notes.training_unit_count,
+            "held_out": notes.held_out_unit_count,
+        }
+        spent_costs = {split: budget.get_spent_cost(split, privacy) for split in unit_counts}
+        release = select_release(request.plan, accountant, spent_costs, unit_counts, sample_size)
         if release is None:
             return None
+        split = release.mechanism.split
+        unit_count = unit_counts[split]
+        sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, split)
         with sampler.reserve_time(2 * release.sample_size):
             rows = sampler.read_rows(SECRET_RANDOM.sample(range(unit_count), release.sample_size))
             # Only an example has tokens without a label.

@@ -1,16 +1,17 @@
-"""The Gaussian mechanism that turns the scores of held-out units into one site's `Comparison`.
+"""The Gaussian mechanism that turns the scores of privacy units into one site's `Comparison`.
 
 Its parameters depend only on the plan, the budget that is left and the rounded unit count.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from parallax_walk.evaluation.types import EvaluationPlan
+from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.versions import Comparison, Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
 from parallax_walk.training.privacy.budget import Mechanism
@@ -21,6 +22,9 @@ MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
 MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS, MAX_RADIUS = 1.0, 2.0, 6.0
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
+# Above this noise, the training units may be used, with this share of their remaining budget in
+# the place of the held-out budget.
+MAX_HELD_OUT_NOISE_SCALE, TRAINING_BUDGET_SHARE = 0.15, 0.1
 UNIT_COUNT_LEVELS_PER_OCTAVE = 4
 MIN_SCORED_SHARE = 0.05
 
@@ -52,10 +56,35 @@ class Release(NamedTuple):
         return self.noise_scale * statistic.radius * _compute_weight_factor(self.statistics, name)
 
 
+def select_release(
+    plan: EvaluationPlan,
+    accountant: RenyiFilter,
+    spent_costs: Mapping[Split, float],
+    unit_counts: Mapping[Split, int],
+    sample_size: int,
+) -> Release | None:
+    """Use the held-out units, unless they are too few or their budget is spent.
+
+    The training units are the alternative: private training keeps their loss close to that of
+    unseen notes, and they are so many more that a small part of their budget gives less noise.
+    """
+
+    def plan_for_split(split: Split, usable_share: float) -> Release | None:
+        cost = usable_share * (accountant.limit - spent_costs[split])
+        return plan_release(plan, accountant, split, cost, unit_counts[split], sample_size)
+
+    held_out = plan_for_split("held_out", 1.0)
+    if held_out and held_out.noise_scale <= MAX_HELD_OUT_NOISE_SCALE:
+        return held_out
+    releases = filter(None, [held_out, plan_for_split("training", TRAINING_BUDGET_SHARE)])
+    return min(releases, key=lambda item: item.noise_scale, default=None)
+
+
 def plan_release(
     plan: EvaluationPlan,
     accountant: RenyiFilter,
-    spent_cost: float,
+    split: Split,
+    remaining_cost: float,
     unit_count: int,
     sample_size: int,
 ) -> Release | None:
@@ -64,7 +93,6 @@ def plan_release(
     A sample of fixed size takes a fixed time. In it, a sampled unit displaces another, so it is
     charged as a Poisson sample with twice the sensitivity.
     """
-    remaining_cost = accountant.limit - spent_cost
     if unit_count == 0 or remaining_cost <= 0:
         return None
     public_count = round_unit_count(unit_count)
@@ -95,7 +123,7 @@ def plan_release(
         sample_size,
         _select_statistics(plan, radius),
         multiplier * sensitivity,
-        Mechanism("held_out", multiplier, sample_rate),
+        Mechanism(split, multiplier, sample_rate),
         round_significant(budget_share, 2, math.ceil),
     )
 

@@ -28,7 +28,7 @@ _HOLD_TEMPLATES: dict[str, str] = {
 _ABSTENTION_TEXTS: dict[str, str] = {
     AbstentionCause.NO_CONSENT: "does not accept the manifest's privacy settings",
     AbstentionCause.TOO_FEW_UNITS: (
-        "has too few held-out patients, or too little of their privacy budget left"
+        "has too few held-out patients, or too little privacy budget left"
     ),
     AbstentionCause.UNREADABLE: (
         "cannot use its notes or its budget file (run `parallax doctor` there)"
@@ -48,7 +48,7 @@ IMPORT_PAUSE_REASON = (
 
 def explain_hold(manifest: Manifest, held: HeldVersion) -> str:
     if held.cause == HoldCause.UNVERIFIED and held.error is None:
-        return "too few sites measured its loss, and it is not close to a verified version"
+        return "it is not close to a verified version, and too few sites measured its loss"
     site_id = None if held.site is None else manifest.sites[held.site].site_id
     template = _HOLD_TEMPLATES.get(held.cause, "another release held it for {cause}")
     return template.format(**asdict(held) | {"site": site_id})
@@ -83,7 +83,7 @@ def explain_publication(manifest: Manifest, record: Record) -> str | None:
     )
     if is_waiting:
         parts.append(
-            f"to make the held-out budgets last, the next version is measured at step "
+            f"to make the privacy budgets last, the next version is measured at step "
             f"{review.next_measurement_step}"
         )
     parts += [
