@@ -68,9 +68,9 @@ def with_privacy(settings, **fields):
 
 
 def test_step_shrinks_with_its_age_and_survives_rounding(trainer):
-    settings = replace(SETTINGS, lookahead_depth=7)
+    settings = replace(SETTINGS, lookahead_depth=3)
     sizes = []
-    for age in (0, 7, settings.get_max_age(0)):
+    for age in (0, 3, settings.get_max_age(0)):
         request = VisitRequest(WEIGHTS.values, WEIGHTS.grid_step, settings, 0, 0, math.inf, age=age)
         sizes.append(get_change_size(trainer.run_visit(request, PassTimer()).update))
     # Rounding makes a quarter 0.27 or 0.29, by the grid point that the clamped entries get.

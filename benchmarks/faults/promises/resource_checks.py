@@ -62,6 +62,6 @@ def load_weights(directory: Path, weights_hash: str) -> Weights | None:
             weights = decode_weights(path.read_bytes(), base)
         except ParallaxError:
             continue
-        if weights.weights_hash.hex() == weights_hash:
-            return weights
+        if named := weights.match_hash(bytes.fromhex(weights_hash)):
+            return named
     return None

@@ -64,9 +64,8 @@ def encode_weights(target: Weights, base: Weights | None) -> bytes:
             # The subtraction may wrap around, and the decoder's addition then wraps back.
             difference = difference - old.astype(dtype, copy=False)
         chunks.append(encode_chunk(difference, dtype))
-    checksum = target.weights_hash[:CHECKSUM_SIZE]
     return _serialize_blob(
-        _Blob(base is not None, count, dtype.itemsize, grid_step, checksum, chunks)  # type: ignore[arg-type]
+        _Blob(base is not None, count, dtype.itemsize, grid_step, target.checksum, chunks)  # type: ignore[arg-type]
     )
 
 
@@ -121,10 +120,9 @@ def create_snapshot(blob: bytes, base_snapshot: bytes | None, weights_hash: byte
     paged_hash = compute_paged_hash(
         np.concatenate(digests), parsed.grid_step, parsed.parameter_count
     )
-    # Only a version of an earlier release, which has a flat hash, is decoded whole.
-    if parsed.checksum != weights_hash[:CHECKSUM_SIZE] or (
-        paged_hash != weights_hash and decode_weights(blob, None).weights_hash != weights_hash
-    ):
+    # Only weights with a flat or a linear hash are decoded whole.
+    is_paged = paged_hash == weights_hash and parsed.checksum == weights_hash[:CHECKSUM_SIZE]
+    if not is_paged and decode_weights(blob, None).match_hash(weights_hash) is None:
         raise CorruptDataError(f"the blob does not encode weights {weights_hash.hex()[:16]}")
     return blob
 

@@ -67,17 +67,28 @@ def scatter_blocks(values: NDArray[Any], block_indices: IntegerArray, source: ND
 
 
 def apply_update(parent: Weights, update: Update) -> Weights:
-    builder = WeightsBuilder(parent, update.grid_step, select_sum_type(parent, update))
+    dtype = select_sum_type(parent, update.grid_step, get_delta_bound(update))
+    builder = WeightsBuilder(parent, update.grid_step, dtype)
     for deltas, block_indices in split_update(update, parent.parameter_count):
         builder.add_segment(deltas, block_indices)
     return builder.get_result()
 
 
-def select_sum_type(parent: Weights, update: Update) -> np.dtype:
+def refine_update(update: Update, grid_step: float) -> Update:
+    """Return `update` on `grid_step` if that divides its own, so that no weight is rounded."""
+    ratio = update.grid_step / grid_step
+    if ratio <= 1 or not ratio.is_integer():
+        return update
+    return Update(update.deltas * np.int64(ratio), grid_step, update.block_indices)
+
+
+def get_delta_bound(update: Update) -> int:
+    return 128 if update.deltas.itemsize == 1 else get_magnitude(update.deltas)
+
+
+def select_sum_type(parent: Weights, grid_step: float, delta_bound: int) -> np.dtype:
     """Return the smallest of int16, int32 and int64 in which no sum can overflow."""
-    deltas = update.deltas
-    bound = parent.magnitude_bound * (parent.grid_step / update.grid_step) + 1
-    bound += 128 if deltas.itemsize == 1 else get_magnitude(deltas)
+    bound = parent.magnitude_bound * (parent.grid_step / grid_step) + 1 + delta_bound
     return np.dtype("<i2" if bound < 2**15 else "<i4" if bound < 2**31 else "<i8")
 
 

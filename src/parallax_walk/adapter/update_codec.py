@@ -2,7 +2,8 @@
 
 After its format version, the stream is a series of frames, each a 32-bit length and a MessagePack
 value: a header, one segment for each range of weights, and the start of the result's hash. A
-sparse segment has a bitmap of its blocks. See journal/weight-codec.md.
+sparse segment has a bitmap of its blocks. A detached update is encoded before its parent exists,
+and ends after its segments. See journal/weight-codec.md.
 """
 
 import struct
@@ -18,6 +19,7 @@ from parallax_walk.adapter.update import (
     WeightsBuilder,
     count_block_values,
     count_blocks,
+    get_delta_bound,
     select_sum_type,
     split_update,
 )
@@ -46,6 +48,8 @@ class _Header(msgspec.Struct, array_like=True):
     grid_step: Annotated[float, msgspec.Meta(gt=0)]
     # The number of weights that one segment covers.
     segment_length: Annotated[int, msgspec.Meta(gt=0, multiple_of=CHUNK_LENGTH)] = CHUNK_LENGTH
+    # Set if the update is detached. `item_size` is then that of the deltas alone.
+    delta_bound: Annotated[int, msgspec.Meta(ge=0)] | None = None
 
     @property
     def dtype(self) -> np.dtype:
@@ -65,9 +69,9 @@ class UpdateEncoder:
 
     def __init__(self, parent: Weights, update: Update) -> None:
         self.delta_count = update.deltas.size
-        count, dtype = parent.parameter_count, select_sum_type(parent, update)
-        chunk_count = _SEGMENT_DELTA_COUNT * count // (CHUNK_LENGTH * max(1, self.delta_count))
-        length = CHUNK_LENGTH * max(1, chunk_count)
+        count = parent.parameter_count
+        dtype = select_sum_type(parent, update.grid_step, get_delta_bound(update))
+        length = _select_segment_length(update, count)
         self._segments = list(split_update(update, count, length))
         self._builder = WeightsBuilder(parent, update.grid_step, dtype, length)
         self._encoded_count = 0
@@ -87,14 +91,9 @@ class UpdateEncoder:
 
     def encode_segment(self) -> bytes:
         """Return the next part of the stream."""
-        index, bitmap = len(self._parts), None
+        index = len(self._parts)
         deltas, block_indices = self._segments[index]
-        if block_indices is not None:
-            length = self._header.get_segment_length(index)
-            is_changed = np.zeros(count_blocks(length), bool)
-            is_changed[block_indices] = True
-            bitmap = np.packbits(is_changed).tobytes()
-        frame = _encode_frame(_Segment(bitmap, encode_chunk(deltas, self._builder.dtype)))
+        frame = _encode_segment(self._header, index, deltas, block_indices)
         self._parts.append(frame if index else self._prefix + frame)
         self._encoded_count += deltas.size
         return self._parts[-1]
@@ -115,6 +114,16 @@ class UpdateEncoder:
 
 def encode_update(parent: Weights, update: Update) -> tuple[Weights, bytes]:
     return UpdateEncoder(parent, update).get_result()
+
+
+def encode_detached_update(update: Update, parameter_count: int) -> bytes:
+    """Return a stream that applies to any parent. Whoever decodes it must verify the result."""
+    length, bound = _select_segment_length(update, parameter_count), get_delta_bound(update)
+    item_size = max(2, update.deltas.itemsize)
+    header = _Header(parameter_count, item_size, update.grid_step, length, bound)  # type: ignore[arg-type]
+    segments = enumerate(split_update(update, parameter_count, length))
+    frames = (_encode_segment(header, index, *segment) for index, segment in segments)
+    return b"".join([bytes([UPDATE_FORMAT_VERSION]), _encode_frame(header), *frames])
 
 
 class UpdateDecoder:
@@ -147,20 +156,26 @@ class UpdateDecoder:
             pending = pending[end:]
 
     def get_result(self) -> Weights:
-        if self._builder is None or self._checksum is None or self._pending:
-            raise CorruptDataError("the encoded update does not end with its trailer")
-        return check_checksum(self._builder.get_result(), self._checksum)
+        header, builder = self._header, self._builder
+        if header is not None and builder is not None and not self._pending:
+            if self._checksum is not None:
+                return check_checksum(builder.get_result(), self._checksum)
+            is_complete = header.get_segment_length(builder.segment_count) <= 0
+            if is_complete and header.delta_bound is not None:
+                return builder.get_result()
+        raise CorruptDataError("the encoded update does not end with its trailer")
 
     def _decode_frame(self, frame: memoryview) -> None:
         header, builder, parent = self._header, self._builder, self._parent
         if header is None or builder is None:
             header = self._header = _decode_value(frame, _Header)
             check_base_size(parent.parameter_count, header.parameter_count)
-            self._builder = WeightsBuilder(
-                parent, header.grid_step, header.dtype, header.segment_length
-            )
+            dtype = header.dtype
+            if header.delta_bound is not None:
+                dtype = select_sum_type(parent, header.grid_step, header.delta_bound)
+            self._builder = WeightsBuilder(parent, header.grid_step, dtype, header.segment_length)
         elif (length := header.get_segment_length(builder.segment_count)) > 0:
-            builder.add_segment(*_decode_segment(frame, length, builder.dtype))
+            builder.add_segment(*_decode_segment(frame, length, header.dtype))
         else:
             self._checksum = _decode_value(frame, bytes)
 
@@ -185,6 +200,22 @@ def decode_deltas(stream: bytes, max_delta_count: int) -> Update | None:
         if (max_delta_count := max_delta_count - deltas.size) <= 0:
             break
     return Update(np.concatenate(parts), header.grid_step, np.concatenate(indices))
+
+
+def _select_segment_length(update: Update, parameter_count: int) -> int:
+    length = _SEGMENT_DELTA_COUNT * parameter_count // max(1, update.deltas.size)
+    return CHUNK_LENGTH * max(1, length // CHUNK_LENGTH)
+
+
+def _encode_segment(
+    header: _Header, index: int, deltas: IntegerArray, block_indices: IntegerArray | None
+) -> bytes:
+    bitmap = None
+    if block_indices is not None:
+        is_changed = np.zeros(count_blocks(header.get_segment_length(index)), bool)
+        is_changed[block_indices] = True
+        bitmap = np.packbits(is_changed).tobytes()
+    return _encode_frame(_Segment(bitmap, encode_chunk(deltas, header.dtype)))
 
 
 def _split_frames(data: memoryview) -> Iterator[memoryview]:

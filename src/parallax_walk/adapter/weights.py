@@ -9,6 +9,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
+from parallax_walk.adapter import linear_hash
 from parallax_walk.adapter.weights_hash import (
     PAGE_LENGTH,
     Digests,
@@ -46,10 +47,10 @@ class Weights:
         self.changed_share = 1.0
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Weights) and self._paged_hash == other._paged_hash
+        return isinstance(other, Weights) and self.paged_hash == other.paged_hash
 
     def __hash__(self) -> int:
-        return hash(self._paged_hash)
+        return hash(self.paged_hash)
 
     @property
     def values(self) -> IntegerArray:
@@ -98,16 +99,40 @@ class Weights:
         result.changed_share = changed_count / len(pages)
         return result
 
-    def match_hash(self, prefix: bytes) -> "Weights | None":
-        """Return these weights under the hash that starts with `prefix`, or None if neither does.
+    @property
+    def checksum(self) -> bytes:
+        """What an encoding carries. Weights with a linear name get their whole paged hash."""
+        is_linear = linear_hash.is_linear_hash(self.weights_hash)
+        return self.paged_hash if is_linear else self.weights_hash[:CHECKSUM_SIZE]
 
-        Weights that an earlier release stored keep their flat hash as `weights_hash`.
+    def name_linearly(self, base: "Weights | None" = None) -> "Weights":
+        """Return these weights under their linear hash. Only pages unlike `base`'s are read."""
+        count, result = self.parameter_count, copy.copy(self)
+        if base is not None and base._page_sums is not None:
+            sums = base._page_sums.copy()
+            indices = np.flatnonzero(self.page_digests != base.page_digests)
+        else:
+            sums = np.empty((len(self.pages), linear_hash.LANE_COUNT), np.uint64)
+            indices = np.arange(len(self.pages))
+        sums[indices] = linear_hash.compute_page_sums(self.pages, indices, count)
+        result._page_sums = sums
+        result.weights_hash = linear_hash.hash_sums(sums, self.grid_step, count)
+        return result
+
+    def match_hash(self, prefix: bytes, base: "Weights | None" = None) -> "Weights | None":
+        """Return these weights under the hash that starts with `prefix`, or None if none does.
+
+        Weights that an earlier release stored keep their flat hash as `weights_hash`. A linear
+        hash must be complete, and `base` then saves time as in `name_linearly`.
         """
         if self.weights_hash.startswith(prefix):
             return self
         result = copy.copy(self)
-        result.weights_hash = self._paged_hash
-        if self.weights_hash == self._paged_hash:
+        if self.paged_hash.startswith(prefix):
+            result.weights_hash = self.paged_hash
+        elif linear_hash.is_linear_hash(prefix):
+            result = self.name_linearly(base)
+        else:
             result.weights_hash = compute_flat_hash(self.values, self.grid_step)
         return result if result.weights_hash.startswith(prefix) else None
 
@@ -115,8 +140,9 @@ class Weights:
         if not 0 < grid_step < math.inf:
             raise CorruptDataError(f"grid_step must be positive and finite, got {grid_step}")
         self.pages, self.page_digests, self.grid_step = pages, digests, float(grid_step)
-        self._paged_hash = compute_paged_hash(digests, grid_step, self.parameter_count)
-        self.weights_hash = self._paged_hash
+        self.paged_hash = compute_paged_hash(digests, grid_step, self.parameter_count)
+        self.weights_hash = self.paged_hash
+        self._page_sums: linear_hash.Sums | None = None
 
 
 def split_pages(values: IntegerArray) -> list[IntegerArray]:
@@ -138,7 +164,7 @@ def check_base_size(base_count: int, parameter_count: int) -> None:
 
 
 def check_checksum(weights: Weights, checksum: bytes) -> Weights:
-    result = weights.match_hash(checksum) if len(checksum) == CHECKSUM_SIZE else None
+    result = weights.match_hash(checksum) if len(checksum) >= CHECKSUM_SIZE else None
     if result is None:
         raise CorruptDataError(
             "the decoded weights fail their checksum: wrong base or damaged data"

@@ -201,8 +201,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the largest factor on the learning rate for a gradient `age` updates old."""
         if self.lookahead_depth == "auto":
             return 1.0
-        # A private update is corrected for its age, which makes twice the rate stable.
-        return min(1.0, (2 if self.privacy.enabled else 1) / (1 + age))
+        return 1 / (1 + age)
 
     def get_planned_step_count(self, note_count: int) -> int:
         if self.reference_note_count is None:

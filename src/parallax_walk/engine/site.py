@@ -144,9 +144,7 @@ class SiteEngine:
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
         self._lookahead.poll()
-        # Encoding the parent's weights for the disk would compete with the handoff.
-        if not self._holder.is_sending_early_update:
-            self._receiver.poll()
+        self._receiver.poll()
         if self.replica.latest.chain.uncommitted_count:
             self.replica.apply_input(AcceptLatest())
         self._regenerator.poll()

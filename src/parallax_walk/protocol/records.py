@@ -84,6 +84,8 @@ class Visit(Extensible, frozen=True):
     held_out_loss: float | None
     # None if the visit trained on the parent's weights.
     ancestor: Ancestor | None = None
+    # The cryptographic hash of an early visit's diff, whose result may have a linear hash.
+    diff_hash: bytes | None = None
 
 
 class Header(Extensible, frozen=True):

@@ -67,7 +67,7 @@ def read_version_weights(state_directory: Path) -> tuple[int, Weights]:
     if not versions:
         raise StorageError(f"state directory {state_directory} holds no version")
     version, path = versions[-1], paths[versions[-1]]
-    weights = decode_weights(path.read_bytes(), None)
-    if weights.weights_hash != version.weights_hash:
+    weights = decode_weights(path.read_bytes(), None).match_hash(version.weights_hash)
+    if weights is None:
         raise CorruptDataError(f"{path} does not match its hash")
     return version.step, weights

@@ -1,5 +1,8 @@
 """Taking the token, keeping it alive during a `Turn`, and then proposing its child or resigning."""
 
+from functools import partial
+
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
@@ -10,12 +13,17 @@ from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.turn import Handoff, Turn
 from parallax_walk.engine.visits.walk_clock import WalkClock
+from parallax_walk.engine.weights.cache import CachedWeights, UnappliedDiff
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol import holder
 from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import get_term_id
 from parallax_walk.protocol.inputs import DropToken, ProposeChild, TakeToken
 from parallax_walk.protocol.messages import Reject
+from parallax_walk.protocol.records import Kind
+
+# An author applies its own early update only after the proposal has left.
+OWN_DIFF_DELAY_S = 0.002
 
 
 class HolderRole:
@@ -45,10 +53,6 @@ class HolderRole:
     def is_busy(self) -> bool:
         return self._turn is not None
 
-    @property
-    def is_sending_early_update(self) -> bool:
-        return self._turn is not None and self._turn.is_sending_early_update
-
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
@@ -66,7 +70,9 @@ class HolderRole:
             self._heartbeat_at = now
             self._proposer.repeat_proposal(replica.latest)
         if turn.is_idle:
-            if self._can_commit_soon():
+            if self._has_orphaned_diff():
+                self._wait_for_orphaned_diff(turn)
+            elif self._can_commit_soon():
                 turn.choose_work(replica.latest.chain)
             elif self._is_commit_overdue(turn):
                 self._resign(turn, "commits are stalled")
@@ -102,6 +108,22 @@ class HolderRole:
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         return chain.uncommitted_count < max_count and has_quorum(chain.anchor, voters)
 
+    def _has_orphaned_diff(self) -> bool:
+        """Return whether the token is ahead of a diff that a stopped author may not have sent."""
+        reachable = self._context.topology.get_view().reachable
+        return any(
+            record.author not in reachable
+            and record.kind is Kind.UPDATE
+            and is_linear_hash(record.weights_hash)
+            and self._weights.get(record.weights_hash) is None
+            for record in (entry.record for entry in self._replica.latest.chain.entries[1:])
+        )
+
+    def _wait_for_orphaned_diff(self, turn: Turn) -> None:
+        progress_at = max(turn.received_at, self._replica.committed_at)
+        if self._context.get_time() - progress_at > timeouts.STOPPED_AUTHOR_TIMEOUT_S:
+            turn.failure = "the diff of a stopped author was not committed"
+
     def _is_commit_overdue(self, turn: Turn) -> bool:
         replica = self._replica
         timeout_s = timeouts.COMMIT_TIMEOUT_S + 4 * self._weights.get_stall_timeout_s()
@@ -111,9 +133,14 @@ class HolderRole:
     def _propose_child(self, turn: Turn, handoff: Handoff) -> None:
         self._turn = None
         turn.end()
-        if handoff.update is not None:
-            self._weights.add(handoff.update)
-        self._proposer.propose(ProposeChild(handoff.entry), handoff.route, handoff.update)
+        update = handoff.update
+        if isinstance(update, CachedWeights):
+            self._weights.add(update)
+        self._proposer.propose(ProposeChild(handoff.entry), handoff.route, update)
+        if isinstance(update, UnappliedDiff):
+            record = handoff.entry.record
+            add_diff = partial(self._weights.add_own_diff, turn.parent, record, update.diff)
+            self._context.host.clock.call_later(OWN_DIFF_DELAY_S, add_diff)
 
     def _drop_token(self, turn: Turn, cause: str) -> None:
         self._turn = None

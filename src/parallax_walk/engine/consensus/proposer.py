@@ -7,7 +7,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
-from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.inputs import ProposeChild, ProposeElected
 
@@ -33,7 +33,7 @@ class Proposer:
         self,
         event: ProposeChild | ProposeElected,
         route: Sequence[int],
-        update: CachedWeights | None = None,
+        update: ChildWeights | None = None,
     ) -> None:
         """Send the proposal that `event` gives, without waiting for it to be stored."""
         proposal = self._replica.apply_input(event).proposal

@@ -8,7 +8,7 @@ from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.inputs import AcknowledgeSaves
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit
-from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.records import Entry, Kind, Record
 from parallax_walk.walk.state import decode_walk_state
 
 
@@ -36,6 +36,7 @@ class ReceiverRole:
         if replica.state.pending_saves and not self.is_quiet:
             replica.apply_input(AcknowledgeSaves())
         entries = [save.entry for save in replica.state.pending_saves.values()]
+        self._require_received_weights(entries)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         # Without a quorum, keep the uncommitted weights: their voters may come back restored.
         if chain.uncommitted_count and not has_quorum(chain.anchor, voters):
@@ -43,6 +44,15 @@ class ReceiverRole:
         for entry in entries:
             if not self._weights.is_stored(entry.record.weights_hash):
                 self._weights.store(entry.record.weights_hash)
+
+    def _require_received_weights(self, entries: list[Entry]) -> None:
+        """The token may have left before its weights arrived, and a save still needs them."""
+        chain = self._replica.latest.chain
+        for record in (entry.record for entry in entries):
+            if record.weights_hash != chain.tail.weights_hash or (
+                chain.tail.next_holder != self._context.holder
+            ):
+                self._weights.require_received(record, chain)
 
     def _log_elections(self, records: list[Record]) -> None:
         for record in records:

@@ -2,23 +2,21 @@
 
 from dataclasses import dataclass, field
 
-from parallax_walk.adapter.weights import Weights
+from parallax_walk.engine.visits.early_update import EarlyUpdate
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Record
-from parallax_walk.training.update import TrainedUpdate
 
 
 @dataclass(slots=True)
 class EarlyVisit:
     ancestor: Record
-    weights: Weights
     max_age: int
     manifest_serial: int
     data_position: int
     started_at: float
     is_ancestor_committed: bool = False
-    result: TrainedUpdate | ParallaxError | None = None
+    result: EarlyUpdate | ParallaxError | None = None
     # The first known descendant of the ancestor after each election.
     descendants: list[Record] = field(default_factory=list)
 

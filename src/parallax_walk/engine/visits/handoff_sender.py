@@ -6,8 +6,9 @@ from collections.abc import Iterable, Sequence
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.replica_view import ReplicaView
-from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY, Branch
 from parallax_walk.protocol.chain import Proposal
@@ -60,9 +61,13 @@ class HandoffSender:
         return self._push
 
     def send_proposal(
-        self, proposal: Proposal, route: Sequence[int], update: CachedWeights | None
+        self, proposal: Proposal, route: Sequence[int], update: ChildWeights | None
     ) -> None:
-        tree = self.plan_tree(proposal.chain.tail, proposal.chain.get_voters(), route)
+        record = proposal.chain.tail
+        if route and self._context.manifest.training.get_lookahead_depth(record.step):
+            # The receiver needs no diff, so the token leaves first, on the path of least delay.
+            self._context.network.send(route[0], Propose(proposal, is_repeat=False))
+        tree = self.plan_tree(record, proposal.chain.get_voters(), route)
         send_proposal(self._context, proposal, tree, update, self._push)
         self._planned_key = self._push = None
 

@@ -9,6 +9,7 @@ from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_update
 from parallax_walk.engine.visits.early_visit import EarlyVisit, is_in_same_line
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.ready_sites import ReadySites
@@ -46,6 +47,8 @@ class Lookahead:
         self._sender = sender
         self.ready_sites = ReadySites(context)
         self._visit: EarlyVisit | None = None
+        # The visit whose record is not known to be committed, and the parent of that record.
+        self._proposed: tuple[EarlyVisit, Record] | None = None
         # The candidates for an ancestor, by the hash of their weights.
         self._recent_records: dict[bytes, Record] = {}
         # A private visit spends budget, so a walk that makes no progress gets only one.
@@ -82,6 +85,8 @@ class Lookahead:
 
     def release_visit(self) -> None:
         """Call this when a turn has taken the result."""
+        if self._visit is not None and isinstance(self._visit.result, EarlyUpdate):
+            self._proposed = self._visit, self._replica.latest.chain.tail
         self._set_visit(None)
 
     def estimate_remaining_s(self, visit: EarlyVisit) -> float:
@@ -115,13 +120,13 @@ class Lookahead:
         lag = tail.step - record.step
         # Each site before this one adds at most one update.
         max_age = lag + distance
-        can_wait = 2 * distance > depth and lag <= max(MAX_TRANSIENT_LAG, depth / 2)
+        can_wait = lag <= max(MAX_TRANSIENT_LAG, depth / 2)
         if max_age > (depth if can_wait else manifest.training.get_max_start_age(tail.step)):
             return
         entry = self._weights.get(record.weights_hash)
         assert entry is not None
         position, now = get_data_position(walk, context.site), context.get_time()
-        visit = EarlyVisit(record, entry.weights, max_age, manifest.serial, position, now)
+        visit = EarlyVisit(record, max_age, manifest.serial, position, now)
         self._started_at_step = tail.step
         self._set_visit(visit)
         context.host.trainer.start_visit(
@@ -148,17 +153,40 @@ class Lookahead:
         return max(records, key=lambda record: record.slot, default=None)
 
     def _finish_visit(self, visit: EarlyVisit, result: TrainedUpdate | ParallaxError) -> None:
-        if isinstance(result, TrainedUpdate):
-            self._last_visit_s = self._context.get_time() - visit.started_at
-            ancestor = Ancestor(visit.ancestor.step, visit.ancestor.weights_hash, visit.max_age)
-            result = TrainedUpdate(
-                replace(result.update, deltas=result.update.deltas.copy()),
-                msgspec.structs.replace(result.visit, ancestor=ancestor),
-            )
+        if isinstance(result, ParallaxError):
+            self._store_result(visit, result)
+            return
+        self._last_visit_s = self._context.get_time() - visit.started_at
+        ancestor = Ancestor(visit.ancestor.step, visit.ancestor.weights_hash, visit.max_age)
+        # The deltas are in memory that the trainer reuses.
+        update = replace(result.update, deltas=result.update.deltas.copy())
+        details = msgspec.structs.replace(result.visit, ancestor=ancestor)
+        count = self._context.manifest.model.parameter_count
+        self._context.host.run_compute(
+            partial(encode_early_update, update, details, count), partial(self._store_result, visit)
+        )
+
+    def _store_result(self, visit: EarlyVisit, result: EarlyUpdate | ParallaxError) -> None:
         visit.result = result
         self._context.request_poll()
 
+    def _restore_proposed_visit(self, chain: Chain, walk: WalkState) -> None:
+        """Use a result again if an election has discarded its record, since it is paid for."""
+        if self._proposed is None:
+            return
+        (visit, parent), site = self._proposed, self._context.site
+        visit.observe_chain(chain)
+        committed_walk = decode_walk_state(chain.entries[0].walk_state)
+        if get_data_position(committed_walk, site) != visit.data_position:
+            self._proposed = None
+        elif get_data_position(walk, site) == visit.data_position and not is_in_same_line(
+            parent, chain.tail
+        ):
+            self._proposed = None
+            self._set_visit(visit)
+
     def _drop_unusable_visit(self, chain: Chain, walk: WalkState) -> None:
+        self._restore_proposed_visit(chain, walk)
         context, visit, tail = self._context, self._visit, chain.tail
         if visit is None:
             return

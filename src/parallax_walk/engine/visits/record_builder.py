@@ -6,10 +6,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
-from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Visit
@@ -35,7 +36,7 @@ class RecordBuilder:
         chain: Chain,
         kind: Kind,
         walk: WalkState,
-        update: CachedWeights | None,
+        update: ChildWeights | None,
         visit: Visit | None,
         rollback: Rollback | None,
     ) -> Entry:
@@ -48,15 +49,19 @@ class RecordBuilder:
         walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
-            current = replace(
-                current, step=parent.step + 1, weights_hash=update.weights.weights_hash
-            )
+            current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
             changes["diff_size"] = len(update.diff)
         if kind is Kind.ROLLBACK:
             changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
         else:
-            changes |= self._publisher.choose_versions(parent, current)._asdict()
-        path = context.network.get_path(receiver, changes.get("diff_size", parent.diff_size))
+            fields = self._publisher.choose_versions(parent, current)
+            # While the walk runs, a version waits for an update with a cryptographic hash.
+            is_postponed = fields.staged is current and is_linear_hash(current.weights_hash)
+            if not is_postponed or self._publisher.is_walk_idle(parent):
+                changes |= fields._asdict()
+        has_lookahead = context.manifest.training.get_lookahead_depth(parent.step) > 0
+        size = 0 if has_lookahead else changes.get("diff_size", parent.diff_size)
+        path = context.network.get_path(receiver, size)
         return create_child(
             parent,
             kind,
@@ -73,6 +78,11 @@ class RecordBuilder:
             hop_count=len(path or ()),
             **changes,
         )
+
+    def is_version_due(self, parent: Record) -> bool:
+        """Return whether an update of `parent` would be staged."""
+        current = Version(parent.step + 1, b"", self._get_walk_time_ms(parent))
+        return self._publisher.choose_versions(parent, current).staged is current
 
     def has_pending_change(self, chain: Chain) -> bool:
         """Return whether an idle walk needs a record to publish or to replace an acceptor."""

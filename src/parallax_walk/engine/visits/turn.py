@@ -8,18 +8,20 @@ from functools import partial
 from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import encode_weights
-from parallax_walk.adapter.delay_correction import correct_update
+from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.versions.publisher import Publisher
+from parallax_walk.engine.visits.early_update import EarlyUpdate
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter, plan_run_limits
 from parallax_walk.engine.visits.update_job import UpdateJob
-from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
@@ -41,7 +43,7 @@ class Outcome:
     """What the child record will say."""
 
     kind: Kind
-    update: CachedWeights | None = None
+    update: ChildWeights | None = None
     visit: Visit | None = None
     rollback: Rollback | None = None
     # The order after a yield.
@@ -52,7 +54,7 @@ class Outcome:
 class Handoff:
     entry: Entry
     route: tuple[int, ...]
-    update: CachedWeights | None
+    update: ChildWeights | None
 
 
 class Turn:
@@ -96,10 +98,6 @@ class Turn:
     @property
     def is_idle(self) -> bool:
         return self._outcome is None and not self._is_working
-
-    @property
-    def is_sending_early_update(self) -> bool:
-        return self._job is not None and self._get_depth() > 0
 
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
@@ -196,16 +194,30 @@ class Turn:
         elif isinstance(visit.result, ParallaxError):
             lookahead.release_visit()
             self._fail_visit(visit.result)
-        elif base := self._get_parent_weights():
-            lookahead.release_visit()
-            update, details = visit.result
-            assert details.ancestor is not None
-            count = get_overtaken_count(self.walk, self._context.site)
-            details = replace(details, ancestor=replace(details.ancestor, overtaken_count=count))
-            if self._context.manifest.training.privacy.enabled:
-                update = correct_update(update, visit.weights, base.weights)
-            finish_job = partial(self._create_job(base).finish, TrainedUpdate(update, details))
-            self._context.host.clock.call_later(0, finish_job)
+        else:
+            self._use_early_update(visit.result)
+
+    def _use_early_update(self, early: EarlyUpdate) -> None:
+        """Only a version, its child and a change of the grid wait for the parent's weights."""
+        context, parent = self._context, self.parent
+        is_version = self._builder.is_version_due(parent)
+        child: ChildWeights | None
+        if is_version or (child := early.attach_to_hash(parent.weights_hash)) is None:
+            if (base := self._get_parent_weights()) is None:
+                return
+            if context.manifest.training.privacy.enabled:
+                early = early.refine_grid(base.weights)
+            try:
+                child = early.apply_to_weights(base.weights, is_version)
+            except ParallaxError as error:
+                self._lookahead.release_visit()
+                self._fail_visit(error)
+                return
+        self._lookahead.release_visit()
+        assert early.visit.ancestor is not None
+        count = get_overtaken_count(self.walk, context.site)
+        visit = replace(early.visit, ancestor=replace(early.visit.ancestor, overtaken_count=count))
+        self._finish_visit(early.update, visit, child)
 
     def _yield_if_late(self, remaining_s: float) -> None:
         context = self._context
@@ -242,10 +254,13 @@ class Turn:
             self._fail_visit(result)
         else:
             assert trained is not None
-            self._meter.measure_update(trained.update)
-            self._context.visit_backoff.record_success()
-            self._outcome = Outcome(Kind.UPDATE, result, trained.visit)
+            self._finish_visit(trained.update, trained.visit, result)
         self._on_outcome()
+
+    def _finish_visit(self, update: Update, visit: Visit, child: ChildWeights) -> None:
+        self._meter.measure_update(update)
+        self._context.visit_backoff.record_success()
+        self._outcome = Outcome(Kind.UPDATE, child, visit)
 
     def _fail_visit(self, error: ParallaxError) -> None:
         context = self._context
@@ -302,8 +317,10 @@ class Turn:
         if self._planned_view is not view:
             policy, depth = context.manifest.walk.policy, self._get_depth()
             limits = plan_run_limits(context.manifest, view, self.walk, parent)
+            # With lookahead, no handoff waits for a diff.
+            size = CONTROL_SIZE if depth else parent.diff_size
             walk = advance_walk(
-                self.walk, view, context.site, policy, parent.diff_size, parent.hash, depth, limits
+                self.walk, view, context.site, policy, size, parent.hash, depth, limits
             )
             if walk is not None and walk.late_sites:
                 limit = context.manifest.training.get_max_overtaken_count(parent.step)

@@ -23,11 +23,27 @@ class CachedWeights:
     snapshot: bytes | None = None
     used_at: float = 0.0
 
+    @property
+    def weights_hash(self) -> bytes:
+        return self.weights.weights_hash
+
     def get_snapshot(self) -> bytes:
         """Return the complete encoding. The first call is CPU-bound."""
         if self.snapshot is None:
             self.snapshot = encode_weights(self.weights, None)
         return self.snapshot
+
+
+@dataclass(frozen=True, slots=True)
+class UnappliedDiff:
+    """A diff whose author has named its result without having its base."""
+
+    weights_hash: bytes
+    base_hash: bytes
+    diff: bytes
+
+
+ChildWeights = CachedWeights | UnappliedDiff
 
 
 def decode_and_verify(blob: bytes, base: Weights | None, weights_hash: bytes) -> CachedWeights:
@@ -37,11 +53,11 @@ def decode_and_verify(blob: bytes, base: Weights | None, weights_hash: bytes) ->
 def verify_weights(
     weights: Weights, blob: bytes, base: Weights | None, weights_hash: bytes
 ) -> CachedWeights:
-    if weights.weights_hash != weights_hash:
+    if (named := weights.match_hash(weights_hash, base)) is None:
         raise CorruptDataError(f"weights {weights_hash.hex()[:16]} do not match their hash")
     if base is None:
-        return CachedWeights(weights, snapshot=blob)
-    return CachedWeights(weights, base.weights_hash, blob)
+        return CachedWeights(named, snapshot=blob)
+    return CachedWeights(named, base.weights_hash, blob)
 
 
 class WeightCache:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 
 from parallax_walk.adapter.codec import is_encoded_update
 from parallax_walk.adapter.update_codec import UpdateDecoder
@@ -15,13 +16,17 @@ from parallax_walk.engine.weights.cache import (
     decode_and_verify,
     verify_weights,
 )
+from parallax_walk.engine.weights.diff_sender import get_early_diff_id
 from parallax_walk.errors import CorruptDataError, ParallaxError
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.records import Record, compute_hash
 
 MAX_DIFF_COUNT = 64
 STALL_TIMEOUT_S = 1.0
 # Applies once the author, or any site that may have been a relay, has become unreachable.
 LOST_SITE_TIMEOUT_S = 0.2
+# Applies to a diff that only a later record has named. It may not be sent to this site.
+OVERTAKEN_TIMEOUT_S = 0.3
 UNUSED_TIMEOUT_S = 30.0
 
 
@@ -57,8 +62,9 @@ class IncomingDiff:
     # The sites that were reachable when the diff began.
     reachable: frozenset[int]
     assembly: Assembly = field(default_factory=Assembly)
-    # These three come with the proposal.
+    # These four come with the proposal.
     weights_hash: bytes | None = None
+    diff_hash: bytes | None = None
     size: int = 0
     trailer: bytes = b""
     decoder: UpdateDecoder | None = None
@@ -95,11 +101,26 @@ class DiffInbox:
 
     def expect_diff(self, author: int, end: DiffEnd, parent: Record, record: Record) -> None:
         """Name the diff that leads from `parent` to `record`. Its chunks may have arrived."""
-        diff = self._get_diff(author, end.diff_id, parent.weights_hash)
-        diff.weights_hash, diff.size = record.weights_hash, record.diff_size
+        diff = self._name_diff(author, end.diff_id, parent, record)
         diff.assembly.count, diff.trailer = end.chunk_count, end.trailer
-        diff.updated_at = self._context.get_time()
         self.poll()
+
+    def expect_early_diffs(self, chain: Chain) -> None:
+        """Expect the diffs that continue those here, because a later header can overtake them."""
+        known = {diff.weights_hash for diff in self._diffs.values()}
+        for parent, record in pairwise(entry.record for entry in chain.entries):
+            if record.weights_hash in known or record.weights_hash in self._cache:
+                continue
+            if parent.weights_hash in known or parent.weights_hash in self._cache:
+                known.add(record.weights_hash)
+                if (diff_id := get_early_diff_id(record)) is not None:
+                    self._name_diff(record.author, diff_id, parent, record)
+
+    def add_own_diff(self, parent: Record, record: Record, blob: bytes) -> None:
+        diff_id = get_early_diff_id(record) or 0
+        self.expect_diff(record.author, DiffEnd(diff_id, 1, b""), parent, record)
+        chunk = DiffChunk(diff_id, parent.weights_hash, 0, memoryview(blob))
+        self.receive_chunk(record.author, chunk)
 
     def receive_chunk(self, author: int, chunk: DiffChunk) -> None:
         diff = self._get_diff(author, chunk.diff_id, chunk.base_hash)
@@ -139,6 +160,13 @@ class DiffInbox:
                 diff.has_new_input = False
                 self._decode_new_chunks(key, diff, base.weights)
 
+    def _name_diff(self, author: int, diff_id: int, parent: Record, record: Record) -> IncomingDiff:
+        diff = self._get_diff(author, diff_id, parent.weights_hash)
+        diff.weights_hash, diff.size = record.weights_hash, record.diff_size
+        diff.diff_hash = record.visit.diff_hash if record.visit else None
+        diff.updated_at = self._context.get_time()
+        return diff
+
     def _get_diff(self, author: int, diff_id: int, base_hash: bytes) -> IncomingDiff:
         if (author, diff_id) not in self._diffs:
             now, reachable = self._context.get_time(), self._context.topology.get_view().reachable
@@ -165,6 +193,8 @@ class DiffInbox:
         reachable = self._context.topology.get_view().reachable
         if diff.author not in reachable or not diff.reachable <= reachable:
             return True
+        if diff.assembly.count is None and not diff.assembly.has_begun:
+            return idle_s > OVERTAKEN_TIMEOUT_S
         if idle_s <= STALL_TIMEOUT_S:
             return False
         transfer_s = self._context.network.estimate_transfer_s(diff.author, diff.size)
@@ -177,6 +207,8 @@ class DiffInbox:
                 weights = self._decode_segment(diff, base)
                 if weights is not None:
                     blob = b"".join([*chunks, diff.trailer])
+                    if diff.diff_hash is not None and compute_hash(blob) != diff.diff_hash:
+                        raise CorruptDataError("a diff does not match the hash in its record")
                     self._finish_diff(key, verify_weights(weights, blob, base, weights_hash))
             except CorruptDataError as error:
                 self._finish_diff(key, error)

@@ -8,10 +8,11 @@ from parallax_walk.adapter.update_codec import UpdateEncoder
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import DiffChunk, DiffEnd, Propose
-from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import Branch, list_destinations, prune_tree
 from parallax_walk.protocol.chain import Proposal
+from parallax_walk.protocol.records import Record
 
 # After the first, small segments are sent together, because each message costs CPU at every hop.
 MIN_PART_SIZE = 48 << 10
@@ -99,11 +100,17 @@ class UpdatePush:
         network.send_on_tree(tree, None, self.diff.create_chunks(network.split_blob(tree, part)))
 
 
+def get_early_diff_id(record: Record) -> int | None:
+    """An early update's diff has an id that follows from its record."""
+    is_early = record.visit is not None and record.visit.diff_hash is not None
+    return int.from_bytes(record.hash[:7]) if is_early else None
+
+
 def send_proposal(
     context: Context,
     proposal: Proposal,
     tree: list[Branch],
-    result: CachedWeights | None,
+    result: ChildWeights | None,
     push: UpdatePush | None,
 ) -> None:
     """Send `proposal` on `tree`, with whatever of `result` a destination has not been sent."""
@@ -118,7 +125,8 @@ def send_proposal(
         # A record that closes a term has acceptors that the push did not know.
         tree = [] if tree is diff.tree else prune_tree(tree, list_destinations(diff.tree))
     if tree:
-        diff = OutgoingDiff(context.create_id(), result.base_hash, tree)
+        diff_id = get_early_diff_id(proposal.chain.tail) or context.create_id()
+        diff = OutgoingDiff(diff_id, result.base_hash, tree)
         chunks = diff.create_chunks(network.split_blob(tree, result.diff))
         end = DiffEnd(diff.diff_id, diff.chunk_count, b"")
         network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)

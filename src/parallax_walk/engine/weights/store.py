@@ -10,9 +10,11 @@ from parallax_walk.engine.weights.fetcher import Fetcher, SourceFinder
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.engine.weights.follower import Follower
 from parallax_walk.engine.weights.server import WeightServer
+from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, PUBLICATION_PRIORITY
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.records import Record
 
 
 class WeightStore:
@@ -45,11 +47,22 @@ class WeightStore:
     def add(self, entry: CachedWeights) -> None:
         self._cache.add(entry)
 
+    def add_own_diff(self, parent: Record, record: Record, blob: bytes) -> None:
+        """Apply the diff of this site's `record` once the weights of `parent` are here."""
+        self._inbox.add_own_diff(parent, record, blob)
+
     def require(
         self, purpose: str, weights_hash: bytes, find_sources: SourceFinder, priority: int
     ) -> CachedWeights | None:
         """Return the weights if they are in memory, and otherwise load or fetch them."""
         return self._fetcher.require(purpose, weights_hash, find_sources, priority)
+
+    def require_received(self, record: Record, chain: Chain) -> None:
+        """Obtain the weights of `record`, an ancestor of the tail of `chain`, for its save."""
+        if not self.is_stored(record.weights_hash):
+            sources = [get_acceptor_sites(chain), [record.author], get_recent_holder_sites(chain)]
+            purpose = f"save {record.slot}"
+            self.require(purpose, record.weights_hash, lambda: sources, ACCEPTOR_PRIORITY)
 
     def load(
         self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
@@ -105,6 +118,7 @@ class WeightStore:
     def expect_diff(self, origin: int, message: Propose) -> None:
         """Name the diff that `message` ends. Also an outdated record's diff may be needed."""
         self._follower.expect_diff(origin, message)
+        self._inbox.expect_early_diffs(message.proposal.chain)
 
     def observe_proposal(self, message: Propose, latest: Chain) -> None:
         """Get ready for a visit if this site is on the route of a valid proposal."""

@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-from parallax_walk.adapter.delay_correction import correct_update
 from parallax_walk.adapter.update import apply_update
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Kind, Record, Version, Voter
@@ -53,9 +52,8 @@ class Lineage:
                 raise ViolationError(violation)
             base = self._weights[ancestor.weights_hash if ancestor else weights_hash]
             update = create_update(base, record.author, position)
-            if ancestor:
-                update = correct_update(update, base, self._weights[weights_hash])
             weights = apply_update(self._weights[weights_hash], update)
+            weights = weights.match_hash(record.weights_hash) or weights
             weights_hash = weights.weights_hash
             self._weights[weights_hash] = weights
             self._data_positions[record.author] += record.visit.step_count

@@ -25,7 +25,7 @@ _CHANGE_BY_BYTE = (np.arange(256) % 3 - 1).astype(np.int8)
 
 def create_update(weights: Weights, site: int, data_position: int) -> Update:
     """The stand-in for training: a pseudorandom change that depends on all three inputs."""
-    key = b"%b %d %d" % (weights.weights_hash, site, data_position)
+    key = b"%b %d %d" % (weights.paged_hash, site, data_position)
     stream = np.frombuffer(blake3(key).digest(length=weights.values.size), np.uint8)
     return Update(_CHANGE_BY_BYTE.take(stream), weights.grid_step)
 

@@ -1,0 +1,98 @@
+"""A name for weights that follows from the parent's name and an update, without the weights.
+
+It lets the token move ahead of its diffs. It is a function of the values, so it detects a fault
+like any checksum, except with probability 2 ** -78, but it does not resist forgery.
+See journal/token-pipeline.md.
+"""
+
+import struct
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH
+
+# LANE_COUNT residues in the last axis.
+Sums = NDArray[np.uint64]
+
+LANE_COUNT = 6
+_ROW_LENGTH = 256
+_ROWS_PER_PAGE = PAGE_LENGTH // _ROW_LENGTH
+_MODULUS = 2**32 - 5
+# With coefficients of 13 bits, the sum over a row of int32 values is exact in float64.
+_COEFFICIENT_MASK = 2**13 - 1
+# Rows converted at a time, so that their float64 copy stays in the CPU's cache.
+_BATCH_ROW_COUNT = 4 * _ROWS_PER_PAGE
+_SUMS_SIZE = 4 * LANE_COUNT
+_MARKER = b"line"
+
+
+def is_linear_hash(name: bytes) -> bool:
+    return len(name) == 32 and name.endswith(_MARKER)
+
+
+def compute_page_sums(
+    pages: Sequence[NDArray[np.signedinteger]], page_indices: NDArray[np.intp], parameter_count: int
+) -> Sums:
+    """Return the sums of each page at the ascending `page_indices`."""
+    rows = (page_indices[:, None] * _ROWS_PER_PAGE + np.arange(_ROWS_PER_PAGE)).reshape(-1)
+    values = np.concatenate([np.empty(0, np.int16), *(pages[index] for index in page_indices)])
+    row_sums = _compute_row_sums(values, rows, parameter_count)
+    sums: Sums = row_sums.reshape(-1, _ROWS_PER_PAGE, LANE_COUNT).sum(axis=1) % _MODULUS
+    return sums
+
+
+def hash_sums(sums: Sums, grid_step: float, parameter_count: int) -> bytes:
+    residues = (sums.sum(axis=0) % _MODULUS).astype("<u4").tobytes()
+    return residues + blake3(struct.pack("<dQ", grid_step, parameter_count)).digest(4) + _MARKER
+
+
+def hash_deltas(
+    deltas: NDArray[np.signedinteger],
+    block_indices: NDArray[np.signedinteger] | None,
+    grid_step: float,
+    parameter_count: int,
+) -> bytes:
+    """Return the hash of weights that are `deltas` in the given blocks, and 0 elsewhere."""
+    rows = np.arange(-(-parameter_count // _ROW_LENGTH)) if block_indices is None else block_indices
+    return hash_sums(_compute_row_sums(deltas, rows, parameter_count), grid_step, parameter_count)
+
+
+def add_hashes(first: bytes, second: bytes) -> bytes | None:
+    """Return the hash of the sum, or None unless both hashes are linear and share a grid."""
+    if not is_linear_hash(first) or first[_SUMS_SIZE:] != second[_SUMS_SIZE:]:
+        return None
+    residues = np.frombuffer(first[:_SUMS_SIZE] + second[:_SUMS_SIZE], "<u4").reshape(2, -1)
+    total = residues.sum(axis=0, dtype=np.uint64) % _MODULUS
+    return bytes(total.astype("<u4").data) + first[_SUMS_SIZE:]
+
+
+def _compute_row_sums(
+    values: NDArray[np.signedinteger], rows: NDArray[np.signedinteger], parameter_count: int
+) -> Sums:
+    """`values` is the concatenation of `rows`. Missing values at its end count as 0."""
+    coefficients, multipliers = _create_constants(parameter_count)
+    products = np.empty((len(rows), LANE_COUNT))
+    batch = np.empty((_BATCH_ROW_COUNT, _ROW_LENGTH))
+    for start in range(0, len(rows), _BATCH_ROW_COUNT):
+        part = values[start * _ROW_LENGTH : (start + _BATCH_ROW_COUNT) * _ROW_LENGTH]
+        batch.reshape(-1)[: part.size] = part
+        batch.reshape(-1)[part.size :] = 0
+        # BLAS runs a product of this size on the calling thread.
+        products[start : start + _BATCH_ROW_COUNT] = batch[: len(rows) - start] @ coefficients
+    residues = (products.astype(np.int64) % _MODULUS).astype(np.uint64)
+    sums: Sums = residues * multipliers[rows] % _MODULUS
+    return sums
+
+
+@lru_cache(maxsize=2)
+def _create_constants(parameter_count: int) -> tuple[NDArray[np.float64], NDArray[np.uint32]]:
+    """Return the coefficients of a row's values, and each row's multipliers. None is 0."""
+    row_count = -(-parameter_count // PAGE_LENGTH) * _ROWS_PER_PAGE
+    stream = blake3(b"linear weights hash 1").digest(_SUMS_SIZE * (_ROW_LENGTH + row_count))
+    numbers = np.frombuffer(stream, "<u4").reshape(-1, LANE_COUNT)
+    coefficients = (numbers[:_ROW_LENGTH] & _COEFFICIENT_MASK) + 1.0
+    return coefficients, numbers[_ROW_LENGTH:] % (_MODULUS - 1) + 1
