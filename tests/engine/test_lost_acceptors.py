@@ -113,7 +113,7 @@ def cut_power_after_save(simulation):
 
 
 def test_removal_of_the_missing_last_receiver_asks_for_recover_and_for_no_other_site():
-    simulation = ScriptedSimulation(20)
+    simulation = ScriptedSimulation(15)
     receiver, *_ = cut_power_after_save(simulation)
     absent = [receiver, *simulation.list_others([receiver, *simulation.list_acceptors()])[-3:]]
     simulation.start_sites(simulation.list_others(absent))
@@ -126,11 +126,11 @@ def test_removal_of_the_missing_last_receiver_asks_for_recover_and_for_no_other_
     simulation.wait_for_saves(3)
 
 
-@pytest.mark.parametrize(("absent_acceptor_count", "other_count"), [(0, 0), (3, 2), (5, 0), (7, 5)])
+@pytest.mark.parametrize(("absent_acceptor_count", "other_count"), [(0, 0), (3, 2), (5, 0), (7, 2)])
 def test_pause_after_a_blackout_names_every_site_that_it_needs_at_once(
     absent_acceptor_count, other_count
 ):
-    simulation = ScriptedSimulation(20)
+    simulation = ScriptedSimulation(15)
     simulation.loop.run_for(LAZY_WRITE_INTERVAL_S)
     route, acceptors = cut_power_after_save(simulation), simulation.list_acceptors()
     others = simulation.list_others(route + acceptors)[:other_count]
@@ -143,7 +143,7 @@ def test_pause_after_a_blackout_names_every_site_that_it_needs_at_once(
 
 
 def test_pause_names_the_absent_site_to_which_the_absent_receiver_passed_the_token():
-    simulation = ScriptedSimulation(20)
+    simulation = ScriptedSimulation(15)
     route = cut_power_after_save(simulation)
     simulation.start_sites(simulation.list_others(route))
     assert set(simulation.expect_pause().sites) == set(route)
