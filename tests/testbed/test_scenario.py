@@ -61,6 +61,7 @@ def test_private_scenario_has_the_blocks_and_deltas_of_a_full_default_visit(adap
 
     settings, defaults = create_training_settings(scenario), create_default_training(True, None)
     assert settings.privacy.enabled and settings.steps_per_visit == defaults.steps_per_visit
+    full_signal = defaults.privacy.expected_batch_size
     for step in (0, 100, 1000):
         actual = describe_diff(settings, plan_step(settings, note_count, 0.0).signal, step)
-        assert actual == pytest.approx(describe_diff(defaults, step_size.FULL_SIGNAL, step))
+        assert actual == pytest.approx(describe_diff(defaults, full_signal, step))

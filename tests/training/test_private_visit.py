@@ -84,7 +84,7 @@ def test_calibrated_defaults_lower_the_loss(trainer, sparsity):
     settings = replace(create_default_training(True, tolerance), sequence_length=8)
     settings = with_privacy(settings, sparsity=sparsity)
     weights = initial = create_initial_weights(MODEL, settings)
-    for step in range(8):
+    for step in range(12):
         weights = apply_update(weights, run_visit(trainer, settings, weights, step).update)
     initial_loss, loss = (evaluate_loss(w, MODEL, settings, NOTES, 64) for w in (initial, weights))
     assert loss < 0.95 * initial_loss
@@ -111,6 +111,33 @@ def test_slow_site_takes_a_smaller_batch_and_step(trainer, monkeypatch):
     assert contribution.step_scale < 0.3
     expected = contribution.step_scale * SETTINGS.learning_rate
     assert get_change_size(update) == pytest.approx(expected, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("row_s", "min_size", "max_size"), [(0.001, 510, 512), (0.011, 350, 455), (0.04, 255, 256)]
+)
+def test_batch_above_the_base_fits_the_target_time(trainer, monkeypatch, row_s, min_size, max_size):
+    monkeypatch.setattr(PrivateSteps, "measure_token_s", lambda _, length, count: row_s / length)
+    contribution = run_visit(trainer, limit_s=30).contribution
+    assert min_size <= contribution.expected_batch_size <= max_size
+    assert contribution.step_scale == 1 and not contribution.is_limited_by_speed
+    step_s = contribution.token_count * row_s / SETTINGS.sequence_length
+    assert step_s <= SETTINGS.privacy.target_step_s or max_size == 256
+
+
+@pytest.mark.parametrize(("max_note_count", "expected"), [(1, 1), (8, 2)])
+def test_small_site_fills_its_step_with_further_notes(budget, max_note_count, expected):
+    notes = NoteDataset(ListCorpus(["cough and fever"] * 6000, notes_per_unit=6))
+    trainer = PrivateTrainer(load_model(MODEL), notes, budget, hides_timing=False)
+    settings = with_privacy(
+        replace(SETTINGS, sequence_length=32), max_notes_per_unit=max_note_count
+    )
+    contribution = run_visit(trainer, settings).contribution
+    assert contribution.expected_batch_size < 150
+    assert contribution.note_count == pytest.approx(expected, rel=0.35)
+    signal = contribution.expected_batch_size / contribution.noise_multiplier
+    scale = step_size.get_step_scale(settings, signal * contribution.note_count**0.5)
+    assert contribution.step_scale == pytest.approx(scale)
 
 
 def test_released_settings_take_smaller_steps_with_their_own_noise(trainer):

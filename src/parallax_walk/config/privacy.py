@@ -25,7 +25,8 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sparsity: int | None = None
     # The most notes of one unit in a step, on average. With 1, a unit gives exactly one note.
     max_notes_per_unit: int = 8
-    # A site takes a batch above 256 only as far as its step stays within this time.
+    # A site takes a batch above 256 only as far as its step stays within this time. A new
+    # consortium gets other values for this and the batch: see training/defaults.py.
     target_step_s: float | None = None
 
     def __post_init__(self) -> None:

@@ -11,7 +11,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, RowClipper
-from parallax_walk.training.privacy.step_size import FULL_SIGNAL
+from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE
 
 # The divergence from the base model's predictions, in nats per token, that defines the tolerance.
 _DIVERGENCE = 0.5
@@ -84,7 +84,7 @@ def _measure_curvature(
 ) -> float:
     """Return the largest change of a full batch's clipped sum per unit of change in the weights."""
     weights = model.flat_weights.clone()
-    scale = FULL_SIGNAL / CLIPPING_NORM / len(batch.input_ids)
+    scale = BASE_BATCH_SIZE / CLIPPING_NORM / len(batch.input_ids)
 
     def limit_entries(vector: torch.Tensor) -> torch.Tensor:
         limit = _MAX_ENTRY_DEVIATIONS * vector.std()

@@ -6,8 +6,12 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 
 # The learning rate as a share of the model's noise tolerance, with and without privacy.
-_PRIVATE_RATE_SHARE = 1 / 10
+_PRIVATE_RATE_SHARE = 1 / 6
 _PLAIN_RATE_SHARE = 1 / 40
+# A private rate approaches this for tolerant models. Their noise accumulates in both factors of the
+# adapter, whose product then grows with its square. See journal/signal-per-epsilon.md.
+_MAX_PRIVATE_RATE = 1 / 140
+_DEFAULT_PRIVACY = PrivacySettings(expected_batch_size=512, target_step_s=5.0)
 _TUNED_NAMES = (
     "steps_per_visit",
     "learning_rate",
@@ -22,14 +26,16 @@ _TUNED_NAMES = (
 def create_default_training(is_private: bool, noise_tolerance: float | None) -> TrainingSettings:
     """Return the defaults for a model. See journal/private-steps.md for the measurements."""
     settings = TrainingSettings(
-        noise_tolerance=noise_tolerance, privacy=PrivacySettings(enabled=is_private)
+        noise_tolerance=noise_tolerance, privacy=replace(_DEFAULT_PRIVACY, enabled=is_private)
     )
     if is_private:
         settings = replace(settings, steps_per_visit=1, grid_ratio=1.0)
     if noise_tolerance is None:
         return settings
-    share = _PRIVATE_RATE_SHARE if is_private else _PLAIN_RATE_SHARE
-    return replace(settings, learning_rate=float(f"{noise_tolerance * share:.2g}"))
+    rate = noise_tolerance * _PLAIN_RATE_SHARE
+    if is_private:
+        rate = 1 / (1 / (noise_tolerance * _PRIVATE_RATE_SHARE) + 1 / _MAX_PRIVATE_RATE)
+    return replace(settings, learning_rate=float(f"{rate:.2g}"))
 
 
 def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> TrainingSettings:
@@ -52,7 +58,10 @@ def reset_tuning(
         settings,
         **{name: getattr(defaults, name) for name in _TUNED_NAMES},
         delay_tolerance=delay_tolerance,
-        privacy=PrivacySettings(
-            privacy.enabled, privacy.epsilon, privacy.delta, privacy.planned_visit_count
+        privacy=replace(
+            defaults.privacy,
+            epsilon=privacy.epsilon,
+            delta=privacy.delta,
+            planned_visit_count=privacy.planned_visit_count,
         ),
     )

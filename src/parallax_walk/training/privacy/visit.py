@@ -91,7 +91,10 @@ class PrivateTrainer:
         layout = self._steps.plan_layout(_create_step_plan(settings, site))
         # The mean of k independent notes has sqrt(k) times the signal of one.
         signal = site.signal * math.sqrt(layout.note_count)
-        size = step_size.select_step_size(settings, parameter_count, signal)
+        machine_size = math.inf
+        if (target_s := settings.privacy.target_step_s) and step_s:
+            machine_size = site.expected_batch_size * layout.note_count * target_s / step_s
+        size = step_size.select_step_size(settings, parameter_count, signal, machine_size)
         indices = step_size.draw_block_indices(parameter_count, size.block_count)
         plan = VisitPlan(
             settings,
