@@ -24,9 +24,6 @@ from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_posi
 # A result is dropped this many visit deadlines after its start, so that a stalled walk does not
 # later release an update from notes that have been removed since.
 LIFETIME_DEADLINE_COUNT = 3
-# Weights that trail the token by more updates than this, and than half the depth, are not catching
-# up, as on a slow link. The site then trains on them at once.
-MAX_TRANSIENT_LAG = 2
 
 
 class Lookahead:
@@ -117,10 +114,10 @@ class Lookahead:
         depth = manifest.training.get_lookahead_depth(tail.step)
         if distance > depth or (record := self._find_ancestor(tail)) is None:
             return
-        lag = tail.step - record.step
         # Each site before this one adds at most one update.
-        max_age = lag + distance
-        can_wait = lag <= max(MAX_TRANSIENT_LAG, depth / 2)
+        max_age = tail.step - record.step + distance
+        # The weights of a late site may never catch up with the token.
+        can_wait = not get_overtaken_count(walk, context.site)
         if max_age > (depth if can_wait else manifest.training.get_max_start_age(tail.step)):
             return
         entry = self._weights.get(record.weights_hash)
