@@ -9,7 +9,7 @@ from parallax_walk.protocol.records import Certificate, Signature, encode_vote
 from parallax_walk.protocol.verification import is_valid_vote
 
 # An update that is still unacknowledged this many slots later is left to its descendants.
-MAX_PENDING_SLOT_COUNT = 64
+MAX_PENDING_SLOT_COUNT = 256
 
 
 def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Votes) -> None:

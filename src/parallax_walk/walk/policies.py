@@ -26,7 +26,7 @@ def advance_walk(
     None means that the walk must pause. It resumes with `repair_walk(..., drop_head=True)`.
     """
     # A route shorter than the member count leaves the bound of P5 as it is.
-    length = min(ROUTE_LENGTH + 2 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
+    length = min(ROUTE_LENGTH + 4 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
     return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length, run_limits)
 
 

@@ -13,7 +13,7 @@ from parallax_walk.walk.region_skew import SkewEstimate
 
 ROUTE_LENGTH = 16
 # Lookahead lengthens the route up to this.
-MAX_ROUTE_LENGTH = 48
+MAX_ROUTE_LENGTH = 96
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
 

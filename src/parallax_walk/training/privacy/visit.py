@@ -21,6 +21,7 @@ from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM
 from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE, SitePlan, describe_plan, plan_step
+from parallax_walk.training.privacy.speed import get_token_s
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.privacy.survey import LengthSurveys
 from parallax_walk.training.rounding import round_change
@@ -29,7 +30,7 @@ from parallax_walk.training.trainer import VisitRequest, VisitResult, count_plan
 # A step is planned to fill at most this share of the time to the deadline.
 _DEADLINE_UTILIZATION = 0.6
 _MAX_BATCH_REDUCTION_FACTOR = 0.95
-_SURVEY_SUFFIX = ".lengths.json"
+_SURVEY_SUFFIX, _SPEED_SUFFIX = ".lengths.json", ".speed.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
 _MAX_ENTRY_DEVIATIONS = 1.5
@@ -185,7 +186,8 @@ class PrivateTrainer:
         if limit_s == math.inf:
             return site, False, 0.0
         token_count = self._steps.count_tokens(_create_step_plan(settings, site))
-        token_s = self._steps.measure_token_s(settings.sequence_length, token_count)
+        path, measure = self._budget.path.with_suffix(_SPEED_SUFFIX), self._steps.measure_token_s
+        token_s = get_token_s(path, settings.sequence_length, token_count, measure)
         deadline_step_s, is_slow = limit_s * _DEADLINE_UTILIZATION, False
         max_batch_size = site.expected_batch_size * site.note_count
         while True:
