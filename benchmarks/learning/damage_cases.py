@@ -4,16 +4,17 @@ import itertools
 import random
 import statistics
 import string
+from collections import defaultdict
 
 import torch
 from peft import PeftModel
+from torch.nn.functional import cross_entropy
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.learning.corpora import Topic, load_topics
 from benchmarks.learning.peft_scoring import (
     MAX_TOKEN_COUNT,
     ROW_COUNT,
-    compute_token_losses,
     encode_texts,
 )
 
@@ -96,13 +97,16 @@ def score_adapter(model_name, adapter_directory, sites):
     module = PeftModel.from_pretrained(module, adapter_directory).eval()
     token_means, note_means = [], []
     for site in sites:
-        rows = sorted((encode_row(tokenizer, r) for r in site.test_texts), key=lambda r: len(r[0]))
-        losses = []
-        for start in range(0, len(rows), ROW_COUNT):
-            group = rows[start : start + ROW_COUNT]
-            values = compute_token_losses(module, [tokens for tokens, _ in group])
-            for (tokens, count), row_values in zip(group, values, strict=True):
-                losses.append(row_values[: len(tokens) - 1][-count:])
+        groups, losses = defaultdict(list), []
+        for tokens, count in (encode_row(tokenizer, row) for row in site.test_texts):
+            groups[len(tokens), count].append(tokens)
+        for (_, count), rows in groups.items():
+            for tokens in torch.tensor(rows).split(ROW_COUNT):
+                logits = module(input_ids=tokens[:, :-1], logits_to_keep=count).logits
+                values = cross_entropy(
+                    logits.flatten(0, 1), tokens[:, -count:].flatten(), reduction="none"
+                )
+                losses += values.view(-1, count)
         token_means.append(torch.cat(losses).mean().item())
         note_means.append(statistics.fmean(item.mean().item() for item in losses))
     return {
