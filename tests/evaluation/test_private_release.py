@@ -4,7 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.evaluation.private_release import plan_release, release_comparison
+from parallax_walk.evaluation.private_release import (
+    plan_release,
+    release_comparison,
+    select_release,
+)
 from parallax_walk.evaluation.types import EvaluationPlan
 from tests.evaluation.consortium_model import ACCOUNTANT
 
@@ -65,3 +69,11 @@ def test_examples_that_cannot_be_scored_are_left_out_of_the_means():
     columns["scored_share"] = np.resize([1.0, 0.0], 256)
     comparison = release_comparison(release, columns, [0.0] * len(columns))
     assert (comparison.loss.value, comparison.change.value) == (1, 1)
+
+
+@pytest.mark.parametrize(("unit_count", "expected"), [(200, 200), (600, 128), (2_000_000, 32)])
+def test_sample_is_small_only_if_that_costs_little_budget(unit_count, expected):
+    spent_costs = {"training": 0.0, "held_out": 0.0}
+    unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
+    plan = replace(PLAN, target_noise=0.15)
+    assert select_release(plan, ACCOUNTANT, spent_costs, unit_counts, 32).sample_size == expected

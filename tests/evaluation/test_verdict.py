@@ -1,5 +1,6 @@
 """The rule that publishes or holds a version, and the losses that it reports."""
 
+import math
 from collections import Counter
 from copy import deepcopy
 from types import SimpleNamespace
@@ -12,7 +13,15 @@ from parallax_walk.engine.versions.explanations import explain_damage_pause, exp
 from parallax_walk.engine.versions.planning import rank_evaluators
 from parallax_walk.engine.versions.pooling import pool_estimates
 from parallax_walk.engine.versions.status import describe_versions
-from parallax_walk.protocol.versions import Estimate, HoldCause, Review, Version
+from parallax_walk.protocol.versions import (
+    Comparison,
+    Estimate,
+    EvaluationReport,
+    HoldCause,
+    Measurement,
+    Review,
+    Version,
+)
 from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
 
 LIMIT = 0.2
@@ -194,3 +203,9 @@ def test_evaluators_come_from_every_region_in_proportion():
     samples = [rank_evaluators(view, bytes([seed]))[:12] for seed in range(100)]
     assert all(Counter(regions[s] for s in item) == {"a": 6, "b": 4, "c": 2} for item in samples)
     assert {site for item in samples for site in item} == members
+
+
+@pytest.mark.parametrize(("value", "expected"), [(3.0, True), (math.nan, False), (1e9, False)])
+def test_report_with_a_number_out_of_range_is_invalid(value, expected):
+    comparison = Comparison(Estimate(3.0, 0.1), Estimate(0.0, 0.1), accuracy=Estimate(0.5, value))
+    assert EvaluationReport(0, 0, Measurement(comparison)).is_valid is expected

@@ -17,6 +17,8 @@ from parallax_walk.training.privacy.accountant import RenyiFilter, round_signifi
 from parallax_walk.training.privacy.budget import Mechanism
 
 MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
+# A small sample saves time and costs more budget. Above this share, the budget matters more.
+SMALL_SAMPLE_BUDGET_SHARE = 0.005
 # A unit's change of the loss is clipped to at least this radius. A wrong answer to an example
 # costs several nats, where the change of a text is a mean over many tokens.
 MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS, MAX_RADIUS = 1.0, 2.0, 6.0
@@ -71,7 +73,11 @@ def select_release(
 
     def plan_for_split(split: Split, usable_share: float) -> Release | None:
         cost = usable_share * (accountant.limit - spent_costs[split])
-        return plan_release(plan, accountant, split, cost, unit_counts[split], sample_size)
+        for size in (sample_size, MAX_SAMPLE_SIZE):
+            release = plan_release(plan, accountant, split, cost, unit_counts[split], size)
+            if release and release.budget_share <= SMALL_SAMPLE_BUDGET_SHARE:
+                break
+        return release
 
     held_out = plan_for_split("held_out", 1.0)
     if held_out and held_out.noise_scale <= MAX_HELD_OUT_NOISE_SCALE:
