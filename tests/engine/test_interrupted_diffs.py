@@ -21,6 +21,8 @@ class InterruptedHandoff:
     """Runs until a handoff, whose diff loses all but its first chunk where `is_dropped_at`."""
 
     def __init__(self, monkeypatch, seed, mbit_s, is_dropped_at):
+        # Splits a diff of 40 kB into several chunks also on a direct link.
+        monkeypatch.setattr("parallax_walk.engine.routing.network.CHUNK_DURATION_S", 0.005)
         scenario = create_scenario(SITE_COUNT, train_ms=300)
         sites = tuple(replace(site, uplink_mbit_s=mbit_s) for site in scenario.sites)
         links = tuple(replace(link, mbit_s=mbit_s, rtt_ms=10) for link in scenario.links)

@@ -1,5 +1,6 @@
 """What the declared link rates mean for timeouts and for the route. One site cannot skew them."""
 
+import heapq
 import math
 import statistics
 from collections.abc import Sequence
@@ -23,6 +24,22 @@ def get_slow_rate(site_edges: SiteEdges) -> float:
     """Return the bytes per second of the slowest link, but at least the rate of an outlier."""
     rates = (edge.bytes_per_s for edges in site_edges for edge in edges)
     return max(min(rates, default=math.inf), _get_outlier_rate(site_edges))
+
+
+def compute_path_rates(site_edges: SiteEdges) -> list[float]:
+    """Return, for each site, the rate of its widest path from the best-connected site."""
+    totals = [sum(edge.bytes_per_s for edge in edges) for edges in site_edges]
+    root = totals.index(max(totals))
+    rates: dict[int, float] = {}
+    heap = [(-get_fastest_rate(site_edges[root]), root)]
+    while heap:
+        negated_rate, site = heapq.heappop(heap)
+        if site not in rates:
+            rates[site] = -negated_rate
+            for neighbor, _, bytes_per_s in site_edges[site]:
+                if neighbor not in rates:
+                    heapq.heappush(heap, (max(negated_rate, -bytes_per_s), neighbor))
+    return [rates.get(site) or get_fastest_rate(edges) for site, edges in enumerate(site_edges)]
 
 
 def find_too_slow_sites(manifest: Manifest, site_edges: SiteEdges) -> frozenset[int]:

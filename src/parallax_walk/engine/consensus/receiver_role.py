@@ -11,6 +11,10 @@ from parallax_walk.protocol.outputs import AcknowledgeSave, AnnounceCommit
 from parallax_walk.protocol.records import Entry, Kind, Record
 from parallax_walk.walk.state import decode_walk_state
 
+# Sites that the token cannot reach before the next commit only need to hear that their visit is
+# near. They get the certificate of one slot in this many.
+FAR_COMMIT_INTERVAL = 4
+
 
 class ReceiverRole:
     def __init__(self, context: Context, replica: Replica, weights: WeightStore) -> None:
@@ -67,10 +71,13 @@ class ReceiverRole:
 
     def _announce_commit(self, output: AnnounceCommit) -> None:
         context, entry, record = self._context, output.committed.entries[0], output.committed.anchor
+        route = decode_walk_state(entry.walk_state).route
+        if record.slot % FAR_COMMIT_INTERVAL:
+            route = route[: context.manifest.walk.max_slots_in_flight + 1]
         destinations = {
             record.author,
             *(voter.site for voter in (*record.acceptors, *record.child_acceptors)),
-            *decode_walk_state(entry.walk_state).route,
+            *route,
         }
         context.network.multicast(destinations - {context.site}, Commit(output.committed))
 

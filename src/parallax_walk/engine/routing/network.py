@@ -11,21 +11,22 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
-from parallax_walk.overlay.paths import Path, PathTree, choose_distributor
+from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distributor
 from parallax_walk.overlay.router import Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.messages import Message
-from parallax_walk.walk.link_rates import get_fastest_rate, get_slow_rate
+from parallax_walk.walk.link_rates import compute_path_rates, get_fastest_rate, get_slow_rate
 from parallax_walk.walk.static_view import create_static_view
 
 M = TypeVar("M", bound=Message)
 
 CONTROL_SIZE = 2048
-# A relay forwards whole chunks, so each hop adds the transmission time of one.
-CHUNK_DURATION_S = 0.005
-# Without a relay, larger chunks add no delay and cost less CPU time at both ends.
-DIRECT_CHUNK_DURATION_S = 0.025
-MIN_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 256 << 10
+# Each chunk costs CPU time at every hop. A relay forwards whole chunks, so each hop also adds the
+# transmission time of one.
+CHUNK_DURATION_S, URGENT_CHUNK_DURATION_S = 0.025, 0.005
+MIN_CHUNK_SIZE, RELAYED_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 60 << 10, 256 << 10
+# A link of a shared tree costs this share of the time that its payload takes on the slowest link.
+LINK_COST_FACTOR = 0.5
 MAX_CACHED_TREE_COUNT = 8
 
 
@@ -38,6 +39,9 @@ class Network:
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
+        self._shared_tree: SharedTree | None = None
+        self._shared_tree_key: object = None
+        self._path_rates: list[float] | None = None
         self._set_slow_rate()
 
     def apply_manifest(self, manifest: Manifest) -> None:
@@ -79,21 +83,41 @@ class Network:
         for branch in self.plan_multicast(priorities, CONTROL_SIZE):
             self._router.send(branch, payload, is_control=True)
 
-    def plan_multicast(
-        self, priorities: Mapping[int, int], size: int, first: int | None = None
-    ) -> list[Branch]:
-        """Return a tree to the sites in `priorities`. `first` gets the fastest path of all."""
+    def plan_multicast(self, priorities: Mapping[int, int], size: int) -> list[Branch]:
+        """Return the tree of the fastest paths to the sites in `priorities`."""
         view = self.topology.get_view()
-        paths = []
-        if first is not None and (path := self.get_path(first, size)):
-            paths.append((path, priorities[first]))
-        others = [site for site in priorities if site != first and site in view.reachable]
-        distributor = None
-        if len(priorities) > 1:
-            distributor = choose_distributor(view, self.site, paths[0][0][0] if paths else None)
+        distributor = choose_distributor(view, self.site, None) if len(priorities) > 1 else None
         tree = self._get_tree(size, distributor)
-        paths += [(path, priorities[site]) for site in others if (path := tree.get_path(site))]
-        return create_tree(paths)
+        return create_tree(
+            (path, priority)
+            for site, priority in priorities.items()
+            if site in view.reachable and (path := tree.get_path(site))
+        )
+
+    def plan_shared_multicast(
+        self, priorities: Mapping[int, int], size: int, first: int | None
+    ) -> list[Branch]:
+        """Return a tree of few links, in which `first` has its fastest path.
+
+        The other sites join the tree in the order of `priorities`. They keep their paths in later
+        calls with the same `first`, so a call during the visit takes the search off the handoff.
+        """
+        view = self.topology.get_view()
+        first_path = None if first is None else self.get_path(first, size)
+        key = (view.edges, first_path, size.bit_length())
+        if self._shared_tree is None or key != self._shared_tree_key:
+            distributor = choose_distributor(view, self.site, first_path[0] if first_path else None)
+            link_cost_s = LINK_COST_FACTOR * size / self.slowest_bytes_per_s
+            self._shared_tree = SharedTree(view, self.site, size, distributor, link_cost_s)
+            self._shared_tree.add_path(first_path or ())
+            self._shared_tree_key = key
+        tree = self._shared_tree
+        sites = sorted(priorities, key=lambda site: site != first)
+        return create_tree(
+            (path, priorities[site])
+            for site in sites
+            if site in view.reachable and (path := tree.add_destination(site))
+        )
 
     def send_on_tree(
         self, tree: list[Branch], header: Message | None, chunks: Sequence[Message]
@@ -109,11 +133,15 @@ class Network:
             for payload in payloads:
                 self._router.send(branch, payload, is_control=False)
 
-    def split_blob(self, tree: list[Branch], blob: bytes) -> list[memoryview]:
+    def split_blob(self, tree: list[Branch], blob: bytes, is_urgent: bool) -> list[memoryview]:
+        """With `is_urgent`, the first destination of `tree` waits for `blob`."""
         rate = self._get_slowest_rate(self.site, tree)
         has_relay = any(branch.children for branch in tree)
-        duration_s = CHUNK_DURATION_S if has_relay else DIRECT_CHUNK_DURATION_S
-        size = int(max(MIN_CHUNK_SIZE, min(rate * duration_s, MAX_CHUNK_SIZE)))
+        max_size = min(rate * CHUNK_DURATION_S, RELAYED_CHUNK_SIZE if has_relay else MAX_CHUNK_SIZE)
+        if is_urgent and tree and not tree[0].is_destination:
+            rate = self._get_slowest_rate(self.site, [_get_first_path(tree[0])])
+            max_size = min(max_size, rate * URGENT_CHUNK_DURATION_S)
+        size = int(max(MIN_CHUNK_SIZE, max_size))
         return [memoryview(blob)[start : start + size] for start in range(0, len(blob), size)]
 
     def get_path(self, destination: int, size: int) -> Path | None:
@@ -121,6 +149,12 @@ class Network:
 
     def get_cost_s(self, destination: int, size: int) -> float:
         return self._get_tree(size, None).get_cost_s(destination)
+
+    def get_path_rate(self, site: int) -> float:
+        """Return the bytes per second at which `site` can receive from the rest of the network."""
+        if self._path_rates is None:
+            self._path_rates = compute_path_rates(self.topology.static_view.edges)
+        return self._path_rates[site]
 
     def estimate_transfer_s(self, site: int, size: int) -> float:
         """Return a generous time for `size` bytes between this site and `site`, for timeouts."""
@@ -158,4 +192,11 @@ class Network:
     def _set_slow_rate(self) -> None:
         """Set the rate that timeouts assume when the other end of a transfer is not known."""
         edges = self.topology.static_view.edges
+        self._path_rates = None
         self.slowest_bytes_per_s = min(get_slow_rate(edges), get_fastest_rate(edges[self.site]))
+
+
+def _get_first_path(branch: Branch) -> Branch:
+    """Return `branch` with only the links to its first destination."""
+    children = [] if branch.is_destination else [_get_first_path(branch.children[0])]
+    return Branch(branch.site, branch.priority, branch.is_destination, children)

@@ -1,23 +1,24 @@
 """Sending a proposal and its diff to the receiver, the acceptors and the upcoming sites."""
 
-import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.replica_view import ReplicaView
+from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
-from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY, Branch
-from parallax_walk.protocol.chain import Proposal
-from parallax_walk.protocol.records import Record, Voter
+from parallax_walk.engine.weights.recipients import FollowerPolicy
+from parallax_walk.overlay.router import Branch
+from parallax_walk.protocol.chain import Chain, Proposal
 
-# Time that an upcoming site needs to request weights and to warm up its trainer.
-PREFETCH_SETUP_S = 0.4
-# An upcoming site downloads a snapshot while newer diffs compete for its link.
-PREFETCH_SNAPSHOT_FACTOR = 2.0
+
+class Trees(NamedTuple):
+    with_diff: list[Branch]
+    without_diff: list[Branch]
 
 
 class HandoffSender:
@@ -26,34 +27,14 @@ class HandoffSender:
         self._replica = replica
         self._push: UpdatePush | None = None
         self._planned_key: tuple[object, ...] | None = None
-        self._planned_tree: list[Branch] = []
+        self._planned_trees = Trees([], [])
 
-    def plan_tree(
-        self, record: Record, voters: Iterable[Voter], route: Sequence[int]
-    ) -> list[Branch]:
-        """Return the multicast tree for a record like `record` whose walk has `route`.
+    def plan_handoff(self, route: Sequence[int]) -> list[Branch]:
+        """Return the diff's tree for the child of the latest record, unless it closes a term.
 
         The holder calls this during its visit, and the handoff then reuses the result.
         """
-        voter_sites = sorted({voter.site for voter in voters})
-        # A record without a diff, as at the start of the walk, gives no estimate of the size.
-        key = (voter_sites, route, record.diff_size > 0, self._context.topology.digest)
-        if key == self._planned_key:
-            return self._planned_tree
-        priorities = dict.fromkeys(voter_sites, ACCEPTOR_PRIORITY)
-        for distance, site in enumerate(route):
-            if distance <= self._get_prefetch_depth(record, site):
-                priority = TOKEN_PRIORITY + distance
-                priorities[site] = min(priority, priorities.get(site, priority))
-        receiver = route[0] if route else None
-        tree = self._context.network.plan_multicast(priorities, record.diff_size, receiver)
-        self._planned_key, self._planned_tree = key, tree
-        return tree
-
-    def plan_handoff(self, route: Sequence[int]) -> list[Branch]:
-        """Return the tree for the child of the latest record, unless that child closes a term."""
-        chain = self._replica.latest.chain
-        return self.plan_tree(chain.tail, chain.get_voters(), route)
+        return self._plan_trees(self._replica.latest.chain, route).with_diff
 
     def start_push(self, parent: Weights, update: Update, route: Sequence[int]) -> UpdatePush:
         """Return the transmission of `update`, which the next proposal completes."""
@@ -63,20 +44,33 @@ class HandoffSender:
     def send_proposal(
         self, proposal: Proposal, route: Sequence[int], update: ChildWeights | None
     ) -> None:
-        record = proposal.chain.tail
-        if route and self._context.manifest.training.get_lookahead_depth(record.step):
-            # The receiver needs no diff, so the token leaves first, on the path of least delay.
-            self._context.network.send(route[0], Propose(proposal, is_repeat=False))
-        tree = self.plan_tree(record, proposal.chain.get_voters(), route)
-        send_proposal(self._context, proposal, tree, update, self._push)
+        context, header = self._context, Propose(proposal, is_repeat=False)
+        if route and self._has_lookahead(proposal.chain) and route[0] != context.site:
+            # The receiver needs no weights for its turn, and the diff's path may be longer.
+            context.network.send(route[0], header)
+        trees = self._plan_trees(proposal.chain, route)
+        send_proposal(context, proposal, trees.with_diff, update, self._push)
+        if trees.without_diff:
+            context.network.send_on_tree(trees.without_diff, header, [])
         self._planned_key = self._push = None
 
-    def _get_prefetch_depth(self, record: Record, site: int) -> int:
-        """Return how many visits ahead of its turn `site` must start to follow the weights."""
-        view = self._context.topology.static_view
-        rate = max((edge.bytes_per_s for edge in view.edges[site]), default=math.inf)
-        lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * self._context.snapshot_size / rate
-        manifest = self._context.manifest
-        depth = manifest.training.get_lookahead_depth(record.step)
-        period_s = max(record.typical_visit_ms / 1000 / (depth + 1), record.diff_size / rate, 0.001)
-        return depth + min(math.ceil(lead_s / period_s), manifest.walk.max_prefetch_depth)
+    def _has_lookahead(self, chain: Chain) -> bool:
+        return self._context.manifest.training.get_lookahead_depth(chain.tail.step) > 0
+
+    def _plan_trees(self, chain: Chain, route: Sequence[int]) -> Trees:
+        context, network = self._context, self._context.network
+        policy = FollowerPolicy(context, chain)
+        # A chain without a diff, as at the start of the walk, gives no estimate of the size.
+        key = (chain.get_voters(), route, policy.diff_size > 0, context.topology.digest)
+        if key != self._planned_key:
+            recipients, first = policy.list_recipients(route), route[0] if route else None
+            if first is not None and policy.depth:
+                network.get_path(first, CONTROL_SIZE)
+                recipients.without_diff.pop(first, None)
+                first = None
+            self._planned_key = key
+            self._planned_trees = Trees(
+                network.plan_shared_multicast(recipients.with_diff, policy.diff_size, first),
+                network.plan_shared_multicast(recipients.without_diff, policy.diff_size, first),
+            )
+        return self._planned_trees

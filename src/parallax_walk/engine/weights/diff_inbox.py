@@ -134,11 +134,15 @@ class DiffInbox:
         The list starts with `weights_hash`, and ends early at a version that is in memory.
         """
         lineage = [weights_hash]
+        if weights_hash in self._cache:
+            return lineage
+        live_diffs = (diff for diff in reversed(self._diffs.values()) if not self._is_stalled(diff))
+        base_hashes = {diff.weights_hash: diff.base_hash for diff in live_diffs}
         while lineage[-1] not in self._cache:
-            diff = self._find_live_diff(lineage[-1])
-            if diff is None or diff.base_hash in lineage:
+            base_hash = base_hashes.get(lineage[-1])
+            if base_hash is None or base_hash in lineage:
                 break
-            lineage.append(diff.base_hash)
+            lineage.append(base_hash)
         return lineage
 
     def is_expecting(self, weights_hash: bytes) -> bool:

@@ -97,7 +97,8 @@ class UpdatePush:
 
     def _send_part(self, part: bytes) -> None:
         network, tree = self._context.network, self.diff.tree
-        network.send_on_tree(tree, None, self.diff.create_chunks(network.split_blob(tree, part)))
+        pieces = network.split_blob(tree, part, is_urgent=True)
+        network.send_on_tree(tree, None, self.diff.create_chunks(pieces))
 
 
 def get_early_diff_id(record: Record) -> int | None:
@@ -127,6 +128,6 @@ def send_proposal(
     if tree:
         diff_id = get_early_diff_id(proposal.chain.tail) or context.create_id()
         diff = OutgoingDiff(diff_id, result.base_hash, tree)
-        chunks = diff.create_chunks(network.split_blob(tree, result.diff))
+        chunks = diff.create_chunks(network.split_blob(tree, result.diff, is_urgent=False))
         end = DiffEnd(diff.diff_id, diff.chunk_count, b"")
         network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)

@@ -8,15 +8,25 @@ from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher
 from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.records import Record
 from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
 
 # Beyond this backlog an acceptor skips versions and stores a later one as a snapshot.
 MAX_WRITE_BACKLOG = 4
 # Time for a trainer to sample and tokenize notes, draw noise and warm up.
 PREPARATION_LEAD_MS = 3000
+# A site that gets no diffs asks for newer weights if the reply has not begun within this time.
+TARGET_TIMEOUT_S = 1.5
+# A site at the limit of its rate gets some diffs only, and does not return to following for those.
+WITHOUT_DIFFS_DURATION_S = 5.0
+
+
+def get_save_purpose(record: Record) -> str:
+    return f"save {record.slot}"
 
 
 class Follower:
@@ -35,9 +45,12 @@ class Follower:
         self._fetcher = fetcher
         # The newest record that was pushed to this site with this site on its route.
         self._upcoming_hash = b""
-        self._distance = 0
+        self._distance = self._priority = 0
         # The newest records whose route was examined, and whose weights the trainer was given.
         self._examined_hash = self._preloaded_hash = b""
+        self._without_diffs_until = -math.inf
+        # The record whose weights a site that gets no diffs is fetching, and since when.
+        self._target: tuple[Record, float] | None = None
 
     def expect_diff(self, origin: int, message: Propose) -> None:
         entries = message.proposal.chain.entries
@@ -47,15 +60,18 @@ class Follower:
             )
 
     def observe_proposal(self, message: Propose, latest: Chain) -> None:
-        chain, site = message.proposal.chain, self._context.site
-        if (
-            not message.is_repeat
-            and chain.uncommitted_count
-            and chain.tail.hash == latest.tail.hash
-        ):
+        context, chain = self._context, message.proposal.chain
+        if message.is_repeat or not chain.uncommitted_count:
+            return
+        policy = FollowerPolicy(context, chain)
+        if not self._cache.is_acceptor and not policy.can_follow(context.site):
+            self._without_diffs_until = context.get_time() + WITHOUT_DIFFS_DURATION_S
+        if chain.tail.hash == latest.tail.hash:
             state = decode_walk_state(chain.entries[-1].walk_state)
-            if site in state.route:
-                self._upcoming_hash, self._distance = chain.tail.hash, state.route.index(site)
+            if context.site in state.route:
+                self._upcoming_hash = chain.tail.hash
+                self._distance = state.route.index(context.site)
+                self._priority = policy.get_priority(self._distance)
                 self._prepare_visit(state)
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:
@@ -64,13 +80,15 @@ class Follower:
         if tail.hash not in (self._examined_hash, self._upcoming_hash):
             self._examined_hash = tail.hash
             self._prepare_early(chain)
-        priorities = []
-        if tail.next_holder == self._context.holder:
-            priorities.append(TOKEN_PRIORITY)
+        is_holder = tail.next_holder == self._context.holder
+        priorities = [TOKEN_PRIORITY] if is_holder else []
         if tail.hash == self._upcoming_hash:
-            priorities.append(TOKEN_PRIORITY + self._distance)
+            priorities.append(self._priority)
         is_acceptor = any(voter.site == site for voter in chain.get_voters())
         self._cache.is_acceptor = is_acceptor
+        if priorities and not is_acceptor and self._context.get_time() < self._without_diffs_until:
+            self._fetch_without_diffs(chain, is_holder, min(priorities))
+            return
         if is_acceptor and is_caught_up:
             priorities.append(ACCEPTOR_PRIORITY)
             self._store_weights(chain)
@@ -82,6 +100,24 @@ class Follower:
         if is_next and entry is not None and tail.hash != self._preloaded_hash:
             self._preloaded_hash = tail.hash
             self._context.host.trainer.preload_weights(entry.weights)
+
+    def _fetch_without_diffs(self, chain: Chain, is_holder: bool, priority: int) -> None:
+        """Fetch one recent record's weights to train on, and as the holder those of the tail."""
+        context, tail, now = self._context, chain.tail, self._context.get_time()
+        target, chosen_at = self._target or (tail, -math.inf)
+        is_receiving = self._fetcher.is_receiving([target.weights_hash])
+        if is_holder and not is_receiving:
+            self._require_tail(get_save_purpose(tail), chain, priority)
+        elif not context.has_early_visit:
+            max_age = context.manifest.training.get_max_start_age(tail.step)
+            if target.weights_hash in self._cache:
+                is_usable = tail.step - target.step + self._distance <= max_age
+            else:
+                is_usable = is_receiving or now - chosen_at < TARGET_TIMEOUT_S
+            if not is_usable:
+                self._target = target, _ = tail, now
+            sources = [get_acceptor_sites(chain), get_recent_holder_sites(chain)]
+            self._fetcher.require("token", target.weights_hash, lambda: sources, priority)
 
     def _prepare_early(self, chain: Chain) -> None:
         """Commits reach the whole route, so a site hears of its visit before it needs weights."""

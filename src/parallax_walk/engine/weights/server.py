@@ -11,7 +11,7 @@ from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import ParallaxError
-from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.overlay.router import PUBLICATION_PRIORITY, TOKEN_PRIORITY
 
 # A request can overtake the proposal that announces its weights.
 MIN_WAIT_S = 0.15
@@ -182,7 +182,7 @@ class WeightServer:
             return
         self._record_upload(origin, request, weights_hash, len(blob))
         tree = network.plan_multicast({origin: request.priority}, len(blob))
-        pieces = network.split_blob(tree, blob)
+        pieces = network.split_blob(tree, blob, is_urgent=request.priority == TOKEN_PRIORITY)
         chunks = [
             WeightsChunk(request.request_id, weights_hash, base_hash, index, len(pieces), piece)
             for index, piece in enumerate(pieces)

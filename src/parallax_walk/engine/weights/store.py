@@ -8,7 +8,7 @@ from parallax_walk.engine.weights.cache import CachedWeights, WeightCache
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.fetcher import Fetcher, SourceFinder
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.engine.weights.follower import Follower
+from parallax_walk.engine.weights.follower import Follower, get_save_purpose
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.errors import ParallaxError
@@ -61,7 +61,7 @@ class WeightStore:
         """Obtain the weights of `record`, an ancestor of the tail of `chain`, for its save."""
         if not self.is_stored(record.weights_hash):
             sources = [get_acceptor_sites(chain), [record.author], get_recent_holder_sites(chain)]
-            purpose = f"save {record.slot}"
+            purpose = get_save_purpose(record)
             self.require(purpose, record.weights_hash, lambda: sources, ACCEPTOR_PRIORITY)
 
     def load(

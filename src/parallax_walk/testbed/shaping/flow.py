@@ -6,11 +6,12 @@ import time
 from collections import deque
 from typing import NamedTuple
 
-from parallax_walk.testbed.shaping.bottlenecks import Bottlenecks
+from parallax_walk.testbed.shaping.bottlenecks import MAX_CLOCK_LAG_S, Bottlenecks
 from parallax_walk.testbed.shaping.plan import ChannelTable, Direction
 from parallax_walk.testbed.shaping.timers import PreciseTimers
 
-SLICE_DURATION_S = 0.002
+# A node's largest paced write. Shorter slices multiply the wakeups of the proxy and the receiver.
+SLICE_DURATION_S = 0.005
 MIN_SLICE_SIZE = 8 * 1024
 MAX_SLICE_SIZE = 256 * 1024
 MAX_IN_FLIGHT_SIZE = 64 * 1024 * 1024
@@ -43,7 +44,7 @@ class Flow:
         self._direction = direction
         self._slice_size = get_slice_size(context.bottlenecks, direction)
         # Reserving this late delays no delivery, and lets one timer both deliver and reserve.
-        self._reservation_slack_s = min(direction.delay_s, SLICE_DURATION_S)
+        self._reservation_slack_s = min(direction.delay_s, MAX_CLOCK_LAG_S / 2)
         self._queue: deque[tuple[float, memoryview]] = deque()
         self._queue_size = 0
         self._in_flight: deque[tuple[float, memoryview]] = deque()

@@ -1,0 +1,80 @@
+"""Which upcoming sites follow the token's weights, and how urgently."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from parallax_walk.engine.context import Context
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY, TOKEN_PRIORITY
+from parallax_walk.protocol.chain import Chain
+
+# Time that an upcoming site needs to request weights and to warm up its trainer.
+PREFETCH_SETUP_S = 0.4
+# An upcoming site downloads a snapshot while newer diffs compete for its link.
+PREFETCH_SNAPSHOT_FACTOR = 2.0
+# Under lookahead a late prefetch delays one site and not the token, and each update of margin
+# costs one more copy of every diff.
+LOOKAHEAD_MARGIN_FACTOR = 0.4
+# Proposals without diffs cost little, so they may start this many times `max_prefetch_depth` ahead.
+HEADER_LEAD_FACTOR = 2
+
+
+class Recipients(NamedTuple):
+    """The priority of each site that gets a proposal, with its diff or without."""
+
+    with_diff: dict[int, int]
+    without_diff: dict[int, int]
+
+
+class FollowerPolicy:
+    """The rules for the proposal that ends in the tail of `chain`, and for the next one."""
+
+    def __init__(self, context: Context, chain: Chain) -> None:
+        self._context = context
+        self._chain = chain
+        self.depth = context.manifest.training.get_lookahead_depth(chain.tail.step)
+        sizes = (entry.record.diff_size for entry in reversed(chain.entries))
+        self.diff_size = next(filter(None, sizes), 0)
+        # The time between updates if nothing but the visits took time.
+        self._period_s = max(chain.tail.typical_visit_ms / 1000 / (self.depth + 1), 0.001)
+
+    def can_follow(self, site: int) -> bool:
+        """Return False if lookahead can produce diffs faster than `site` receives them.
+
+        Such a site fetches weights twice instead: to train on, and to save.
+        """
+        if not self.depth or not self._chain.tail.typical_visit_ms:
+            return True
+        return self.diff_size / self._context.network.get_path_rate(site) <= self._period_s
+
+    def get_priority(self, distance: int) -> int:
+        """Return the priority of weights for the site at index `distance` of the route.
+
+        Sites within the lookahead depth are training already, and are equally urgent.
+        """
+        near_distance = min(distance, ACCEPTOR_PRIORITY)
+        far_distance = max(0, distance - max(self.depth, ACCEPTOR_PRIORITY))
+        return min(TOKEN_PRIORITY + near_distance + far_distance, LEDGER_PRIORITY - 1)
+
+    def list_recipients(self, route: Sequence[int]) -> Recipients:
+        voter_sites = sorted({voter.site for voter in self._chain.get_voters()})
+        recipients = Recipients(dict.fromkeys(voter_sites, ACCEPTOR_PRIORITY), {})
+        for distance, site in enumerate(route):
+            can_follow = site in voter_sites or self.can_follow(site)
+            if distance <= self.depth + self._get_lead_count(site, can_follow):
+                priorities = recipients.with_diff if can_follow else recipients.without_diff
+                priority = self.get_priority(distance)
+                priorities[site] = min(priority, priorities.get(site, priority))
+        return recipients
+
+    def _get_lead_count(self, site: int, can_follow: bool) -> int:
+        """Return how many updates ahead of its visit `site` must request the weights."""
+        context = self._context
+        rate = context.network.get_path_rate(site)
+        lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * context.snapshot_size / rate
+        if self.depth:
+            lead_s *= LOOKAHEAD_MARGIN_FACTOR
+        max_count = context.manifest.walk.max_prefetch_depth
+        if not can_follow:
+            return min(math.ceil(lead_s / self._period_s), HEADER_LEAD_FACTOR * max_count)
+        return min(math.ceil(lead_s / max(self._period_s, self.diff_size / rate)), max_count)
