@@ -71,7 +71,7 @@ def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
     damage_files(budget, FILE_NAMES, fault, tmp_path / "backup")
     with pytest.raises(PrivacyBudgetError, match="site declare-budget"):
         charge_step(budget, 5, LONG_PLAN)
-    budget.record_plain_training()
+    budget.record_plain_steps(9)
     with pytest.raises(PrivacyBudgetError, match="of this site's 5 committed steps"):
         budget.charge_release(REPORT, LONG_PLAN)
     assert "is unknown" in budget.read_status(LONG_PLAN).error
@@ -91,12 +91,14 @@ def test_declared_share_bounds_no_lower_epsilon(budget):
     assert budget.read_status(replace(LONG_PLAN, epsilon=4)).spent_share >= 1
 
 
-def test_steps_without_privacy_are_not_missing(budget):
-    budget.record_plain_training()
+def test_steps_without_privacy_are_not_missing(budget, tmp_path):
+    budget.record_plain_steps(400)
+    shutil.copytree(budget.path.parent, tmp_path / "backup")
     charge_step(budget, 400)
     charge_step(budget, 401)
+    damage_files(budget, FILE_NAMES, "restored", tmp_path / "backup")
     with pytest.raises(PrivacyBudgetError, match="lack 2 of"):
-        charge_step(budget, 404)
+        charge_step(budget, 402)
 
 
 def test_visit_at_an_old_position_does_not_make_the_file_look_restored(budget):

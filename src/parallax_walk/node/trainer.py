@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import Callable
 from functools import partial
 
@@ -36,7 +37,6 @@ class WorkerTrainer:
         self._scheduler = scheduler
         self._budget = budget
         self._budget_monitor = BudgetMonitor(budget)
-        self._is_plain_training_recorded = False
 
     async def start(self) -> None:
         if self.consent.has_notes:
@@ -98,13 +98,11 @@ class WorkerTrainer:
         self._client.start_visit(
             weights, settings, step, data_position, deadline_s, finish_visit, report_deltas, age
         )
-        if settings.privacy.enabled:
-            self._is_plain_training_recorded = False
-        elif not self._is_plain_training_recorded:
-            asyncio.get_running_loop().run_in_executor(None, self._record_plain_training)
+        if not settings.privacy.enabled:
+            end_position = data_position + settings.get_planned_step_count(sys.maxsize)
+            asyncio.get_running_loop().run_in_executor(None, self._record_plain_steps, end_position)
 
-    def _record_plain_training(self) -> None:
+    def _record_plain_steps(self, end_position: int) -> None:
         # A visit without privacy needs no budget file. The next one tries again.
         with contextlib.suppress(StorageError):
-            self._budget.record_plain_training()
-            self._is_plain_training_recorded = True
+            self._budget.record_plain_steps(end_position)

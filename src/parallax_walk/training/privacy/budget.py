@@ -90,11 +90,11 @@ class PrivacyBudget:
                     history.declarations[key] = history.declarations.get(key, 0.0) + cost
             history.waiver_count = history.expired_waiver_count + 1
 
-    def record_plain_training(self) -> None:
+    def record_plain_steps(self, end_position: int) -> None:
         """Steps without privacy advance the data position, and no budget covers them."""
         with self._files.edit_history() as history:
             if not history.missing_step_count:
-                history.waiver_count = history.expired_waiver_count + 1
+                history.data_position = max(history.data_position, end_position)
 
     def _check_complete(self, history: History) -> None:
         if message := self._describe_missing_steps(history):

@@ -51,11 +51,11 @@ class History(msgspec.Struct):
     charges: dict[Mechanism, int] = {}
     # The cost of lost releases that an operator declared, by split and Renyi order.
     declarations: dict[tuple[Split, int], float] = {}
-    # The data position after the last charged step, and the highest one seen in the token.
+    # The data position after the last recorded step, and the highest one seen in the token.
     data_position: int = 0
     token_position: int = 0
-    # While the first is greater, the token's uncharged steps are accounted for: they were
-    # declared, or made without privacy. The next charged step makes the two equal.
+    # While the first is greater, an operator's declaration accounts for the token's uncharged
+    # steps. The next charged step makes the two equal.
     waiver_count: int = 0
     expired_waiver_count: int = 0
 
