@@ -13,6 +13,7 @@ from parallax_walk.engine.visits.early_update import EarlyUpdate, encode_early_u
 from parallax_walk.engine.visits.early_visit import EarlyVisit, is_in_same_line
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.ready_sites import ReadySites
+from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
@@ -116,8 +117,10 @@ class Lookahead:
             return
         # Each site before this one adds at most one update.
         max_age = tail.step - record.step + distance
-        # The weights of a late site may never catch up with the token.
-        can_wait = not get_overtaken_count(walk, context.site)
+        # The weights of a late site, or of one on a slow link, may never catch up with the token.
+        can_wait = not get_overtaken_count(walk, context.site) and FollowerPolicy(
+            context, self._replica.latest.chain
+        ).can_follow(context.site)
         if max_age > (depth if can_wait else manifest.training.get_max_start_age(tail.step)):
             return
         entry = self._weights.get(record.weights_hash)
