@@ -35,7 +35,7 @@ def run_command(directory, *arguments, check=True):
     return subprocess.run(command, cwd=directory, check=check, stdout=subprocess.PIPE, text=True)
 
 
-def create_consortium(directory, topics, arguments):
+def create_consortium(directory, topics, arguments, regions=None):
     (directory / "requests").mkdir()
     lines = ["site_id,region,address"]
     for index, (name, rows, _) in enumerate(topics):
@@ -51,7 +51,7 @@ def create_consortium(directory, topics, arguments):
         config = directory / name / "node.toml"
         worker_table = f"\n[worker]\nthread_count = {arguments.threads}\n"
         config.write_text(config.read_text().replace("\n[worker]\n", worker_table))
-        lines.append(f"{name},region-{index % 4},{address}")
+        lines.append(f"{name},{regions[index] if regions else f'region-{index % 4}'},{address}")
     (directory / "sites.csv").write_text("\n".join(lines) + "\n")
     assignments = [f"walk.publish_interval_s={PUBLISH_INTERVAL_S}", *arguments.set]
     options = ["--requests", "requests", "--model", arguments.model]

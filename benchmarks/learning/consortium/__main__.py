@@ -34,7 +34,6 @@ def main():
     parser.add_argument("--threads", type=int, default=1, help="of each process")
     parser.add_argument("--shard", default="0/1", metavar="INDEX/COUNT", help="of the runs")
     arguments = parser.parse_args()
-    arguments.output_directory.mkdir(parents=True, exist_ok=True)
     index, count = map(int, arguments.shard.split("/"))
     jobs = [(run, arguments) for arm in arguments.arms for run in parse_arm(arm)][index::count]
     with multiprocessing.get_context("spawn").Pool(arguments.processes, maxtasksperchild=1) as pool:

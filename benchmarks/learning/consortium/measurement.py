@@ -30,10 +30,14 @@ def summarize_spending(sites):
     }
 
 
+def describe_environment(environment):
+    mixes = Counter(tuple(site.corpus.topic_shares) for site in environment.sites)
+    return {"run": environment.run._asdict(), "topic_mixes": list(mixes.items())}
+
+
 def generate_lines(environment):
     run, sites, checkpoint = environment.run, environment.sites, 0
-    mixes = Counter(tuple(site.corpus.topic_shares) for site in sites)
-    yield {"run": run._asdict(), "topic_mixes": list(mixes.items())}
+    yield describe_environment(environment)
     for progress in SYSTEMS[run.system](environment):
         count = progress.visit_count
         if count >= min(checkpoint, run.visits):
@@ -52,14 +56,19 @@ def generate_lines(environment):
             return
 
 
+def create_result_path(output_directory, run):
+    output_directory.mkdir(parents=True, exist_ok=True)
+    digest = hashlib.sha256(repr(run).encode()).hexdigest()[:8]
+    name = "-".join(map(str, [run.tag, run.model, run.task, run.skew, run.order, run.seed, digest]))
+    return output_directory / f"{name.lstrip('-')}.jsonl"
+
+
 def measure_run(job):
     run, arguments = job
     torch.set_num_threads(arguments.threads)
     transformers.logging.disable_progress_bar()
     configure_allocator(1 << 30)
-    digest = hashlib.sha256(repr(run).encode()).hexdigest()[:8]
-    name = "-".join(map(str, [run.tag, run.model, run.task, run.skew, run.order, run.seed, digest]))
-    path = arguments.output_directory / f"{name.lstrip('-')}.jsonl"
+    path = create_result_path(arguments.output_directory, run)
     with tempfile.TemporaryDirectory() as directory, path.open("w") as file:
         environment = Environment(run, arguments.corpora_directory, Path(directory))
         for line in generate_lines(environment):

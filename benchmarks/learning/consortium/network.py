@@ -19,7 +19,7 @@ TOPOLOGIES = {
     SCENARIO_NAME: lambda: load_scenario_view(SCENARIO_NAME),
     "uneven": lambda: generate_view([240, 150, 100, 60, 30, 20], 0.0),
     "hubs": lambda: generate_view([60] * 10, 0.9),
-    "small": lambda: generate_view([4] * 3, 0.0),
+    "small": lambda: generate_view([2] * 6, 0.0),
 }
 
 
