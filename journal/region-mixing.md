@@ -19,7 +19,7 @@ the rate, which is 1 at first, 0.4 at visit 420 and 0.27 at visit 1,000.
 
 | run length | pythia-14m | distilgpt2 | links, ms |
 |---|---|---|---|
-| shuffled order | 74, 87.0, 90.3 | 66, 88.6, 92.2 | 62 |
+| shuffled order | 74, 87.0, 90.3 | 66, 88.6, 92.2 | 66 |
 | 6 | 53, 82.3, 88.1 | 21, 79.0, 84.2 | 29 |
 | 3 | 69, 87.4, 89.2 | | 34 |
 | 2 | 69, 87.9, 90.2 | 46, 87.9, 91.9 | 40 |
