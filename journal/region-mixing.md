@@ -87,4 +87,4 @@ sees a site's update only after its first turn, and the same oracle from the sec
 
 ## Choice
 
-FINAL
+`adaptive` is the default.
