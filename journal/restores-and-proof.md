@@ -55,7 +55,8 @@ the change above, each false alarm would have cost a `recover`.
 | **Inode and creation time, and a file that is renamed at every write** | Chosen. An overwrite leaves the newer name in place, and `--delete` creates a new file |
 
 The tests run 9 ordinary commands and 14 restores with the real tools, with and without a reboot.
-Python 3.11 has no `statx`, so it is called through `ctypes`. The rename is not synced. If a power
+Python 3.11 has no `statx`, so it is called through `ctypes`. The rename adds 30 to 55 µs to a
+write of about 270 µs (two of three alternated pairs; the first was disturbed). It is not synced. If a power
 loss drops it, a backup of exactly that earlier write can be copied in place unnoticed.
 
 A matching counter used to end the check, so a run with another `RUNTIME_DIRECTORY` left a stale
@@ -89,7 +90,10 @@ suspension still does. The first version of that test passed without any fix: th
 pushed its manifests to random sites, including the cut-off ones. It now uses one site, as the command
 does, which also makes the random schedules harder.
 
-LEASE_COST
+In the simulator, on the 600 sites of `consortium.json`, renewals cost 1,210 frames and 51 kB a second
+over all links: two frames per site. All other messages, at 1.7 updates a second and with a toy adapter,
+were 2,500 frames and 2.1 MB. A renewal asks the nearest 60% first. Sharing one lease among the seven
+acceptors would divide the cost by seven, and was not built.
 
 ## Five seeds
 

@@ -1,5 +1,8 @@
 # Any number of restores
 
+The rule for all members and the change-time marker were later replaced: see
+[restores-and-proof.md](restores-and-proof.md).
+
 ## Problem
 
 Five of seven votes tolerated two restored acceptors. Hospitals restore backups without asking each
