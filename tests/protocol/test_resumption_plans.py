@@ -133,8 +133,8 @@ def test_ballot_exceeds_every_reported_promise_and_proposal():
     ("rule", "continuous", "voter_count", "is_unobtainable", "is_kept"),
     [
         (Rule.BLACKOUT, [], 1, False, True),
-        (Rule.BLACKOUT, [], 3, True, False),
-        (Rule.BLACKOUT, [], 4, True, True),
+        (Rule.BLACKOUT, [], 1, True, True),
+        (Rule.WITNESSES, [3, 4, 5, 6], 3, True, False),
         (Rule.WITNESSES, [0, 1, 2, 3], 1, True, True),
     ],
 )

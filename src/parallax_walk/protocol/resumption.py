@@ -153,7 +153,8 @@ def select_resumed_chain(
     """Return the chain to continue, or None until every participant has promised.
 
     Proposals that other sites have seen count too, because their votes may have been forgotten.
-    A promise whose weights are unobtainable is left out if the others intersect every quorum.
+    A promise whose weights are unobtainable is left out only if the other continuous acceptors
+    intersect every quorum: a rebooted one may have forgotten its vote for that record.
     """
     if not promises.keys() >= set(plan.participants):
         return None
@@ -165,10 +166,7 @@ def select_resumed_chain(
         for site, proposal in accepted.items()
         if proposal.chain.tail.hash not in unobtainable_hashes
     }
-    groups = classify_acceptors(committed, committee, reports)
-    witnesses = groups[Continuity.CONTINUOUS]
-    if plan.rule is not Rule.WITNESSES:
-        witnesses = witnesses | groups[Continuity.REBOOTED]
+    witnesses = classify_acceptors(committed, committee, reports)[Continuity.CONTINUOUS]
     if len(witnesses & usable.keys()) >= get_witness_count(committee):
         accepted = usable
     reported = [
