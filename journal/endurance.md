@@ -5,12 +5,16 @@
 The soak of 0.3.0 did not reach its 100,000 handoffs. From step 42,197 on, the evaluators held 37
 versions whose loss was about 0.25 above that of step 28,323, and after 78,000 handoffs three in a row
 paused the walk. The built-in model trains without privacy at a constant rate, and does get worse on
-held-out notes that late. Release 0.2.0 would have published those versions. The script now raises the
-limits, and has not been run in full since.
+held-out notes that late. Release 0.2.0 would have published those versions. That release's script raised the
+limits instead.
 
 The state directory stayed at 25 MB from 20,000 to 40,000 handoffs and then grew to 32 MB, although the
 row count is capped. The growth began with the held versions, which records list, but that cause was not
 confirmed.
+
+With the [new check](version-evaluation.md) the soak runs with the defaults again. It saw the same slow
+decline, measured against step 24,936: the first version was held at step 54,640, and from about 80,000
+on many were, at +0.19 to +0.28. The decline stayed too close to the limit to pause the walk.
 
 ## Figures of release 0.2.0
 
