@@ -109,7 +109,23 @@ that is better by less is remembered as `baseline_regret` and narrows the limit.
 model test served versions 0.21 above the true best on sites of 20,000 patients.
 
 A skewed labelling run oscillates, so three held versions in a row are sure to occur in weeks. Three
-versions pause the walk only if they have lost half of the baseline's gain, and otherwise it takes 30.
+versions pause the walk only if they have lost half of the baseline's gain.
+
+## What real nodes showed
+
+A first set of 24 runs of `benchmarks/learning/damaged_versions.py` found four faults.
+
+- **A loss of 10 to 21 did not pause a private walk.** The clipped change stopped at 1, below half of a
+  gain of 1.5 plus the limit. A change near the clip is now severe too.
+- **Thirty mildly damaged versions would have paused a healthy run.** distilgpt2 on labels without
+  privacy was truly 0.5 to 0.8 above its best in five of six versions in a row. Without privacy a pause
+  saves nothing, so mild damage now counts only with it, and only after the step has doubled.
+- **Fifty held-out examples had almost no wrong answer.** The report said 0.10 +-0.09 for a true 0.60,
+  and versions up to 0.29 above the best were served. The sample variance shrinks exactly when the
+  sample is lucky, so each site's error now allows for one missed answer.
+- **A labelling task of 2,000 patients was measured only when the step had doubled.** The slow machine
+  chose a sample of 32, which has twice the sensitivity and little amplification at low noise. A site
+  now takes a larger sample whenever the small one would cost over 0.5% of its budget.
 
 ## The first design
 

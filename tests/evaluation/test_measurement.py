@@ -126,6 +126,11 @@ def test_pinned_texts_and_examples_are_exact_and_cost_no_budget(measure, tmp_pat
     assert not (tmp_path / "budget").exists()
 
 
+def test_error_of_few_examples_allows_for_a_wrong_answer_that_they_missed(measure):
+    comparison = measure(PLAIN, pinned_texts=(PromptCompletion("Asthma:", "J45"),) * 10).comparison
+    assert (comparison.loss.error, comparison.change.error) == (0.3, 0)
+
+
 @pytest.mark.parametrize("string", ["Patient declined to answer the questions.", "N/A", ""])
 def test_collapse_onto_one_string_is_detected_unless_the_base_model_has_it(string):
     varied = [f"{index} " * 20 for index in range(100, 116)]

@@ -149,13 +149,25 @@ def test_one_site_can_neither_vouch_for_a_version_nor_make_it_the_best():
     assert model.review.best.step == 1
 
 
-@pytest.mark.parametrize(("loss", "expected_count"), [(5.5, 3), (4.35, 30)])
-def test_severe_decline_pauses_sooner_than_a_mild_one(loss, expected_count):
+@pytest.mark.parametrize(
+    ("loss", "is_private", "expected_count"),
+    [(5.5, False, 3), (12.0, True, 3), (3.5, True, 39), (3.5, False, None)],
+)
+def test_severe_decline_pauses_soon_and_a_mild_one_only_to_save_budget(
+    loss, is_private, expected_count
+):
+    model = ConsortiumModel(7, 20_000, is_private)
+    model.judge(3.0, 100)
+    for step in range(110, 1000, 10):
+        if not model.is_paused:
+            assert model.judge(loss, step) == HoldCause.WORSE_THAN_BEST
+    assert (model.review.consecutive_held_count if model.is_paused else None) == expected_count
+
+
+def test_severe_versions_pause_only_in_a_row():
     model = ConsortiumModel()
     model.judge(4.0)
-    while not model.is_paused:
-        assert model.judge(loss) == HoldCause.WORSE_THAN_BEST
-    assert model.review.consecutive_held_count == expected_count
+    assert all(model.judge(loss) for loss in [5.5, 5.5, 4.4] * 5) and not model.is_paused
 
 
 def test_oscillating_labelling_run_never_pauses():

@@ -22,8 +22,7 @@ class EvaluationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     max_reference_loss_increase: float = 2.5
     # The share of sampled text that repeats other samples.
     max_repetition: float = 0.45
-    # The walk pauses after this many severely damaged versions, or ten times as many mildly
-    # damaged ones, with no publication in between.
+    # The walk pauses after this many severely damaged versions in a row.
     max_held_count: int = 3
     # The sites that measure a version on their notes.
     site_count: int = 12

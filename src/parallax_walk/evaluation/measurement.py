@@ -1,5 +1,6 @@
 """One site's measurement of a version, in short steps between which the worker answers analysts."""
 
+import math
 import time
 
 import numpy as np
@@ -9,13 +10,23 @@ from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.evaluation.distance import PUBLIC_TEXTS, PUBLIC_TOKEN_COUNT, measure_distance
 from parallax_walk.evaluation.private_comparison import compare_privately
 from parallax_walk.evaluation.repetition import contains_shingle
-from parallax_walk.evaluation.scoring import Sample, Scorer, Scores, Steps, read_held_out_units
+from parallax_walk.evaluation.scoring import (
+    Sample,
+    Scorer,
+    Scores,
+    Steps,
+    Values,
+    read_held_out_units,
+)
 from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRequest
 from parallax_walk.notes.dataset import NoteDataset, open_notes
-from parallax_walk.protocol.versions import AbstentionCause, Comparison, Measurement
+from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, Measurement
 
 # The notes that are scored without privacy.
 MIN_NOTE_COUNT, MAX_NOTE_COUNT = 16, 256
+# The loss of a wrong answer that a sample may have missed. Between versions that barely differ,
+# it changes by at most this multiple of the changes that were seen.
+MISSED_ANSWER_LOSS, MISSED_CHANGE_FACTOR = 3.0, 10.0
 
 
 class VersionMeasurer:
@@ -108,16 +119,25 @@ class VersionMeasurer:
             scores[item] = known.get(item) or (yield from self._scorer.score_sample(item, sample))
         self._sample_key, self._scores = key, scores
         losses, matches = scores[request.version_hash]
+        changes = losses - scores[request.baseline_hash].losses
+        missed_change = min(MISSED_ANSWER_LOSS, MISSED_CHANGE_FACTOR * float(changes.std()))
         is_repetitive = sample.is_example
         if (string := request.repeated_string) is not None:
             texts = (self._scorer.model.tokenizer.decode_tokens(row.tokens) for row in sample.rows)
             is_repetitive = is_repetitive | [contains_shingle(text, string) for text in texts]
         return Comparison(
-            loss=sample.estimate_loss(losses),
-            change=sample.estimate_loss(losses - scores[request.baseline_hash].losses),
+            loss=_estimate_with_miss(sample, losses, MISSED_ANSWER_LOSS),
+            change=_estimate_with_miss(sample, changes, missed_change),
             base_loss=sample.estimate_loss(scores[None].losses)
             if request.plan.measures_base_loss
             else None,
             accuracy=sample.estimate_accuracy(matches),
             repetitive_share=sample.estimate_share(is_repetitive),
         )
+
+
+def _estimate_with_miss(sample: Sample, values: Values, missed_value: float) -> Estimate:
+    """A few wrong answers make most of the loss of examples, and a small sample may have none."""
+    value, error = sample.estimate_loss(values)
+    allowance = missed_value * sample.is_example.mean() / len(np.unique(sample.unit_indices))
+    return Estimate(value, round(math.hypot(error, allowance), 4))

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from parallax_walk.evaluation.types import EvaluationPlan
+from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS, EvaluationPlan
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.versions import Comparison, Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
@@ -19,9 +19,7 @@ from parallax_walk.training.privacy.budget import Mechanism
 MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
 # A small sample saves time and costs more budget. Above this share, the budget matters more.
 SMALL_SAMPLE_BUDGET_SHARE = 0.005
-# A unit's change of the loss is clipped to at least this radius. A wrong answer to an example
-# costs several nats, where the change of a text is a mean over many tokens.
-MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS, MAX_RADIUS = 1.0, 2.0, 6.0
+MAX_RADIUS = 6.0
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
 # Above this noise, the training units may be used, with this share of their remaining budget in

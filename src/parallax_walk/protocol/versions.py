@@ -100,8 +100,10 @@ class Review(Extensible, frozen=True):
     held: tuple[HeldVersion, ...] = ()
     # The versions since the last publication that were found to be damaged.
     consecutive_held_count: int = 0
-    # Their sum, where a mild decline counts less than a severe one. It decides the pause.
-    damage_score: int = 0
+    # The newest ones in a row whose damage was severe, and those whose milder damage was overdue
+    # to fade. These decide the pause.
+    severe_damage_count: int = 0
+    overdue_damage_count: int = 0
     # The source for which the following fields hold.
     loss_source: str | None = None
     # The newest version that a private measurement admitted, unless that is the baseline.

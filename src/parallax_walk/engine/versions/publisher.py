@@ -17,6 +17,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.versions.evaluations import Evaluations
 from parallax_walk.engine.versions.explanations import explain_damage_pause, explain_hold
 from parallax_walk.engine.versions.review import (
+    forget_damage,
     forget_measurements,
     get_current_hold,
     get_review,
@@ -120,12 +121,7 @@ class Publisher:
 
     def choose_rollback_versions(self, parent: Record, current: Version) -> VersionFields:
         """Later versions are compared with the restored one, not with those that it replaces."""
-        review = replace(
-            forget_measurements(parent.review),
-            baseline=None,
-            consecutive_held_count=0,
-            damage_score=0,
-        )
+        review = replace(forget_damage(forget_measurements(parent.review)), baseline=None)
         if current.weights_hash == self._context.manifest.genesis.weights_hash:
             source = review.initial or self._context.manifest.genesis.published
         else:

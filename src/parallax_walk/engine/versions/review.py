@@ -10,8 +10,8 @@ from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import HeldVersion, HoldCause, Review
 
 PLAIN_SOURCE, PRIVATE_SOURCE = "notes", "private notes"
-# What a severely damaged version adds to `Review.damage_score`. A mildly damaged one adds 1.
-SEVERE_DAMAGE_SCORE = 10
+# Mild damage takes this many times as many versions as severe damage to pause the walk.
+MILD_DAMAGE_COUNT_FACTOR = 10
 
 
 def get_loss_source(manifest: Manifest) -> str:
@@ -41,6 +41,10 @@ def forget_measurements(review: Review) -> Review:
     )
 
 
+def forget_damage(review: Review) -> Review:
+    return replace(review, consecutive_held_count=0, severe_damage_count=0, overdue_damage_count=0)
+
+
 def is_verdict_pending(record: Record) -> bool:
     held = record.review.held
     return record.staged.step > max(record.published.step, held[-1].step if held else 0)
@@ -58,7 +62,11 @@ def is_evidence_missing(record: Record) -> bool:
 
 
 def is_damage_lasting(manifest: Manifest, record: Record) -> bool:
-    return record.review.damage_score >= SEVERE_DAMAGE_SCORE * manifest.evaluation.max_held_count
+    review, max_count = record.review, manifest.evaluation.max_held_count
+    return (
+        review.severe_damage_count >= max_count
+        or review.overdue_damage_count >= MILD_DAMAGE_COUNT_FACTOR * max_count
+    )
 
 
 def is_walk_paused(manifest: Manifest, record: Record) -> bool:

@@ -21,10 +21,11 @@ from parallax_walk.engine.versions.evidence import (
 from parallax_walk.engine.versions.planning import compute_next_measurement_step, get_max_distance
 from parallax_walk.engine.versions.review import (
     PRIVATE_SOURCE,
-    SEVERE_DAMAGE_SCORE,
     count_members,
+    forget_damage,
     get_review,
 )
+from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.versions import (
     Abstention,
@@ -42,6 +43,8 @@ MAX_LISTED_COUNT = 4
 IMPROVEMENT_MARGIN = 2.5
 # After this many severely damaged versions, measurements are paced again.
 MAX_UNPACED_COUNT = 3
+# A private change above this share of its clipping radius stands for any larger one.
+SATURATED_RADIUS_SHARE = 0.75
 # Multiples of `evaluation.max_loss_increase`: the limit at any one site, and the limit above the
 # base model, which is also what the other sites may lose if one site makes a version the best.
 SITE_LIMIT_FACTOR, NARROW_LIMIT_FACTOR = 4.0, 0.5
@@ -69,7 +72,7 @@ def judge_version(
         held = replace(held, value=evidence.change.value, error=evidence.change.error)
         repetition = statistics.median_high(item.repetition for item in measurements)
         if damage := _find_damage(manifest, review, evidence, repetition, held):
-            return _hold_damaged_version(manifest, review, evidence, damage)
+            return _hold_damaged_version(manifest, review, evidence, damage, record.published.step)
         limit = manifest.evaluation.max_loss_increase - review.baseline_regret
         if max(compute_upper_bound(evidence.change), evidence.change_without_best.value) <= limit:
             version = replace(version, compared_step=baseline_step, change=evidence.change)
@@ -156,27 +159,41 @@ def _find_damage(
 
 
 def _hold_damaged_version(
-    manifest: Manifest, review: Review, evidence: Evidence, held: HeldVersion
+    manifest: Manifest, review: Review, evidence: Evidence, held: HeldVersion, published_step: int
 ) -> PublicationDecision:
-    """Only a decline at several sites leads to a pause, so that one site cannot cause it."""
-    excess = compute_lower_bound(evidence.change_without_worst)
-    excess -= manifest.evaluation.max_loss_increase
-    score = int(excess > 0 or held.cause == HoldCause.REPETITION)
-    if excess > _get_baseline_gain(review) / 2:
-        score = SEVERE_DAMAGE_SCORE
-        if review.consecutive_held_count < MAX_UNPACED_COUNT:
-            # An early pause saves more budget than the pacing would.
-            review = replace(review, next_measurement_step=0)
-    if held.cause == HoldCause.WORSE_THAN_BASE and review.baseline and excess <= 0:
+    """Only a decline at several sites leads to a pause, so that one site cannot cause it.
+
+    A healthy walk over skewed sites can stay mildly above its best version for long. That counts
+    only while privacy budget is being spent, and once the step has doubled.
+    """
+    limit = manifest.evaluation.max_loss_increase
+    decline = compute_lower_bound(evidence.change_without_worst)
+    is_severe = decline > max(limit, _get_severe_decline(review, limit))
+    is_overdue = (
+        decline > limit and manifest.training.privacy.enabled and held.step >= 2 * published_step
+    )
+    if is_severe and review.consecutive_held_count < MAX_UNPACED_COUNT:
+        # An early pause saves more budget than the pacing would.
+        review = replace(review, next_measurement_step=0)
+    if held.cause == HoldCause.WORSE_THAN_BASE and review.baseline and decline <= limit:
         # The baseline is no better than this version.
         best = review.initial if review.best == review.baseline else review.best
         review = replace(review, baseline=None, verified=None, best=best)
     review = replace(
         review,
         consecutive_held_count=review.consecutive_held_count + 1,
-        damage_score=review.damage_score + score,
+        severe_damage_count=review.severe_damage_count + 1 if is_severe else 0,
+        overdue_damage_count=review.overdue_damage_count + is_overdue,
     )
     return _hold_version(review, held)
+
+
+def _get_severe_decline(review: Review, limit: float) -> float:
+    decline = limit + _get_baseline_gain(review) / 2
+    if review.loss_source != PRIVATE_SOURCE:
+        return decline
+    radius = MIN_TEXT_RADIUS if review.is_plain_text else MIN_EXAMPLE_RADIUS
+    return min(decline, SATURATED_RADIUS_SHARE * radius)
 
 
 def _get_baseline_gain(review: Review) -> float:
@@ -229,7 +246,7 @@ def _hold_version(review: Review, held: HeldVersion) -> PublicationDecision:
 
 
 def _publish_version(review: Review, version: Version) -> PublicationDecision:
-    return PublicationDecision(replace(review, consecutive_held_count=0, damage_score=0), version)
+    return PublicationDecision(forget_damage(review), version)
 
 
 def _get_loss(review: Review, version: Version | None) -> Estimate | None:
