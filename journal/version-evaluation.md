@@ -113,7 +113,7 @@ versions pause the walk only if they have lost half of the baseline's gain.
 
 ## What real nodes showed
 
-A first set of 24 runs of `benchmarks/learning/damaged_versions.py` found four faults.
+A first set of 24 runs of `benchmarks/learning/damaged_versions.py` found five faults.
 
 - **A loss of 10 to 21 did not pause a private walk.** The clipped change stopped at 1, below half of a
   gain of 1.5 plus the limit. A change near the clip is now severe too.
@@ -123,6 +123,9 @@ A first set of 24 runs of `benchmarks/learning/damaged_versions.py` found four f
 - **Fifty held-out examples had almost no wrong answer.** The report said 0.10 +-0.09 for a true 0.60,
   and versions up to 0.29 above the best were served. The sample variance shrinks exactly when the
   sample is lucky, so each site's error now allows for one missed answer.
+- **A label that was learned late made its site an outlier,** at a loss of 1.9 against 0.25. Later changes
+  then left that site out: +0.41 for a true +0.05, and damage to it would have passed. Examples now need
+  a distance of 4, at which a label is never predicted anyway.
 - **A labelling task of 2,000 patients was measured only when the step had doubled.** The slow machine
   chose a sample of 32, which has twice the sensitivity and little amplification at low noise. A site
   now takes a larger sample whenever the small one would cost over 0.5% of its budget.

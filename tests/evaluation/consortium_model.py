@@ -104,7 +104,8 @@ class ConsortiumModel:
             Estimate(float(item.mean()), float(item.std(ddof=1) / unit_count**0.5))
             for item in columns.values()
         )
-        return Comparison(loss, change, base_loss if plan.measures_base_loss else None)
+        accuracy = Estimate(0.9, 0.02) if self.has_examples else None
+        return Comparison(loss, change, base_loss if plan.measures_base_loss else None, accuracy)
 
     def compute_max_excess(self):
         """Return the most by which a published version was above the best one before it."""

@@ -141,6 +141,14 @@ def test_site_with_outlying_notes_cannot_block(first_loss, later_loss):
     assert model.review.best.step == 2
 
 
+@pytest.mark.parametrize("is_private", [False, True])
+@pytest.mark.parametrize(("first_loss", "is_published"), [(2.5, False), (7.0, True)])
+def test_label_that_is_learned_late_is_no_outlier(first_loss, is_published, is_private):
+    model = ConsortiumModel(5, 2000, is_private, has_examples=True, base_loss=9.0)
+    assert model.judge([first_loss, 0.3, 0.3, 0.3, 0.3], 10) is None
+    assert (model.judge([10.0, 0.2, 0.2, 0.2, 0.2], 100) is None) is is_published
+
+
 def test_one_site_can_neither_vouch_for_a_version_nor_make_it_the_best():
     model = ConsortiumModel(5)
     model.judge(4.0)

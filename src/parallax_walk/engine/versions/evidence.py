@@ -64,18 +64,22 @@ def pool_reports(
         omitted_count = len(items) - len(estimates)
         return pool_estimates(estimates or changes, site_count - omitted_count, CHANGE_DEVIATION)
 
+    accuracy = pool_field("accuracy", CHANGE_DEVIATION)
+    example_share = pool_field("example_share", CHANGE_DEVIATION)
+    has_examples = accuracy is not None or (example_share is not None and example_share.value > 0.5)
+    losses = {site: item.loss for site, item in comparisons.items()}
     return Evidence(
         loss=pool_estimates([item.loss for item in items], site_count, LOSS_DEVIATION),
         base_loss=pool_field("base_loss", LOSS_DEVIATION),
-        accuracy=pool_field("accuracy", CHANGE_DEVIATION),
-        example_share=pool_field("example_share", CHANGE_DEVIATION),
+        accuracy=accuracy,
+        example_share=example_share,
         change=pool_changes(changes),
         change_without_best=pool_changes(changes[1:]),
         change_without_worst=pool_changes(changes[:-1]),
         worst_site=ranked[-1][1],
         worst_change=changes[-1],
         is_repetition_normal=sum(map(_has_repetitive_notes, items)) >= min(2, site_count),
-        outlier_site=find_outlier_site({site: item.loss for site, item in comparisons.items()}),
+        outlier_site=find_outlier_site(losses, has_examples),
     )
 
 

@@ -10,9 +10,11 @@ from parallax_walk.protocol.versions import Estimate
 # The standard deviations between sites that are assumed before any report. They count as much as
 # PRIOR_REPORT_COUNT reports.
 LOSS_DEVIATION, CHANGE_DEVIATION, PRIOR_REPORT_COUNT = 0.5, 0.15, 2
-# An outlier's loss is this far from the others' mean: in nats, in their standard deviations, and
-# beyond both in its own errors.
-OUTLIER_DISTANCE, OUTLIER_DEVIATION_COUNT, OUTLIER_ERROR_COUNT = 1.5, 4.0, 2.0
+# An outlier's loss is this many nats from the others' mean. A label that the model has yet to
+# learn must not make one, so examples need more.
+TEXT_OUTLIER_DISTANCE, EXAMPLE_OUTLIER_DISTANCE = 1.5, 4.0
+# It is also this many of their standard deviations away, and beyond both by its own errors.
+OUTLIER_DEVIATION_COUNT, OUTLIER_ERROR_COUNT = 4.0, 2.0
 
 
 def pool_estimates(
@@ -38,13 +40,14 @@ def pool_estimates(
     return Estimate(round(statistics.fmean(values, weights), 4), round(math.sqrt(variance), 4))
 
 
-def find_outlier_site(losses: Mapping[int, Estimate]) -> int | None:
+def find_outlier_site(losses: Mapping[int, Estimate], has_examples: bool) -> int | None:
     """Return the one site whose loss is unlike all others', if there is one."""
     if len(losses) < MIN_SITE_COUNT:
         return None
     median = statistics.median(item.value for item in losses.values())
     site = max(losses, key=lambda site: abs(losses[site].value - median))
     others = [item.value for other_site, item in losses.items() if other_site != site]
-    limit = max(OUTLIER_DISTANCE, OUTLIER_DEVIATION_COUNT * statistics.stdev(others))
+    limit = EXAMPLE_OUTLIER_DISTANCE if has_examples else TEXT_OUTLIER_DISTANCE
+    limit = max(limit, OUTLIER_DEVIATION_COUNT * statistics.stdev(others))
     limit += OUTLIER_ERROR_COUNT * losses[site].error
     return site if abs(losses[site].value - statistics.fmean(others)) > limit else None
