@@ -136,6 +136,8 @@ class Payload(Extensible, frozen=True):
     # Links between the author and the next holder.
     hop_count: int = 0
     review: Review = Review()
+    # A running estimate of the time from one update to the next.
+    typical_interval_ms: int = 0
 
     def get_identity(self) -> Hashable:
         return Payload

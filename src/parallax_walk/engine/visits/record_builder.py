@@ -21,6 +21,7 @@ from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_s
 LOSS_SMOOTHING = 0.02
 # The estimate of a typical visit follows short visits quickly and long ones slowly.
 VISIT_ESTIMATE_GROWTH = 1.03
+INTERVAL_SMOOTHING, MAX_INTERVAL_RATIO = 0.05, 20
 
 
 class RecordBuilder:
@@ -47,6 +48,9 @@ class RecordBuilder:
             changes |= {"rollback_serial": rollback.serial, "recent_loss": None}
         walk_time_ms = self._get_walk_time_ms(parent)
         walk_time_ms += round(1000 * context.network.get_cost_s(receiver, 0))
+        if visit is not None:
+            interval_ms = walk_time_ms - parent.walk_time_ms
+            changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
@@ -137,6 +141,13 @@ def create_committee(context: Context, sites: Iterable[int], parent: Record) -> 
     unheard = {v.site: v for v in parent.child_acceptors if v.site not in topology.advertisements}
     voters = (unheard.get(site) or topology.get_voter(site) for site in sites)
     return tuple(voter for voter in voters if voter.voter_id)
+
+
+def _estimate_interval_ms(parent: Record, interval_ms: int) -> int:
+    """A stall counts little, so the estimate stays that of a running walk."""
+    typical_ms = parent.typical_interval_ms or interval_ms
+    interval_ms = min(interval_ms, MAX_INTERVAL_RATIO * typical_ms)
+    return max(1, round(typical_ms + INTERVAL_SMOOTHING * (interval_ms - typical_ms)))
 
 
 def _update_estimates(parent: Record, visit: Visit) -> dict[str, Any]:

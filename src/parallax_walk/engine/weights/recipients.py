@@ -75,6 +75,10 @@ class FollowerPolicy:
         if self.depth:
             lead_s *= LOOKAHEAD_MARGIN_FACTOR
         max_count = context.manifest.walk.max_prefetch_depth
+        period_s = self._period_s
+        if self.depth:
+            # Weights that are requested too early add to the age of an update, or to the traffic.
+            period_s = max(period_s, self._chain.tail.typical_interval_ms / 1000)
         if not can_follow:
-            return min(math.ceil(lead_s / self._period_s), HEADER_LEAD_FACTOR * max_count)
-        return min(math.ceil(lead_s / max(self._period_s, self.diff_size / rate)), max_count)
+            return min(math.ceil(lead_s / period_s), HEADER_LEAD_FACTOR * max_count)
+        return min(math.ceil(lead_s / max(period_s, self.diff_size / rate)), max_count)
