@@ -4,6 +4,9 @@ Usage: python -m benchmarks.faults.failover OUTPUT_DIRECTORY [--scenario FILE] [
 
 The recovery time of a fault runs to the first save of an update that was proposed after the fault,
 less that update's training time. A save of an earlier proposal would not show a recovery.
+
+With --lookahead-depth, the token can pass several sites before it meets the fault, and no training
+is subtracted. The recovery time is then the longest wait for a save until the next fault.
 """
 
 import argparse
@@ -36,13 +39,15 @@ recoveries: list[dict[str, Any]] = []
 class FailoverInjector(FaultInjector):
     """Fires each fault after the recovery from the previous one, so that it hits a live token."""
 
+    kinds = KINDS
+
     async def run_schedule(self) -> None:
         cluster = self._cluster
         generator = random.Random(cluster.scenario.seed)
         await asyncio.sleep(WARM_UP_S)
         async with asyncio.TaskGroup() as tasks:
             while (t := time.time() - self._start_time) < cluster.scenario.duration_s - COOL_DOWN_S:
-                kind, role = generator.choice(KINDS), generator.choice(ROLES)
+                kind, role = generator.choice(self.kinds), generator.choice(ROLES)
                 site_ids = tuple(cluster.resolve_targets([role]))
                 row = {"t": t, "kind": kind, "role": role, "sites": site_ids}
                 # This value remains if the run ends before the walk recovers.
@@ -94,13 +99,19 @@ def main() -> None:
     parser.add_argument("--scenario", type=Path, default=Path("scenarios/consortium.json"))
     parser.add_argument("--duration-s", type=float, default=1300.0)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--lookahead-depth", type=int, default=0)
+    parser.add_argument("--kills-only", action="store_true")
     arguments = parser.parse_args()
+    FailoverInjector.kinds = ("kill",) if arguments.kills_only else KINDS
     scenario = load_scenario(arguments.scenario, arguments.duration_s)
     scenario = msgspec.structs.replace(scenario, seed=arguments.seed, faults=())
-    options = ClusterOptions(proxy_all_links=True)
+    options = ClusterOptions(proxy_all_links=True, lookahead_depth=arguments.lookahead_depth)
     report = uvloop.run(
         run_bench(scenario, arguments.output_directory, options, injector_type=FailoverInjector)
     )
+    if arguments.lookahead_depth:
+        for row, stall_s in zip(recoveries, report["stalls_s"], strict=True):
+            row["recovery_s"] = stall_s
     (arguments.output_directory / "recoveries.jsonl").write_bytes(encode_lines(recoveries))
     for name in ("violations", "saved_updates", "epochs", "reads_by_kind", "host_cpu_share"):
         print(f"{name}: {json.dumps(report[name])}")
