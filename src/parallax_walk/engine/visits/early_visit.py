@@ -16,6 +16,7 @@ class EarlyVisit:
     data_position: int
     started_at: float
     is_ancestor_committed: bool = False
+    was_proposed: bool = False
     result: EarlyUpdate | ParallaxError | None = None
     # The first known descendant of the ancestor after each election.
     descendants: list[Record] = field(default_factory=list)

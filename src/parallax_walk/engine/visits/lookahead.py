@@ -83,8 +83,11 @@ class Lookahead:
 
     def release_visit(self) -> None:
         """Call this when a turn has taken the result."""
-        if self._visit is not None and isinstance(self._visit.result, EarlyUpdate):
-            self._proposed = self._visit, self._replica.latest.chain.tail
+        visit = self._visit
+        # A result that is discarded twice may be the cause of it.
+        if visit is not None and isinstance(visit.result, EarlyUpdate) and not visit.was_proposed:
+            visit.was_proposed = True
+            self._proposed = visit, self._replica.latest.chain.tail
         self._set_visit(None)
 
     def estimate_remaining_s(self, visit: EarlyVisit) -> float:

@@ -1,0 +1,90 @@
+"""The token ahead of its diffs, on the real engine with simulated trainers and links."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.linear_hash import is_linear_hash
+from parallax_walk.engine.visits import early_update
+from parallax_walk.overlay.framing import CONTROL_PRIORITY
+from parallax_walk.protocol.records import Kind
+from tests.simulator.scripted import ScriptedSimulation
+from tests.simulator.test_lookahead import count_events, get_newest_route
+
+
+def create_simulation():
+    simulation = ScriptedSimulation(16, lookahead_depth=6)
+    # A version would make the token wait for its weights.
+    walk = replace(simulation.manifest.walk, publish_interval_s=1000)
+    simulation.sign_manifest(replace(simulation.manifest, serial=2, walk=walk))
+    simulation.install_newest_manifest()
+    simulation.wait_for_saves(30)
+    return simulation
+
+
+def lose_next_diff(simulation):
+    """Drop the bulk data of an upcoming author. Return it once two more records are proposed."""
+    acceptors, send_frame = simulation.list_acceptors(), simulation.links.send_frame
+    author = next(site for site in get_newest_route(simulation)[1:] if site not in acceptors)
+
+    def send_control_frame(site, neighbor, frame, priority):
+        if site != author or priority == CONTROL_PRIORITY:
+            send_frame(site, neighbor, frame, priority)
+
+    def is_token_ahead():
+        chains = [host.engine.replica.latest.chain for host in simulation.hosts.values()]
+        return any(entry.record.author == author for c in chains for entry in c.entries[1:-2])
+
+    simulation.links.send_frame = send_control_frame
+    assert simulation.loop.run_until(is_token_ahead, 5)
+    return author
+
+
+def test_only_versions_have_cryptographic_hashes():
+    simulation = ScriptedSimulation(10, lookahead_depth=4)
+    simulation.wait_for_saves(60)
+    updates = [record for record in simulation.checker.chosen if record.kind is Kind.UPDATE]
+    versions = {record.staged for record in updates}
+    assert len(versions) > 2
+    named_steps = {record.step for record in updates if not is_linear_hash(record.weights_hash)}
+    assert named_steps == {version.step for version in versions} - {0}
+
+
+def test_results_after_a_lost_diff_are_proposed_again_without_training():
+    simulation = create_simulation()
+    author = lose_next_diff(simulation)
+    counts, epoch = count_events(simulation), simulation.checker.chosen[-1].epoch
+    simulation.stop_sites([author])
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].epoch > epoch, 1.5)
+    simulation.wait_for_saves(10)
+    visits = Counter(
+        (record.author, record.visit.data_position, record.visit.diff_hash)
+        for record in simulation.checker.proposed.values()
+        if record.visit
+    )
+    assert sum(count == 2 for count in visits.values()) >= 2
+    assert counts["early_visit_dropped"] == 0
+
+
+def test_update_with_a_wrong_hash_is_never_committed(monkeypatch):
+    simulation = create_simulation()
+    hash_deltas, counts = early_update.hash_deltas, count_events(simulation)
+
+    def hash_other_deltas(deltas, *arguments):
+        monkeypatch.undo()
+        return hash_deltas(deltas + 1, *arguments)
+
+    monkeypatch.setattr(early_update, "hash_deltas", hash_other_deltas)
+    # The checker replays every chosen record.
+    simulation.wait_for_saves(30, timeout_s=80)
+    assert counts["diff_rejected"] > 0
+
+
+@pytest.mark.parametrize("depth", [0, 6])
+def test_walk_time_follows_the_real_time(depth):
+    simulation = ScriptedSimulation(10, lookahead_depth=depth, link_mbit_s=1, parameter_count=5000)
+    start = simulation.checker.chosen[-1]
+    simulation.loop.run_for(6)
+    elapsed_ms = simulation.checker.chosen[-1].walk_time_ms - start.walk_time_ms
+    assert elapsed_ms == pytest.approx(6000, rel=0.1)
