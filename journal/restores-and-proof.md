@@ -115,4 +115,23 @@ the files tells which of them wrote one.
 
 ## Runs
 
-RUNS
+| Commit | Schedules | Exempt | Failed |
+|---|---|---|---|
+| Just before `b8b1c28`, with its changes | 12,000 | 71 | 0 |
+| `77edc77` | 60,000 | 256 | 1 |
+| `2c3c87a` | 8,500 | 38 | 0 |
+
+The exempt share fell from 1.06% to 0.43%, and the share with a pause rose from 27% to 39%.
+
+Seed 4039460 lost a saved update with only three of five disks restored from images. The fourth voter
+was intact, but its copy of the weights was damaged. The resumption then left out its promise, because
+the four rebooted acceptors without that record intersect every quorum. That was the same mistake in a
+second place: a rebooted disk counted as a witness. Only continuous acceptors count now, so the walk
+pauses for the weights. The model has no weights, and could not have found it.
+
+On 24 machines, the results are in [verification.md](../docs/verification.md#restores-on-separate-machines).
+The first run of the two restore cases paused correctly, but had nothing at stake. The cut-off sites
+saved nothing, because the route between two of them led over the other side, and the three intact
+sites had followed the newest weights. The second run slowed the links that cross the cut, and kept
+the intact sites from training. One machine was lost after that run, with its log, so the counts of
+lost updates can be one too low.

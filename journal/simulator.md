@@ -130,7 +130,31 @@ Later runs, of about 110,000 schedules in all, found these:
 | A site kept rows of another history without an alarm, because the row after them had no certificate | 1 in 44,000 | A stored descendant confirms that row |
 | The audit failed on a recovery record that only a gap separated from a later, signed one | 2 in 44,000 | Such rows count as before a gap |
 
-The last run, of 301,499 schedules at 85af53d, is in [the verification page](../docs/verification.md#results).
+The last run for release 0.3.0 follows, and [restores-and-proof.md](restores-and-proof.md) has the fixes.
+
+At commit `85af53d`, 301,499 schedules with seeds from 2,000,000 up took 86 CPU-hours on virtual
+machines. They had 2.7 million faults, 14.5 million updates, 502,000 regenerations and 25 million reads.
+
+| Outcome | Count |
+|---|---|
+| Forks or lost saved updates without an excuse | 0 |
+| Schedules excused as `indistinguishable_from_blackout` | 3,130 |
+| Schedules excused as `no_trace_at_any_member` | 68 |
+| Schedules with a true pause | 81,804 |
+| Of those, with every published version destroyed, so that `recover` was impossible | 17 |
+| Recoveries that reported no loss, and lost nothing | 33,541 |
+| Recoveries that warned of a loss, and how many of them lost a saved update | 67,766 and 8,016 |
+| Failed schedules | 10 |
+
+The faults are aimed at restores, so these shares say nothing about a real network. Five failures were
+errors of the checks, and pass since those were corrected. The other five are open:
+
+| Seed | Defect |
+|---|---|
+| 2166197 | `recover` ran while four acceptors were cut off but running. When the partition healed, they answered a stock read with an older version before they had the new manifest |
+| 2228738, 2385134 | The weights of several uncommitted records were corrupt on all disks. The walk stalled for over 60 s without a `pause_reason` |
+| 2266572 | After an excused conflict, one site kept a row of the other history and raised no alarm. Its audit fails |
+| 2081090 | An acceptor was killed before its very slow disk had stored its new voter id, and counted as restored. With three wiped acceptors, the walk then asked for a needless `recover` |
 Its five false alarms were seeds 2060876, 2072443, 2108117, 2122073 and 2285987. Each passes on that
 engine with the corrected checks. Likely fixes for the open ones, none of them tried:
 
