@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.forks import Fork
-from parallax_walk.protocol.records import Holder, LedgerRow, Voter
+from parallax_walk.protocol.holder import create_child
+from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Voter
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     explain_loss,
@@ -138,3 +139,9 @@ def test_recovery_record_keeps_the_baseline_only_if_a_site_has_its_weights(is_av
     sources = {WEIGHTS.weights_hash: 0} | ({b"baseline": 1} if is_available else {})
     record = create_recovery_entry(parent, WEIGHTS, sources, OTHER_COMMITTEE, 1, 1).record
     assert record.review == (review if is_available else Review(consecutive_held_count=1))
+
+
+def test_recovery_record_keeps_the_walk_state_and_so_every_data_position():
+    parent = create_child(COMMITTED.anchor, Kind.SKIP, 0, b"positions")
+    entry = create_recovery_entry(parent, WEIGHTS, {WEIGHTS.weights_hash: 0}, OTHER_COMMITTEE, 1, 1)
+    assert entry.walk_state == b"positions"
