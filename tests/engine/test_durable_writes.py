@@ -16,7 +16,7 @@ from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inputs import InstallManifest
 from parallax_walk.protocol.outputs import AcknowledgeSave
 from parallax_walk.protocol.records import Ballot, Kind, LedgerRow, Visit
-from parallax_walk.protocol.rejoin import Identity
+from parallax_walk.protocol.rejoin import MAX_FORMER_ID_COUNT, Identity
 from parallax_walk.protocol.state import Candidacy, PendingSave
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.layout import IDENTITY_KEY, MANIFEST_KEY
@@ -319,3 +319,22 @@ def test_elected_record_lowers_neither_the_manifest_serial_nor_the_walk_time(par
     )
     assert entry.record.manifest_serial == max(parent_serial, simulation.manifest.serial)
     assert entry.record.walk_time_ms == parent.record.walk_time_ms + 2000
+
+
+def test_fork_that_the_ledger_reports_fences_the_site(site):
+    site.host.log_event = lambda event: None
+    site.replica.report_fork(
+        *(LedgerRow(site.create_chain(name).tail, None) for name in (b"a", b"b"))
+    )
+    assert site.replica.state.is_fenced
+
+
+def test_voter_id_that_the_committee_names_outlives_any_number_of_reboots(site):
+    site.host.log_event = lambda event: None
+    named_id = dict(site.replica.anchor.child_acceptors)[0]
+    site.change_state(identity=Identity(1, (named_id, *range(2, 2 * MAX_FORMER_ID_COUNT))))
+    site.wait_for_write("identity")
+    site.finish_write()
+    site.disk.counter.values = None
+    site.restart()
+    assert named_id in site.replica.state.identity.former_ids
