@@ -24,7 +24,7 @@ def create_simulation():
 
 
 def lose_next_diff(simulation):
-    """Drop the bulk data of an upcoming author. Return it once two more records are proposed."""
+    """Drop the bulk data of an upcoming author. Return it once two more updates are proposed."""
     acceptors, send_frame = simulation.list_acceptors(), simulation.links.send_frame
     author = next(site for site in get_newest_route(simulation)[1:] if site not in acceptors)
 
@@ -34,7 +34,12 @@ def lose_next_diff(simulation):
 
     def is_token_ahead():
         chains = [host.engine.replica.latest.chain for host in simulation.hosts.values()]
-        return any(entry.record.author == author for c in chains for entry in c.entries[1:-2])
+        return any(
+            entry.record.author == author and chain.tail.step >= entry.record.step + 2
+            for chain in chains
+            for entry in chain.entries[1:]
+            if entry.record.kind is Kind.UPDATE
+        )
 
     simulation.links.send_frame = send_control_frame
     assert simulation.loop.run_until(is_token_ahead, 5)

@@ -44,7 +44,8 @@ def test_automatic_depth_rises_as_the_rate_falls():
     while simulation.checker.chosen[-1].step < 250:
         simulation.loop.run_for(1)
     assert measure_update_rate(simulation) > 1.7 * first_rate
-    assert min(ancestor.max_age for ancestor in list_ancestors(simulation, 10)) >= 3
+    # A site that receives two diffs at once starts on the newer weights.
+    assert sum(ancestor.max_age >= 3 for ancestor in list_ancestors(simulation, 30)) >= 24
 
 
 def create_simulation_with_slow_site(slowdown):

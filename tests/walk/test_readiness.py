@@ -1,6 +1,7 @@
 """The order by readiness, under an adversary that decides which sites are ready."""
 
 from collections import Counter
+from dataclasses import replace
 from random import Random
 
 import pytest
@@ -69,3 +70,17 @@ def test_waits_ages_and_yields_are_bounded(site_count, ready_share):
         state = select_receiver(state, ready, LIMIT)
     assert list(turns.values()) == [1] * (8 * site_count)
     assert 0 < yield_count <= 2 * turn_count
+
+
+def test_slow_site_is_not_planned_near_the_end_of_a_round():
+    view, random, depth, slow_site = create_view([60, 60]), Random(0), 1, 7
+    state = repair_walk(WalkState(), view, 0, "sweep", 1000, b"", False)
+    turn_indices = []
+    for index in range(30 * 120):
+        if state.route[0] == slow_site:
+            turn_indices.append(index % 120)
+            state = replace(state, late_sites=(LateSite(slow_site, 3 * depth),))
+        state = advance_walk(state, view, state.route[0], "sweep", 1000, random.randbytes(8), depth)
+    assert state.slow_sites == (slow_site,)
+    assert len(turn_indices) == 30
+    assert max(turn_indices[2:]) < 120 - len(state.route)

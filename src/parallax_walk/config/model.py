@@ -13,7 +13,7 @@ from parallax_walk.errors import ConfigurationError
 _SCHEDULE_LEVELS_PER_OCTAVE = 4
 # With privacy, the rate is at most 1 / sqrt(1 + step / this) of the learning rate.
 _PRIVATE_DECAY_STEP_COUNT = 80
-MAX_LOOKAHEAD_DEPTH = 16
+MAX_LOOKAHEAD_DEPTH = 24
 # In units of the depth: the age at which a site with a slow link may start a visit, and the turns
 # that may overtake a late site.
 _MAX_START_AGE_RATIO, _MAX_OVERTAKEN_RATIO = 4, 8

@@ -5,6 +5,7 @@ from dataclasses import replace
 from random import Random
 
 from parallax_walk.config.manifest import Policy
+from parallax_walk.walk.readiness import record_speed, select_candidates
 from parallax_walk.walk.region_skew import RunLimits
 from parallax_walk.walk.state import MAX_ROUTE_LENGTH, ROUTE_LENGTH, WalkState
 from parallax_walk.walk.sweep import choose_sweep_site, create_site_mask
@@ -27,6 +28,7 @@ def advance_walk(
     """
     # A route shorter than the member count leaves the bound of P5 as it is.
     length = min(ROUTE_LENGTH + 4 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
+    state = record_speed(state, lookahead_depth)
     return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length, run_limits)
 
 
@@ -82,7 +84,7 @@ def repair_walk(
             last_round += 1
             planned = 0
         if policy == "sweep":
-            pending = trainable_mask & ~planned
+            pending = select_candidates(state, trainable_mask & ~planned, len(route))
             site = choose_sweep_site(
                 view, source, pending, run_length, run_limits or {}, diff_bytes, random
             )

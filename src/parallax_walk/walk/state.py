@@ -14,6 +14,7 @@ from parallax_walk.walk.region_skew import SkewEstimate
 ROUTE_LENGTH = 16
 # Lookahead lengthens the route up to this.
 MAX_ROUTE_LENGTH = 96
+MAX_SLOW_SITE_COUNT = 48
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
 
@@ -46,6 +47,8 @@ class WalkState:
     data_positions: bytes = b""
     skew: SkewEstimate = field(default_factory=SkewEstimate)
     late_sites: tuple[LateSite, ...] = ()
+    # Sites that were far behind in their last turn, most recent first.
+    slow_sites: tuple[int, ...] = ()
 
     @property
     def round(self) -> int:
@@ -63,6 +66,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     # Absent before release 0.4.0.
     skew: SkewEstimate = SkewEstimate()
     late_sites: Annotated[tuple[LateSite, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)] = ()
+    slow_sites: Annotated[tuple[_SiteIndex, ...], msgspec.Meta(max_length=MAX_SLOW_SITE_COUNT)] = ()
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -105,6 +109,7 @@ def encode_walk_state(state: WalkState) -> bytes:
             _COMPRESSOR.compress(planes.tobytes()),
             state.skew,
             state.late_sites,
+            state.slow_sites,
         )
     )
 
@@ -135,6 +140,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         positions.tobytes(),
         encoded.skew,
         encoded.late_sites,
+        encoded.slow_sites,
     )
 
 

@@ -25,6 +25,8 @@ from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_posi
 # A result is dropped this many visit deadlines after its start, so that a stalled walk does not
 # later release an update from notes that have been removed since.
 LIFETIME_DEADLINE_COUNT = 3
+# The duration of a visit with its loading and rounding, divided by that of its passes.
+TYPICAL_VISIT_FACTOR = 1.1
 
 
 class Lookahead:
@@ -91,8 +93,9 @@ class Lookahead:
         self._set_visit(None)
 
     def estimate_remaining_s(self, visit: EarlyVisit) -> float:
-        """Assume that `visit` takes as long as this site's previous one."""
-        return visit.started_at + self._last_visit_s - self._context.get_time()
+        """Assume that `visit` takes as long as this site's previous one, or as a typical one."""
+        typical_s = TYPICAL_VISIT_FACTOR * self._replica.latest.chain.tail.typical_visit_ms / 1000
+        return visit.started_at + (self._last_visit_s or typical_s) - self._context.get_time()
 
     def _remember_records(self, chain: Chain) -> None:
         records = self._recent_records

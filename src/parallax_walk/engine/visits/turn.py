@@ -34,8 +34,9 @@ from parallax_walk.walk.view import NetworkView
 
 # Planning the handoff takes CPU time, so it waits until the trainer has its request.
 PLANNING_DELAY_S = 0.002
-# A yield costs about two handoffs, so a holder waits this long for a result that may be due.
-YIELD_DELAY_S = 0.05
+# A yield costs a handoff and a detour later, so a holder waits for a result that is due within the
+# first time. It waits for the second beyond the expected end of its visit.
+YIELD_COST_S, OVERDUE_TIMEOUT_S = 0.15, 0.05
 
 
 @dataclass(slots=True)
@@ -91,7 +92,7 @@ class Turn:
         self._outcome: Outcome | None = None
         self._meter = AgreementMeter(context, self.parent, weights)
         self._job: UpdateJob | None = None
-        self._is_yield_scheduled = self._is_result_overdue = False
+        self._is_poll_scheduled = False
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -226,15 +227,13 @@ class Turn:
         walk = yield_turn(self.walk, ready, limit)
         if walk is None or walk.route[0] not in context.topology.get_view().trainable:
             return
-        if remaining_s > YIELD_DELAY_S or self._is_result_overdue:
+        if not -OVERDUE_TIMEOUT_S < remaining_s < YIELD_COST_S:
             self._outcome = Outcome(Kind.YIELD, walk=walk)
-        elif not self._is_yield_scheduled:
-            self._is_yield_scheduled = True
-            context.host.clock.call_later(YIELD_DELAY_S, self._mark_result_overdue)
-
-    def _mark_result_overdue(self) -> None:
-        self._is_result_overdue = True
-        self._context.request_poll()
+        elif not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            context.host.clock.call_later(
+                remaining_s + 1.1 * OVERDUE_TIMEOUT_S, context.request_poll
+            )
 
     def _create_job(self, base: CachedWeights) -> UpdateJob:
         self._is_working = True
