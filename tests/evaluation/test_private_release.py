@@ -39,6 +39,17 @@ def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(un
     assert ACCOUNTANT.compute_cost(sample_rate, multiplier) <= 0.1 * ACCOUNTANT.limit
 
 
+def test_blanking_an_example_moves_the_means_by_at_most_the_charged_sensitivity():
+    release = plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, 64, 64)
+    shifts = []
+    for name, (center, radius, _, _) in release.statistics.items():
+        # `compare_privately` gives a blanked unit NaN, and a `scored_share` of 0.
+        blanked = 0.0 if name == "scored_share" else center
+        shift = max(abs(center + sign * radius - blanked) for sign in (-1, 1)) / 64
+        shifts.append(shift / release.compute_noise_deviation(name))
+    assert np.linalg.norm(shifts) == pytest.approx(1 / release.mechanism.noise_multiplier)
+
+
 @pytest.mark.parametrize("unit_counts", [(92, 107), (1025, 1217)])
 def test_report_does_not_depend_on_the_exact_unit_count(unit_counts):
     comparisons = set()

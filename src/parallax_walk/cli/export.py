@@ -20,7 +20,7 @@ def export_version(
     ] = Path(),
     step: options.StepOption = None,
     selects_best: Annotated[
-        bool, typer.Option("--best", help="Export the version with the lowest held-out loss.")
+        bool, typer.Option("--best", help="Export the version that `parallax versions` marks best.")
     ] = False,
     urls: options.UrlOption = None,
     api_key: options.ApiKeyOption = None,

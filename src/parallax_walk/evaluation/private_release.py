@@ -175,8 +175,9 @@ def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statist
         "example_share": Statistic(0.5, 0.5, 0.5 if plan.is_plain_text else 1.0, 0.0),
     }
     if not plan.is_plain_text:
-        # An example whose answer does not fit the sequence length has no loss.
-        statistics["scored_share"] = Statistic(0.5, 0.5, 0.3, 0.0)
+        # An example whose answer does not fit the sequence length has no loss. Nor has a blanked
+        # unit, which must be the center of every statistic.
+        statistics["scored_share"] = Statistic(0.0, 1.0, 0.8, 0.0)
     if plan.measures_base_loss:
         statistics["base_loss"] = statistics["loss"]
     return statistics
