@@ -208,6 +208,28 @@ def test_silent_cut_is_detected_and_the_link_returns(network):
     network.run_scenario(scenario)
 
 
+def test_slow_handshake_outlasts_the_connect_timeout(network, monkeypatch):
+    monkeypatch.setattr(links, "_SHORT_CONNECT_TIMEOUT_S", 0.2)
+
+    async def scenario():
+        network.edit_site(1, address=None)
+        first = await network.start_site(0)
+        # The kernel of a busy peer accepts a connection before its process reads from it.
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            second = await network.start_site(
+                1, listen_address=None, neighbor_addresses={"s0": address}
+            )
+            await asyncio.sleep(1.0)
+            await asyncio.get_running_loop().connect_accepted_socket(
+                first.layer._accept_connection, listener.accept()[0]
+            )
+            await wait_until(lambda: first.is_up(1) and second.is_up(0))
+        assert second.get_counter("connections_failed") == 0
+
+    network.run_scenario(scenario)
+
+
 def test_idle_link_survives_a_pause_of_the_process(network):
     async def scenario():
         first, second = await network.start_pair()

@@ -1,12 +1,14 @@
+import random
 from operator import call
 
 import msgspec
 import pytest
 
 from parallax_walk.errors import InvalidMessageError
-from parallax_walk.overlay.paths import PathTree
+from parallax_walk.overlay.paths import PathTree, SharedTree
 from parallax_walk.overlay.router import Router, create_tree
 from parallax_walk.overlay.topology import Advertisement, Topology
+from parallax_walk.walk.link_rates import compute_path_rates
 from parallax_walk.walk.view import Edge, NetworkView
 
 # Site 0 reaches site 3 through site 1 (short and slow) or site 2 (long and fast).
@@ -14,9 +16,9 @@ LINKS = [(0, 1, 0.001, 1e6), (1, 3, 0.001, 1e6), (0, 2, 0.02, 1e8), (2, 3, 0.02,
 SITES = frozenset(range(4))
 
 
-def create_view():
+def create_view(links=LINKS):
     edges = [[] for _ in SITES]
-    for a, b, delay_s, rate in LINKS:
+    for a, b, delay_s, rate in links:
         edges[a].append(Edge(b, delay_s, rate))
         edges[b].append(Edge(a, delay_s, rate))
     return NetworkView(("r",) * 4, (1e8, 1e6, 1e8, 1e8), edges, SITES, SITES, SITES, SITES)
@@ -31,6 +33,24 @@ def test_path_depends_on_the_message_size():
     assert PathTree(create_view(), 0, 10**6, None).get_path(3) == (2, 3)
 
 
+@pytest.mark.parametrize(("link_cost_s", "expected_path"), [(0.0, (2, 3)), (0.02, (1, 3))])
+def test_shared_tree_trades_delay_for_fewer_links(link_cost_s, expected_path):
+    links = [(0, 1, 0.01, 1e8), (1, 3, 0.01, 1e8), (0, 2, 0.005, 1e8), (2, 3, 0.005, 1e8)]
+    tree = SharedTree(create_view(links), 0, 1000, 1, link_cost_s)
+    tree.add_path((1,))
+    assert tree.add_destination(3) == tree.add_destination(3) == expected_path
+    assert tree.add_destination(1) == (1,)
+
+
+def test_shared_tree_has_no_path_to_a_disconnected_site():
+    assert SharedTree(create_view(LINKS[:2]), 0, 1000, None, 0.0).add_destination(2) is None
+
+
+def test_path_rate_is_that_of_the_slowest_link_to_the_best_connected_site():
+    links = [(0, 1, 0.01, 1e9), (1, 2, 0.01, 1e6), (2, 3, 0.01, 1e8)]
+    assert compute_path_rates(create_view(links).edges) == [1e9, 1e9, 1e6, 1e6]
+
+
 def test_link_is_live_only_while_both_ends_advertise_it():
     topology = Topology(0, create_view())
     for site, neighbors in enumerate([(1,), (0, 3), (0, 3), (1,)]):
@@ -39,6 +59,19 @@ def test_link_is_live_only_while_both_ends_advertise_it():
     assert topology.merge(create_advertisement(1, (0,), sequence=2))
     assert not topology.merge(create_advertisement(1, (0, 3), sequence=1))
     assert topology.get_view().reachable == {0, 1}
+
+
+def test_view_after_any_changes_equals_a_fresh_one():
+    generator, topology = random.Random(0), Topology(0, create_view())
+    for sequence in range(1, 500):
+        neighbors = tuple(site for site in SITES if generator.random() < 0.7)
+        advertisement = create_advertisement(generator.randrange(4), neighbors, sequence)
+        topology.merge(msgspec.structs.replace(advertisement, is_durable=sequence % 3 > 0))
+        if generator.random() < 0.5:
+            fresh = Topology(0, create_view())
+            for known in topology.advertisements.values():
+                fresh.merge(known)
+            assert topology.get_view() == fresh.get_view()
 
 
 def test_multicast_crosses_each_link_once_at_its_most_urgent_priority():

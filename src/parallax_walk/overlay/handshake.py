@@ -60,15 +60,16 @@ class Handshake(ConnectionHandler):
         self._dialed_peer = dialed_peer
         self._has_hello = False
         self._hello_sent_at = 0.0
-        self._timer = loop.call_later(
-            timeout_s,
-            self.connection.abort_connection,
-            LinkLostError(f"no handshake within {timeout_s:.1f} s"),
-        )
+        self._timer = self._start_timer("handshake", timeout_s)
 
-    async def dial_address(self, address: str, proxy_url: str | None) -> ParallaxError | None:
+    async def dial_address(
+        self, address: str, proxy_url: str | None, connect_timeout_s: float | None = None
+    ) -> ParallaxError | None:
         """Connect, and return the outcome. Cancellation closes an unfinished connection."""
         connect_task = asyncio.create_task(self._connect_socket(address, proxy_url))
+        if connect_timeout_s is not None:
+            timer = self._start_timer("connection", connect_timeout_s)
+            connect_task.add_done_callback(lambda _: timer.cancel())
         try:
             return await asyncio.shield(self.outcome)
         finally:
@@ -116,6 +117,11 @@ class Handshake(ConnectionHandler):
 
     def handle_close(self, error: ParallaxError) -> None:
         self.finish_handshake(error)
+
+    def _start_timer(self, stage: str, timeout_s: float) -> asyncio.TimerHandle:
+        error = LinkLostError(f"no {stage} within {timeout_s:.1f} s")
+        loop = asyncio.get_running_loop()
+        return loop.call_later(timeout_s, self.connection.abort_connection, error)
 
     def _send_hello(self) -> None:
         self._hello_sent_at = time.monotonic()

@@ -28,8 +28,11 @@ logger = logging.getLogger(__name__)
 
 MAX_INBOUND_HANDSHAKE_COUNT = 64
 
-_SHORT_HANDSHAKE_TIMEOUT_S = 2.5
-_LONG_HANDSHAKE_TIMEOUT_S = 10.0
+_SHORT_CONNECT_TIMEOUT_S = 2.5
+_LONG_CONNECT_TIMEOUT_S = 10.0
+# A peer that has accepted the connection is probably only busy, and a repeated handshake would
+# add to its load. See journal/handshake-overload.md.
+_HANDSHAKE_TIMEOUT_S = 30.0
 _SECONDARY_DIAL_DELAY_S = 0.6
 _CLOSE_TIMEOUT_S = 1.0
 _LOG_INTERVAL_S = 60.0
@@ -279,12 +282,12 @@ class LinkLayer:
         elif connection.idle_tick_count >= HEARTBEAT_TICK_COUNT and connection.is_writable:
             connection.send_heartbeat()
 
-    def _create_handshake(self, timeout_s: float, dialed_peer: int | None = None) -> Handshake:
+    def _create_handshake(self, dialed_peer: int | None = None) -> Handshake:
         try:
             self._credentials.reload_files()
         except ConfigurationError as error:
             self._log_warning("credentials_not_reloaded", "", error)
-        return Handshake(self, self._credentials, self._counters, timeout_s, dialed_peer)
+        return Handshake(self, self._credentials, self._counters, _HANDSHAKE_TIMEOUT_S, dialed_peer)
 
     def _accept_connection(self) -> Connection:
         pending = [other for other in self._inbound_handshakes if not other.outcome.done()]
@@ -292,7 +295,7 @@ class LinkLayer:
             pending.pop(0).connection.abort_connection(
                 LinkRefusedError(f"more than {MAX_INBOUND_HANDSHAKE_COUNT} pending handshakes")
             )
-        handshake = self._create_handshake(_LONG_HANDSHAKE_TIMEOUT_S)
+        handshake = self._create_handshake()
         self._inbound_handshakes = [*pending, handshake]
         handshake.outcome.add_done_callback(
             lambda outcome: self._record_outcome(handshake.connection.remote_host, outcome.result())
@@ -321,14 +324,11 @@ class LinkLayer:
             if neighbor.link is not None:
                 return
             attempt_count += 1
-            # Short timeouts notice a healed cut soon; every fourth attempt allows a slow peer.
-            timeout_s = (
-                _SHORT_HANDSHAKE_TIMEOUT_S if attempt_count % 4 else _LONG_HANDSHAKE_TIMEOUT_S
+            # Short timeouts notice a healed cut soon; every fourth attempt allows a slow path.
+            timeout_s = _SHORT_CONNECT_TIMEOUT_S if attempt_count % 4 else _LONG_CONNECT_TIMEOUT_S
+            error = await self._create_handshake(neighbor.spec.site).dial_address(
+                address, neighbor.spec.proxy_url, timeout_s + 4 * neighbor.spec.rtt_s
             )
-            handshake = self._create_handshake(
-                timeout_s + 4 * neighbor.spec.rtt_s, neighbor.spec.site
-            )
-            error = await handshake.dial_address(address, neighbor.spec.proxy_url)
             if neighbor.link is None:
                 self._record_outcome(neighbor.spec.site_id, error)
             delay_s = min(max(2 * delay_s, 0.1), 1.0 if attempt_count < 30 else 3.0)

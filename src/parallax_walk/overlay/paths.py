@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from itertools import pairwise
 
 from parallax_walk.walk.view import NetworkView
 
@@ -116,6 +117,13 @@ class SharedTree:
                     best_costs[neighbor] = next_cost
                     heapq.heappush(heap, (next_cost, neighbor, suffix))
         return None
+
+
+def is_path_live(view: NetworkView, source: int, path: Path) -> bool:
+    return all(
+        any(edge.neighbor == site for edge in view.edges[parent])
+        for parent, site in pairwise((source, *path))
+    )
 
 
 def choose_distributor(view: NetworkView, source: int, preferred: int | None) -> int | None:

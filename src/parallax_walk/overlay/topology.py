@@ -1,7 +1,5 @@
 """The link-state database, and the view of the network that follows from it."""
 
-from collections.abc import Iterable
-
 import msgspec
 from blake3 import blake3
 
@@ -37,12 +35,16 @@ class Topology:
         self.advertisements: dict[int, Advertisement] = {}
         # Equal on two sites whose databases are equal.
         self.digest = 0
+        # The sites whose advertisements say so, reachable or not.
+        self._trainable: set[int] = set()
+        self._durable: set[int] = set()
         self.set_static_view(static_view)
 
     def set_static_view(self, static_view: NetworkView) -> None:
         self.static_view = static_view
         self._edges = list(static_view.edges)
         self._stale_sites = set(range(len(self._edges)))
+        self._connected = {self._site}
         self._view = static_view
         self._is_view_stale = True
 
@@ -57,9 +59,13 @@ class Topology:
         self.digest ^= _hash_advertisement(advertisement)
         self.advertisements[site] = advertisement
         self._is_view_stale = True
+        (self._trainable.add if advertisement.is_trainable else self._trainable.discard)(site)
+        (self._durable.add if advertisement.is_durable else self._durable.discard)(site)
         old_neighbors = known.neighbors if known else ()
         if old_neighbors != advertisement.neighbors:
-            self._stale_sites.update((site, *old_neighbors, *advertisement.neighbors))
+            self._stale_sites |= {site} | ({*old_neighbors} ^ {*advertisement.neighbors})
+            if not {*old_neighbors} <= {*advertisement.neighbors}:
+                self._connected = {self._site}
         return True
 
     def get_view(self) -> NetworkView:
@@ -97,26 +103,25 @@ class Topology:
                         and edge.neighbor in known
                         and site in known[edge.neighbor].neighbors
                     )
+            self._extend_connected_sites()
             self._stale_sites.clear()
-            edges = tuple(self._edges)
-            reachable = frozenset(self._find_connected_sites()) & static.members
+            edges, reachable = tuple(self._edges), static.members & self._connected
         return NetworkView(
             regions=static.regions,
             uplink_bytes_per_s=static.uplink_bytes_per_s,
             edges=edges,
             members=static.members,
             reachable=reachable,
-            trainable=frozenset(site for site in reachable if known[site].is_trainable)
-            & static.trainable,
-            durable=frozenset(site for site in reachable if known[site].is_durable),
+            trainable=reachable & self._trainable & static.trainable,
+            durable=reachable & self._durable,
         )
 
-    def _find_connected_sites(self) -> Iterable[int]:
-        found = {self._site}
-        stack = [self._site]
+    def _extend_connected_sites(self) -> None:
+        """Search from the sites that gained a link. `merge` starts over if one was lost."""
+        found = self._connected
+        stack = [self._site, *(found & self._stale_sites)]
         while stack:
             for edge in self._edges[stack.pop()]:
                 if edge.neighbor not in found:
                     found.add(edge.neighbor)
                     stack.append(edge.neighbor)
-        return found

@@ -11,7 +11,7 @@ from parallax_walk.engine.host import Host
 from parallax_walk.engine.messages import decode_message, encode_message
 from parallax_walk.errors import CorruptDataError, InvalidMessageError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
-from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distributor
+from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distributor, is_path_live
 from parallax_walk.overlay.router import Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.messages import Message
@@ -27,7 +27,8 @@ CHUNK_DURATION_S, URGENT_CHUNK_DURATION_S = 0.025, 0.005
 MIN_CHUNK_SIZE, RELAYED_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 60 << 10, 256 << 10
 # A link of a shared tree costs this share of the time that its payload takes on the slowest link.
 LINK_COST_FACTOR = 0.5
-MAX_CACHED_TREE_COUNT = 8
+MAX_CACHED_TREE_COUNT, MAX_CACHED_PATH_COUNT = 8, 64
+PATH_LIFETIME_S = 15.0
 
 
 class Network:
@@ -39,6 +40,7 @@ class Network:
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
+        self._control_paths: dict[int, tuple[Path | None, float]] = {}
         self._shared_tree: SharedTree | None = None
         self._shared_tree_key: object = None
         self._path_rates: list[float] | None = None
@@ -67,7 +69,11 @@ class Network:
             self._router.send(branch, payload, priority == CONTROL_PRIORITY)
 
     def send(self, destination: int, message: Message) -> None:
-        self.multicast((destination,), message)
+        if destination == self.site:
+            self.multicast((destination,), message)
+        elif path := self._get_control_path(destination):
+            (branch,) = create_tree([(path, CONTROL_PRIORITY)])
+            self._router.send(branch, encode_message(message), is_control=True)
 
     def send_bulk(self, destination: int, message: Message, priority: int) -> None:
         payload = encode_message(message)
@@ -168,6 +174,19 @@ class Network:
     def _dispatch(self, origin: int, message: Message) -> None:
         for handler in self._handlers[type(message)]:
             handler(origin, message)
+
+    def _get_control_path(self, destination: int) -> Path | None:
+        """Keep a recent path while its links are up, so that few changes cause a new search."""
+        view, now = self.topology.get_view(), self._host.clock.get_time()
+        if destination not in view.reachable:
+            return None
+        path, expires_at = self._control_paths.get(destination, (None, now))
+        if path is None or now >= expires_at or not is_path_live(view, self.site, path):
+            if len(self._control_paths) >= MAX_CACHED_PATH_COUNT:
+                self._control_paths.clear()
+            path = self.get_path(destination, CONTROL_SIZE)
+            self._control_paths[destination] = path, now + PATH_LIFETIME_S
+        return path
 
     def _get_tree(self, size: int, first_hop: int | None) -> PathTree:
         view = self.topology.get_view()

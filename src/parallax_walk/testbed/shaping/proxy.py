@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import sys
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import cast
@@ -24,6 +25,9 @@ from parallax_walk.testbed.shaping.timers import PreciseTimers
 
 MAX_SEGMENT_SIZE = 32_000
 CONNECT_TIMEOUT_S = 30.0
+# A worker carries the traffic of dozens of nodes. With the CPU share of one, it would delay every
+# link on a busy machine, as no network does. Only root may raise a priority.
+NICE_INCREMENT = -15
 
 
 class Endpoint(asyncio.Protocol):
@@ -119,6 +123,8 @@ def run_proxies(plan_path: Path, channels_path: Path) -> None:
     plan = msgspec.json.decode(plan_path.read_bytes(), type=Plan)
     bottlenecks = Bottlenecks(plan.rates_mbit_s)
     channels = ChannelTable(channels_path)
+    with suppress(PermissionError):
+        os.nice(NICE_INCREMENT)
     for routes in plan.routes_by_worker:
         if os.fork() == 0:
             uvloop.run(serve_routes(routes, bottlenecks, channels))
