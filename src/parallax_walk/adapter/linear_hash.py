@@ -61,9 +61,14 @@ def hash_deltas(
     return hash_sums(_compute_row_sums(deltas, rows, parameter_count), grid_step, parameter_count)
 
 
+def has_same_grid(first: bytes, second: bytes) -> bool:
+    """Return whether both hashes are linear, and name weights on one grid."""
+    return is_linear_hash(first) and first[_SUMS_SIZE:] == second[_SUMS_SIZE:]
+
+
 def add_hashes(first: bytes, second: bytes) -> bytes | None:
     """Return the hash of the sum, or None unless both hashes are linear and share a grid."""
-    if not is_linear_hash(first) or first[_SUMS_SIZE:] != second[_SUMS_SIZE:]:
+    if not has_same_grid(first, second):
         return None
     residues = np.frombuffer(first[:_SUMS_SIZE] + second[:_SUMS_SIZE], "<u4").reshape(2, -1)
     total = residues.sum(axis=0, dtype=np.uint64) % _MODULUS

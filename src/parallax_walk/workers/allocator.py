@@ -6,9 +6,11 @@ pays page faults, and yet it keeps freed memory in per-thread arenas. See journa
 
 import asyncio
 import ctypes
+import math
+import time
 from collections.abc import Callable
 
-RELEASE_INTERVAL_S = 1.0
+CHECK_INTERVAL_S, IDLE_RELEASE_INTERVAL_S = 3.0, 20.0
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _LIBC = ctypes.CDLL(None)
@@ -27,7 +29,11 @@ def release_free_memory() -> None:
 
 
 async def release_memory_when_idle(is_idle: Callable[[], bool]) -> None:
+    released_at = -math.inf
     while True:
-        await asyncio.sleep(RELEASE_INTERVAL_S)
-        if is_idle():
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        if not is_idle():
+            released_at = -math.inf
+        elif time.monotonic() - released_at > IDLE_RELEASE_INTERVAL_S:
+            released_at = time.monotonic()
             release_free_memory()

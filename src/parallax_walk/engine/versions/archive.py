@@ -96,6 +96,9 @@ class Archive:
             self._update_versions()
         # The newest two are the staged and the published version, unless those are stored.
         for version in self._missing[:2]:
+            is_published = version.step <= self._replica.anchor.published.step
+            if not is_published and weights.should_defer_version(_get_purpose(version)):
+                continue
             find_sources = partial(self._find_sources, version)
             if weights.store_snapshot(_get_purpose(version), version.weights_hash, find_sources):
                 self._request_update()

@@ -1,15 +1,19 @@
 """The diffs that authors push, applied segment by segment as soon as their base is here."""
 
+from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 
 from parallax_walk.adapter.codec import is_encoded_update
+from parallax_walk.adapter.linear_hash import has_same_grid
+from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.adapter.update_codec import UpdateDecoder
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import DiffChunk, DiffEnd
+from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.cache import (
     CachedWeights,
     WeightCache,
@@ -28,30 +32,12 @@ LOST_SITE_TIMEOUT_S = 0.2
 # Applies to a diff that only a later record has named. It may not be sent to this site.
 OVERTAKEN_TIMEOUT_S = 0.3
 UNUSED_TIMEOUT_S = 30.0
+# Early diffs are summed and applied at once if this many are waiting. A site that is training
+# lets them wait, which also keeps its event loop free for the token.
+MIN_BATCH_SIZE, MAX_BATCH_SIZE = 4, 32
 
-
-@dataclass(slots=True)
-class Assembly:
-    """The chunks of one blob, which may arrive repeated, out of order, or before their count."""
-
-    count: int | None = None
-    # The chunks from the first up to the first missing one, and those beyond it by index.
-    prefix: list[memoryview] = field(default_factory=list)
-    later_chunks: dict[int, memoryview] = field(default_factory=dict)
-
-    @property
-    def has_begun(self) -> bool:
-        return bool(self.prefix or self.later_chunks)
-
-    @property
-    def is_complete(self) -> bool:
-        return self.count is not None and len(self.prefix) >= self.count
-
-    def add_chunk(self, index: int, data: memoryview) -> None:
-        if index >= len(self.prefix):
-            self.later_chunks[index] = data
-        while len(self.prefix) in self.later_chunks:
-            self.prefix.append(self.later_chunks.pop(len(self.prefix)))
+# The author and the diff id.
+DiffKey = tuple[int, int]
 
 
 @dataclass(slots=True)
@@ -76,8 +62,10 @@ class DiffInbox:
     def __init__(self, context: Context, cache: WeightCache) -> None:
         self._context = context
         self._cache = cache
-        # By author and diff id, in order of arrival.
-        self._diffs: dict[tuple[int, int], IncomingDiff] = {}
+        # In order of arrival.
+        self._diffs: dict[DiffKey, IncomingDiff] = {}
+        # The weights that this site has received with the token. No batch may skip them.
+        self.received_hashes: deque[bytes] = deque(maxlen=MAX_BATCH_SIZE)
         self._is_decoding = False
         self._progress_at = -UNUSED_TIMEOUT_S
         context.network.subscribe(DiffChunk, self.receive_chunk)
@@ -161,8 +149,61 @@ class DiffInbox:
             if (diff.weights_hash or b"") in self._cache or diff.updated_at < deadline:
                 del self._diffs[key]
             elif diff.has_new_input and (base := self._cache.get(diff.base_hash)):
+                batch = self._find_batch(diff)
+                if len(batch) < MAX_BATCH_SIZE and self._can_wait(diff):
+                    continue
+                if len(batch) >= MIN_BATCH_SIZE:
+                    self._apply_batch(batch, base.weights)
+                    return
                 diff.has_new_input = False
                 self._decode_new_chunks(key, diff, base.weights)
+
+    def _can_wait(self, diff: IncomingDiff) -> bool:
+        return (
+            self._context.has_early_visit
+            and self._can_skip_result(diff)
+            and not any(item.weights_hash in self.received_hashes for item in self._diffs.values())
+        )
+
+    def _can_skip_result(self, diff: IncomingDiff) -> bool:
+        """Return whether `diff` is an early update on its base's grid that no save needs."""
+        return (
+            not self._cache.is_acceptor
+            and diff.diff_hash is not None
+            and diff.author != self._context.site
+            and diff.weights_hash not in self.received_hashes
+            and has_same_grid(diff.base_hash, diff.weights_hash or b"")
+        )
+
+    def _find_batch(self, first: IncomingDiff) -> list[DiffKey]:
+        """Return the complete diffs that follow each other from `first`, on the newest branch."""
+        keys = {diff.base_hash: key for key, diff in self._diffs.items()}
+        batch, key = [], keys.pop(first.base_hash)
+        while (diff := self._diffs[key]).assembly.is_complete and self._can_skip_result(diff):
+            batch.append(key)
+            if diff.weights_hash not in keys:
+                break
+            key = keys.pop(diff.weights_hash)
+        return batch
+
+    def _apply_batch(self, keys: list[DiffKey], base: Weights) -> None:
+        diffs = [self._diffs[key] for key in keys]
+        blobs = [b"".join([*diff.assembly.prefix, diff.trailer]) for diff in diffs]
+
+        def apply_diffs() -> CachedWeights:
+            for diff, blob in zip(diffs, blobs, strict=True):
+                _check_diff_hash(diff, blob)
+            weights = apply_encoded_updates(base, blobs)
+            entry = verify_weights(weights, b"", base, diffs[-1].weights_hash or b"")
+            return CachedWeights(entry.weights)
+
+        def finish_batch(result: CachedWeights | ParallaxError) -> None:
+            for key in keys:
+                self._diffs.pop(key, None)
+            self._finish_diff(keys[-1], result)
+
+        self._is_decoding = True
+        self._context.host.run_compute(apply_diffs, finish_batch)
 
     def _name_diff(self, author: int, diff_id: int, parent: Record, record: Record) -> IncomingDiff:
         diff = self._get_diff(author, diff_id, parent.weights_hash)
@@ -204,15 +245,14 @@ class DiffInbox:
         transfer_s = self._context.network.estimate_transfer_s(diff.author, diff.size)
         return idle_s > STALL_TIMEOUT_S + 3 * transfer_s
 
-    def _decode_new_chunks(self, key: tuple[int, int], diff: IncomingDiff, base: Weights) -> None:
+    def _decode_new_chunks(self, key: DiffKey, diff: IncomingDiff, base: Weights) -> None:
         chunks, weights_hash = diff.assembly.prefix, diff.weights_hash or b""
         if chunks and is_encoded_update(chunks[0]):
             try:
                 weights = self._decode_segment(diff, base)
                 if weights is not None:
                     blob = b"".join([*chunks, diff.trailer])
-                    if diff.diff_hash is not None and compute_hash(blob) != diff.diff_hash:
-                        raise CorruptDataError("a diff does not match the hash in its record")
+                    _check_diff_hash(diff, blob)
                     self._finish_diff(key, verify_weights(weights, blob, base, weights_hash))
             except CorruptDataError as error:
                 self._finish_diff(key, error)
@@ -244,7 +284,7 @@ class DiffInbox:
         self._is_decoding = False
         self.poll()
 
-    def _finish_diff(self, key: tuple[int, int], result: CachedWeights | ParallaxError) -> None:
+    def _finish_diff(self, key: DiffKey, result: CachedWeights | ParallaxError) -> None:
         self._is_decoding, self._progress_at = False, self._context.get_time()
         self._diffs.pop(key, None)
         if isinstance(result, ParallaxError):
@@ -252,3 +292,8 @@ class DiffInbox:
         else:
             self._cache.add(result)
         self._context.request_poll()
+
+
+def _check_diff_hash(diff: IncomingDiff, blob: bytes) -> None:
+    if diff.diff_hash is not None and compute_hash(blob) != diff.diff_hash:
+        raise CorruptDataError("a diff does not match the hash in its record")

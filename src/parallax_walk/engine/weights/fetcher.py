@@ -9,8 +9,9 @@ from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import WeightsChunk, WeightsMissing, WeightsRequest
 from parallax_walk.engine.routing.network import CONTROL_SIZE
+from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.cache import CachedWeights, WeightCache, decode_and_verify
-from parallax_walk.engine.weights.diff_inbox import LOST_SITE_TIMEOUT_S, Assembly, DiffInbox
+from parallax_walk.engine.weights.diff_inbox import LOST_SITE_TIMEOUT_S, DiffInbox
 from parallax_walk.engine.weights.files import WeightFiles
 from parallax_walk.errors import CorruptDataError, ParallaxError
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
@@ -134,6 +135,9 @@ class Fetcher:
             for fetch in self._fetches.values()
             if fetch.is_busy or (fetch.request and fetch.request.assembly.has_begun)
         )
+
+    def has_fetch(self, purpose: str) -> bool:
+        return purpose in self._fetches
 
     def has_failed_source(self, purpose: str) -> bool:
         return purpose in self._fetches and bool(self._fetches[purpose].failed_sources)

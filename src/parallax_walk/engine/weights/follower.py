@@ -23,6 +23,10 @@ PREPARATION_LEAD_MS = 3000
 TARGET_TIMEOUT_S = 1.5
 # A site at the limit of its rate gets some diffs only, and does not return to following for those.
 WITHOUT_DIFFS_DURATION_S = 5.0
+# A staged version waits until this long after the last news that the visit is near.
+VERSION_DEFERRAL_S = 2.0
+# In a smaller network, a version would not spread if the sites on the route deferred it.
+MIN_SITES_PER_ROUTE_SITE = 4
 
 
 def get_save_purpose(record: Record) -> str:
@@ -48,9 +52,15 @@ class Follower:
         self._distance = self._priority = 0
         # The newest records whose route was examined, and whose weights the trainer was given.
         self._examined_hash = self._preloaded_hash = b""
-        self._without_diffs_until = -math.inf
+        self._without_diffs_until = self._defers_versions_until = -math.inf
         # The record whose weights a site that gets no diffs is fetching, and since when.
         self._target: tuple[Record, float] | None = None
+
+    @property
+    def defers_versions(self) -> bool:
+        """Whether a version would compete with the token's weights for this site's downlink."""
+        is_due = self._context.get_time() < self._defers_versions_until
+        return is_due and not self._cache.is_acceptor
 
     def expect_diff(self, origin: int, message: Propose) -> None:
         entries = message.proposal.chain.entries
@@ -61,6 +71,7 @@ class Follower:
 
     def observe_proposal(self, message: Propose, latest: Chain) -> None:
         context, chain = self._context, message.proposal.chain
+        self._record_token(chain.tail)
         if message.is_repeat or not chain.uncommitted_count:
             return
         policy = FollowerPolicy(context, chain)
@@ -80,6 +91,7 @@ class Follower:
         if tail.hash not in (self._examined_hash, self._upcoming_hash):
             self._examined_hash = tail.hash
             self._prepare_early(chain)
+        self._record_token(tail)
         is_holder = tail.next_holder == self._context.holder
         priorities = [TOKEN_PRIORITY] if is_holder else []
         if tail.hash == self._upcoming_hash:
@@ -100,6 +112,11 @@ class Follower:
         if is_next and entry is not None and tail.hash != self._preloaded_hash:
             self._preloaded_hash = tail.hash
             self._context.host.trainer.preload_weights(entry.weights)
+
+    def _record_token(self, record: Record) -> None:
+        hashes = self._inbox.received_hashes
+        if record.next_holder == self._context.holder and record.weights_hash not in hashes:
+            hashes.append(record.weights_hash)
 
     def _fetch_without_diffs(self, chain: Chain, is_holder: bool, priority: int) -> None:
         """Fetch one recent record's weights to train on, and as the holder those of the tail."""
@@ -130,6 +147,8 @@ class Follower:
 
     def _prepare_visit(self, state: WalkState) -> None:
         context = self._context
+        if len(context.topology.static_view.members) > MIN_SITES_PER_ROUTE_SITE * len(state.route):
+            self._defers_versions_until = context.get_time() + VERSION_DEFERRAL_S
         if not context.has_early_visit:
             position = get_data_position(state, context.site)
             context.host.trainer.prepare_visit(context.manifest, position)

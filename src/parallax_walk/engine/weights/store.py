@@ -90,6 +90,10 @@ class WeightStore:
                 files.save(entry, as_snapshot=True)
         return False
 
+    def should_defer_version(self, purpose: str) -> bool:
+        """Return whether a download for `purpose` should start after this site's visit."""
+        return self._follower.defers_versions and not self._fetcher.has_fetch(purpose)
+
     def is_stored(self, weights_hash: bytes) -> bool:
         """Return whether this process has written the weights durably, or read them back."""
         return self._files.is_verified(weights_hash)
