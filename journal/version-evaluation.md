@@ -113,7 +113,7 @@ versions pause the walk only if they have lost half of the baseline's gain.
 
 ## What real nodes showed
 
-A first set of 24 runs of `benchmarks/learning/damaged_versions.py` found five faults.
+The first runs of `benchmarks/learning/damaged_versions.py` found six faults.
 
 - **A loss of 10 to 21 did not pause a private walk.** The clipped change stopped at 1, below half of a
   gain of 1.5 plus the limit. A change near the clip is now severe too.
@@ -126,6 +126,9 @@ A first set of 24 runs of `benchmarks/learning/damaged_versions.py` found five f
 - **A label that was learned late made its site an outlier,** at a loss of 1.9 against 0.25. Later changes
   then left that site out: +0.41 for a true +0.05, and damage to it would have passed. Examples now need
   a distance of 4, at which a label is never predicted anyway.
+- **Training units vouched for their own damage,** in a later run. Mislabelled rows that were added for
+  training alone were three quarters of the sample: 1.72 +-0.30 for a true 4.24. A site now reads only
+  its oldest training units, nine for each held-out one.
 - **A labelling task of 2,000 patients was measured only when the step had doubled.** The slow machine
   chose a sample of 32, which has twice the sensitivity and little amplification at low noise. A site
   now takes a larger sample whenever the small one would cost over 0.5% of its budget.

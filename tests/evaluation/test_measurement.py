@@ -18,6 +18,7 @@ from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.notes.note import PromptCompletion
 from parallax_walk.protocol.versions import AbstentionCause
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from tests.admin.consortia import run_command
 from tests.evaluation.test_scoring import run_steps
 
 PRIVATE = TrainingSettings(sequence_length=32)
@@ -143,3 +144,26 @@ def test_collapse_onto_one_string_is_detected_unless_the_base_model_has_it(strin
 def test_common_opening_is_no_collapse():
     samples = ["Any process that " + f"{index} " * 30 for index in range(100, 116)]
     assert measure_repetition(samples)[0] < 0.2
+
+
+def test_report_reads_no_training_unit_that_was_added_without_held_out_ones(
+    model, tmp_path, monkeypatch
+):
+    directory, texts = tmp_path / "notes", []
+    for prefix, count in [("old", 80), ("new", 300)]:
+        source = tmp_path / f"{prefix}.jsonl"
+        source.write_text("".join(f'{{"text": "{prefix} note {i}"}}\n' for i in range(count)))
+        run_command("data", "prepare", source, "--output", directory, "--held-out-fraction", 0)
+    scorer = Scorer(model, lambda _: None)
+    score_batches = scorer.score_batches
+
+    def record_texts(weights_hash, batches):
+        rows = (row[1:4].tolist() for batch in batches for row in batch.input_ids)
+        texts.extend(map(model.tokenizer.decode_tokens, rows))
+        return score_batches(weights_hash, batches)
+
+    monkeypatch.setattr(scorer, "score_batches", record_texts)
+    config = NotesConfig(directory=str(directory), privacy_budget_file=str(tmp_path / "budget"))
+    request = MeasurementRequest(PLAN, b"initial", None, None, 0, PRIVATE, 0.0)
+    assert run_steps(VersionMeasurer(scorer, config).measure_version(request)).comparison
+    assert set(texts) == {"old"}

@@ -28,6 +28,10 @@ from parallax_walk.training.privacy.layout import Shape
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 
+# Only the oldest training units are read, as many as the default split pairs with the held-out
+# ones. Bad notes that were added for training alone then cannot vouch for what they taught.
+TRAINING_UNIT_FACTOR, MIN_TRAINING_UNIT_COUNT = 9, 64
+
 
 def compare_privately(
     scorer: Scorer,
@@ -45,8 +49,11 @@ def compare_privately(
     with notes.hold_snapshot():
         budget.verify_history(request.data_position)
         accountant = create_filter(privacy.epsilon, privacy.delta)
+        oldest_count = max(
+            MIN_TRAINING_UNIT_COUNT, TRAINING_UNIT_FACTOR * notes.held_out_unit_count
+        )
         unit_counts: dict[Split, int] = {
-            "training": notes.training_unit_count,
+            "training": min(notes.training_unit_count, oldest_count),
             "held_out": notes.held_out_unit_count,
         }
         spent_costs = {split: budget.get_spent_cost(split, privacy) for split in unit_counts}
