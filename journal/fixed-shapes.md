@@ -49,6 +49,33 @@ overflow probability. Overflowed steps count as not useful.
 The optimum is flat, and an overflow also wastes budget, so z is 2.5. Small batches of short notes
 remain mostly padding, because a few wide rows must wait for the rare long note.
 
+## Rows that do not move
+
+In 0.3.0 rows filled the shapes in order of length, so an added unit pushed others into narrower or
+wider batches. Their gradients were then rounded differently, which pythia-14m amplifies. An audit
+measured changes of the sum of up to 2.16. Four random samples of 200 notes gave 1.01 to 1.07 in
+float32; the same comparison now gives 0.999 in float32, bfloat16 and nf4, with and without packing.
+
+| Option | Result |
+|---|---|
+| Unfused attention everywhere | The audit's 1.0000 in float32. It leaves bfloat16, and every kernel not yet seen |
+| One width for all rows | Over 85% padding for short notes |
+| **A capacity and an overflow for each width** | Chosen. The width depends on the unit alone |
+| Trust that kernels treat all row indices alike | They did on this processor, but nothing promises it. **A uniform draw of the indices** costs nothing and needs no such trust |
+
+Widths can no longer lend each other spare rows. Since an overflow now costs one width and not the
+step, the margin fell from 2.5 to 2 deviations, and there are 4 widths per octave instead of 8. For a
+batch of 256 single notes, the simulated useful share is 55% for short notes of log-normal length, 64%
+for lengths uniform up to 256, and 87% for full windows.
+
+Two more paths between rows turned up. Experts multiply all tokens that are routed to them, so those
+models take one row per pass. And transformers picks another attention kernel when no row of a batch
+restarts its positions, so every packed row ends in a padding token at position 0.
+
+The first version of the test passed when the rows were sorted again: small random models round alike
+in every shape here. It now adds a perturbation that depends on the shape and the row index, and 13 of
+its 14 cases fail under that mutation.
+
 ## Mistakes
 
 - The first overflow rule counted spare rows after every micro-batch, also between two of the same

@@ -48,10 +48,10 @@ def test_init_measures_the_delay_tolerance_that_an_automatic_depth_follows(autho
 
 def test_settings_that_cannot_train_are_not_signed(authority):
     with pytest.raises(ConfigurationError, match="cannot train"):
-        run_command(*INIT_COMMAND, "--set", "training.privacy.noise_multiplier=500")
+        run_command(*INIT_COMMAND, "--set", "training.privacy.noise_multiplier=1000")
     assert run_command(*INIT_COMMAND)["warnings"] == []
     with pytest.raises(ConfigurationError, match="cannot train"):
-        run_command("consortium", "set", "training.privacy.noise_multiplier=500")
+        run_command("consortium", "set", "training.privacy.noise_multiplier=1000")
     assert Authority(authority).load_manifest().serial == 1
     [warning] = run_command("consortium", "set", "training.learning_rate=0.5")["warnings"]
     assert "damage" in warning

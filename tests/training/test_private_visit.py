@@ -68,12 +68,11 @@ def with_privacy(settings, **fields):
 
 
 def test_step_shrinks_with_its_age_and_survives_rounding(trainer):
-    settings = replace(SETTINGS, lookahead_depth=3)
+    settings = with_privacy(replace(SETTINGS, lookahead_depth=3), expected_batch_size=256)
     sizes = []
     for age in (0, 3, settings.get_max_age(0)):
         request = VisitRequest(WEIGHTS.values, WEIGHTS.grid_step, settings, 0, 0, math.inf, age=age)
         sizes.append(get_change_size(trainer.run_visit(request, PassTimer()).update))
-    # Rounding makes a quarter 0.27 or 0.29, by the grid point that the clamped entries get.
     assert 0.2 * sizes[0] < sizes[1] < 0.35 * sizes[0]
     assert 0.3 * sizes[1] < sizes[2] < 0.7 * sizes[1]
 
@@ -125,7 +124,7 @@ def test_batch_above_the_base_fits_the_target_time(trainer, monkeypatch, row_s, 
     assert step_s <= SETTINGS.privacy.target_step_s or max_size == 256
 
 
-@pytest.mark.parametrize(("max_note_count", "expected"), [(1, 1), (8, 2)])
+@pytest.mark.parametrize(("max_note_count", "expected"), [(1, 1), (8, 1.5)])
 def test_small_site_fills_its_step_with_further_notes(budget, max_note_count, expected):
     notes = NoteDataset(ListCorpus(["cough and fever"] * 6000, notes_per_unit=6))
     trainer = PrivateTrainer(load_model(MODEL), notes, budget, hides_timing=False)
@@ -133,8 +132,8 @@ def test_small_site_fills_its_step_with_further_notes(budget, max_note_count, ex
         replace(SETTINGS, sequence_length=32), max_notes_per_unit=max_note_count
     )
     contribution = run_visit(trainer, settings).contribution
-    assert contribution.expected_batch_size < 150
-    assert contribution.note_count == pytest.approx(expected, rel=0.35)
+    assert contribution.expected_batch_size < 200
+    assert contribution.note_count == pytest.approx(expected, rel=0.25)
     signal = contribution.expected_batch_size / contribution.noise_multiplier
     scale = step_size.get_step_scale(settings, signal * contribution.note_count**0.5)
     assert contribution.step_scale == pytest.approx(scale)

@@ -19,7 +19,7 @@ _UNIT_COUNTS = (200, 2_000, 20_000, 200_000, 2_000_000)
 # The smallest hospital that a consortium is expected to have.
 _TYPICAL_UNIT_COUNT = 20_000
 # Settings under which no site's step reaches this scale cannot train.
-_MIN_STEP_SCALE = 0.007
+_MIN_STEP_SCALE = 0.005
 # Above this multiple of the default learning rate, the measured models got worse.
 _MAX_RATE_FACTOR = 2.5
 # The gain of lookahead is shown for this step.

@@ -20,7 +20,7 @@ from parallax_walk.training.privacy.accountant import (
 
 # Visit n may spend in proportion to 1 / (n + this), so that a short run is not held to the
 # noise of a long one. See journal/privacy-accountant.md.
-_SPENDING_OFFSET = 40
+_SPENDING_OFFSET = 20
 # A site with a smaller batch reads several notes of each unit, up to this many in all. A machine
 # that is short of its target time keeps this batch. See journal/signal-per-epsilon.md.
 BASE_BATCH_SIZE = 256

@@ -14,13 +14,14 @@ import numpy as np
 from parallax_walk.adapter.update import BLOCKS_PER_PAGE, count_blocks
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE
 
+# The ratio of batch to noise from which a step has the full learning rate.
+_FULL_SIGNAL = 256
 # From this signal up a step grows with the square root. Below it a step is proportional to the
 # signal, so that its noise never outweighs what it learns.
 _WEAK_SIGNAL = 64
 # Above this signal, a step at the full learning rate overshoots.
-_STRONG_SIGNAL = 1024
+_STRONG_SIGNAL = 512
 # The default sparsity changes at most this many weights, unless that exceeds _MAX_SPARSITY.
 _MAX_CHANGED_WEIGHT_COUNT = 600_000
 _MAX_SPARSITY = 16
@@ -45,27 +46,14 @@ def get_sparsity(settings: TrainingSettings, parameter_count: int) -> int:
     return settings.privacy.sparsity or default
 
 
-def get_step_scale(
-    settings: TrainingSettings, signal: float, machine_batch_size: float = math.inf
-) -> float:
-    """A step is full at a signal of `expected_batch_size`, and never below BASE_BATCH_SIZE.
-
-    On a machine that cannot compute such a batch in time, it is full at `machine_batch_size`.
-    """
-    max_signal = settings.privacy.expected_batch_size
-    full_signal = max(BASE_BATCH_SIZE, min(max_signal, machine_batch_size))
-    signal = min(signal, max_signal, full_signal)
-    return math.sqrt(signal / full_signal * min(1.0, signal / _WEAK_SIGNAL))
+def get_step_scale(settings: TrainingSettings, signal: float) -> float:
+    """The signal counts up to `expected_batch_size`, so that setting fixes the largest step."""
+    signal = min(signal, settings.privacy.expected_batch_size, _FULL_SIGNAL)
+    return math.sqrt(signal / _FULL_SIGNAL * min(1.0, signal / _WEAK_SIGNAL))
 
 
-def select_step_size(
-    settings: TrainingSettings,
-    parameter_count: int,
-    signal: float,
-    machine_batch_size: float = math.inf,
-) -> StepSize:
-    scale = get_step_scale(settings, signal, machine_batch_size)
-    max_scale = get_step_scale(settings, math.inf)
+def select_step_size(settings: TrainingSettings, parameter_count: int, signal: float) -> StepSize:
+    scale, max_scale = get_step_scale(settings, signal), get_step_scale(settings, math.inf)
     weight_scale = max(scale, max_scale * min(1.0, settings.grid_ratio))
     sparsity = get_sparsity(settings, parameter_count)
     block_count = round(count_blocks(parameter_count) * (scale / weight_scale) ** 2 / sparsity)

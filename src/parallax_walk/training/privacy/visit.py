@@ -33,7 +33,7 @@ _MAX_BATCH_REDUCTION_FACTOR = 0.95
 _SURVEY_SUFFIX, _SPEED_SUFFIX = ".lengths.json", ".speed.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
-_MAX_ENTRY_DEVIATIONS = 1.5
+_MAX_ENTRY_DEVIATIONS = 2.5
 # The charge waits this long, so that the passes are running when it takes the interpreter lock.
 _CHARGE_DELAY_S = 0.002
 
@@ -92,10 +92,7 @@ class PrivateTrainer:
         layout = self._steps.plan_layout(_create_step_plan(settings, site))
         # The mean of k independent notes has sqrt(k) times the signal of one.
         signal = site.signal * math.sqrt(layout.note_count)
-        machine_size = math.inf
-        if (target_s := settings.privacy.target_step_s) and step_s:
-            machine_size = site.expected_batch_size * layout.note_count * target_s / step_s
-        size = step_size.select_step_size(settings, parameter_count, signal, machine_size)
+        size = step_size.select_step_size(settings, parameter_count, signal)
         indices = step_size.draw_block_indices(parameter_count, size.block_count)
         plan = VisitPlan(
             settings,
