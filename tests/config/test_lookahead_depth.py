@@ -36,8 +36,8 @@ def test_more_steps_and_larger_batches_lower_the_depth_and_smaller_batches_do_no
         privacy = replace(AUTO.privacy, expected_batch_size=batch_size)
         return replace(AUTO, steps_per_visit=step_count, privacy=privacy).get_lookahead_depth(1300)
 
-    assert get_depth(1, 256) == get_depth(1, 1) == 11
-    assert get_depth(4, 256) == get_depth(1, 1024) == 2
+    assert get_depth(1, 512) == get_depth(1, 1) == 11
+    assert get_depth(4, 512) == get_depth(1, 2048) == 2
 
 
 def test_automatic_depth_keeps_the_grid_of_the_sequential_walk():

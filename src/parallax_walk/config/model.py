@@ -17,10 +17,8 @@ MAX_LOOKAHEAD_DEPTH = 24
 # In units of the depth: the age at which a site with a slow link may start a visit, and the turns
 # that may overtake a late site.
 _MAX_START_AGE_RATIO, _MAX_OVERTAKEN_RATIO = 4, 8
-# The delay tolerance of a model that was not measured, in units of the learning rate.
-_DEFAULT_DELAY_RATIO = 2
-# The batch size for which the delay tolerance holds.
-_CALIBRATED_BATCH_SIZE = 256
+# The delay tolerance holds up to this batch size, which is the default.
+_CALIBRATED_BATCH_SIZE = 512
 
 LookaheadDepth = int | Literal["auto"]
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
@@ -183,8 +181,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # More steps, or a larger batch, move the weights further along the gradient.
         batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)
         visit_rate = self.learning_rate * factor * self.steps_per_visit * batch_ratio
-        tolerance = self.delay_tolerance or _DEFAULT_DELAY_RATIO * self.learning_rate
-        visit_count = int(tolerance / visit_rate)
+        # A model that was not measured is assumed to tolerate the learning rate alone.
+        visit_count = int((self.delay_tolerance or self.learning_rate) / visit_rate)
         return min(MAX_LOOKAHEAD_DEPTH, max(0, visit_count - 1))
 
     def get_max_age(self, step: int) -> int:

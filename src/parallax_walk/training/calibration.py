@@ -20,7 +20,7 @@ _ROW_COUNT = 4
 _MAX_SEQUENCE_LENGTH = 48
 _DRAW_COUNT = 2
 # The delay tolerance is this over the curvature. See journal/lookahead.md for the fit.
-_DELAY_SCALE = 3.3
+_DELAY_SCALE = 1.7
 _CURVATURE_ROW_COUNT, _CURVATURE_SEQUENCE_LENGTH = 8, 32
 _POWER_ITERATION_COUNT = 5
 # The length of a finite difference, in units of the noise tolerance.
