@@ -26,6 +26,15 @@ class Run(NamedTuple):
     tokens: int = 32
     # The patients that a step reads for every 256 of its batch. 0 selects the model's default.
     patients: int = 0
+    # For lookahead: the delay tolerance over the learning rate. 0 measures it as `init` does.
+    margin: float = 0.0
+    # For averaging: the results in one server step, and the clients in progress for each of them.
+    clients: int = 32
+    concurrency: float = 1.25
+    # The server's rate is this multiple of the learning rate / sqrt(1 + round / decay_rounds).
+    server_rate: float = 1.0
+    decay_rounds: int = 20
+    momentum: float = 0.9
     # Assignments as for `parallax consortium init --set`.
     settings: tuple[str, ...] = ()
     # Distinguishes results of different source trees.

@@ -1,20 +1,14 @@
 """The systems under comparison. Each is a generator of `Progress` from an `Environment`."""
 
 import itertools
-from typing import NamedTuple
+from functools import partial
 
+from benchmarks.learning.consortium.federated import run_federated
+from benchmarks.learning.consortium.lookahead import run_lookahead
+from benchmarks.learning.consortium.progress import Progress
 from benchmarks.learning.consortium.routes import ORDERS
 from parallax_walk.adapter.update import apply_update
-from parallax_walk.adapter.weights import Weights, create_initial_weights
-
-
-class Progress(NamedTuple):
-    """The first one has the initial weights. `details` are copied to the report."""
-
-    weights: Weights
-    visit_count: int
-    modeled_s: float
-    details: dict
+from parallax_walk.adapter.weights import create_initial_weights
 
 
 def run_walk(environment):
@@ -36,4 +30,9 @@ def run_walk(environment):
         region_change_count += regions[holder] != regions[route.holder]
 
 
-SYSTEMS = {"walk": run_walk}
+SYSTEMS = {
+    "walk": run_walk,
+    "lookahead": run_lookahead,
+    "fedadam": partial(run_federated, is_buffered=False),
+    "fedbuff": partial(run_federated, is_buffered=True),
+}
