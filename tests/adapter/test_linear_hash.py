@@ -10,7 +10,6 @@ from parallax_walk.adapter.update import (
     apply_update,
     count_block_values,
     count_blocks,
-    refine_update,
 )
 from parallax_walk.adapter.update_codec import encode_detached_update
 from parallax_walk.adapter.weights import Weights
@@ -103,11 +102,3 @@ def test_truncated_detached_update_is_refused():
     for size in range(1, len(diff)):
         with pytest.raises(CorruptDataError):
             decode_weights(diff[:size], weights)
-
-
-def test_refined_update_rounds_no_weight():
-    weights, update = draw_weights(300), draw_update(300, 0, is_sparse=False, grid_step=1.0)
-    diff = encode_detached_update(refine_update(update, weights.grid_step), 300)
-    result = decode_weights(diff, weights)
-    assert result.grid_step == 0.5
-    assert np.array_equal(result.values, weights.values + 2 * update.deltas)

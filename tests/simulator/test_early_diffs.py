@@ -2,13 +2,17 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.adapter.linear_hash import is_linear_hash
+from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.visits import early_update
+from parallax_walk.engine.weights.cache import decode_and_verify
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
-from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.records import Kind, Visit, Voter, create_genesis_record
 from tests.simulator.scripted import ScriptedSimulation
 from tests.simulator.test_lookahead import count_events, get_newest_route
 
@@ -93,3 +97,28 @@ def test_walk_time_follows_the_real_time(depth):
     simulation.loop.run_for(6)
     elapsed_ms = simulation.checker.chosen[-1].walk_time_ms - start.walk_time_ms
     assert elapsed_ms == pytest.approx(6000, rel=0.1)
+
+
+def test_only_a_version_waits_for_the_weights(monkeypatch):
+    simulation = ScriptedSimulation(10, lookahead_depth=4)
+    apply_update, results = early_update.EarlyUpdate.apply_to_weights, []
+
+    def record_result(early, parent):
+        results.append(apply_update(early, parent))
+        return results[-1]
+
+    monkeypatch.setattr(early_update.EarlyUpdate, "apply_to_weights", record_result)
+    simulation.wait_for_saves(40)
+    staged_hashes = {record.staged.weights_hash for record in simulation.checker.proposed.values()}
+    assert results and all(version.weights_hash in staged_hashes for _, version in results)
+
+
+def test_late_update_moves_to_the_finer_grid_of_its_parent():
+    weights = Weights(np.arange(-150, 150), 0.5).name_linearly()
+    parent = create_genesis_record(b"", weights.weights_hash, (Voter(0, 0),))
+    update, visit = Update(np.ones(300, np.int8), 1.0), Visit(0, 1, 1, 0.0, None, None)
+    early = early_update.encode_early_update(update, visit, 300)
+    assert early.attach_to_record(parent) is None
+    child = early.refine_grid(parent).attach_to_record(parent)
+    result = decode_and_verify(child.diff, weights, child.weights_hash).weights
+    assert result == Weights(weights.values + 2, 0.5)

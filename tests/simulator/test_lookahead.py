@@ -48,8 +48,8 @@ def test_automatic_depth_rises_as_the_rate_falls():
     assert sum(ancestor.max_age >= 3 for ancestor in list_ancestors(simulation, 30)) >= 24
 
 
-def create_simulation_with_slow_site(slowdown):
-    simulation = ScriptedSimulation(24, lookahead_depth=2)
+def create_simulation_with_slow_site(slowdown, depth=2):
+    simulation = ScriptedSimulation(24, lookahead_depth=depth)
     scenario = simulation.schedule.scenario
     sites = (replace(scenario.sites[0], slowdown=slowdown), *scenario.sites[1:])
     simulation.schedule = replace(simulation.schedule, scenario=replace(scenario, sites=sites))
@@ -74,6 +74,14 @@ def test_slow_site_is_overtaken_and_still_trains_once_a_round():
         assert sorted(authors[start : start + 24]) == simulation.sites
     assert max(age for author, age in list_ages(simulation) if author == 0) > 5
     assert sum(ages) <= 2 * len(ages)
+    assert counts["early_visit_dropped"] == 0
+
+
+def test_visit_that_starts_with_the_token_survives_a_yield_to_a_late_site():
+    simulation = create_simulation_with_slow_site(3.5, depth=1)
+    counts = count_events(simulation)
+    simulation.wait_for_saves(72)
+    assert sum(record.kind == "yield" for record in simulation.checker.chosen) >= 4
     assert counts["early_visit_dropped"] == 0
 
 

@@ -47,7 +47,11 @@ def compute_page_sums(
 
 def hash_sums(sums: Sums, grid_step: float, parameter_count: int) -> bytes:
     residues = (sums.sum(axis=0) % _MODULUS).astype("<u4").tobytes()
-    return residues + blake3(struct.pack("<dQ", grid_step, parameter_count)).digest(4) + _MARKER
+    return residues + _create_suffix(grid_step, parameter_count)
+
+
+def has_grid(name: bytes, grid_step: float, parameter_count: int) -> bool:
+    return name[_SUMS_SIZE:] == _create_suffix(grid_step, parameter_count)
 
 
 def hash_deltas(
@@ -73,6 +77,10 @@ def add_hashes(first: bytes, second: bytes) -> bytes | None:
     residues = np.frombuffer(first[:_SUMS_SIZE] + second[:_SUMS_SIZE], "<u4").reshape(2, -1)
     total = residues.sum(axis=0, dtype=np.uint64) % _MODULUS
     return bytes(total.astype("<u4").data) + first[_SUMS_SIZE:]
+
+
+def _create_suffix(grid_step: float, parameter_count: int) -> bytes:
+    return blake3(struct.pack("<dQ", grid_step, parameter_count)).digest(4) + _MARKER
 
 
 def _compute_row_sums(

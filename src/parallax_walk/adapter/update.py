@@ -74,12 +74,9 @@ def apply_update(parent: Weights, update: Update) -> Weights:
     return builder.get_result()
 
 
-def refine_update(update: Update, grid_step: float) -> Update:
-    """Return `update` on `grid_step` if that divides its own, so that no weight is rounded."""
-    ratio = update.grid_step / grid_step
-    if ratio <= 1 or not ratio.is_integer():
-        return update
-    return Update(update.deltas * np.int64(ratio), grid_step, update.block_indices)
+def refine_update(update: Update, ratio: int) -> Update:
+    """Return the same change on a grid that is `ratio` times as fine."""
+    return Update(update.deltas * np.int64(ratio), update.grid_step / ratio, update.block_indices)
 
 
 def get_delta_bound(update: Update) -> int:

@@ -138,6 +138,8 @@ class Payload(Extensible, frozen=True):
     review: Review = Review()
     # A running estimate of the time from one update to the next.
     typical_interval_ms: int = 0
+    # Both hashes of a version that an early update has staged, until the next update.
+    version_hashes: tuple[bytes, bytes] | None = None
 
     def get_identity(self) -> Hashable:
         return Payload

@@ -5,38 +5,44 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import decode_weights
-from parallax_walk.adapter.linear_hash import add_hashes, hash_deltas
+from parallax_walk.adapter.linear_hash import add_hashes, has_grid, hash_deltas
 from parallax_walk.adapter.update import Update, refine_update
 from parallax_walk.adapter.update_codec import encode_detached_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.weights.cache import CachedWeights, UnappliedDiff
-from parallax_walk.protocol.records import Visit, compute_hash
+from parallax_walk.protocol.records import Record, Visit, compute_hash
+
+# The grid of private training is halved a few times in a run, and never twice within one age.
+GRID_RATIO = 2
 
 
 @dataclass(frozen=True, slots=True)
 class EarlyUpdate:
     update: Update
     visit: Visit
+    parameter_count: int
     diff: bytes
     deltas_hash: bytes
 
-    def attach_to_hash(self, parent_hash: bytes) -> UnappliedDiff | None:
-        """Name the result from the parent's name alone, or return None if that is impossible."""
-        weights_hash = add_hashes(parent_hash, self.deltas_hash)
-        return UnappliedDiff(weights_hash, parent_hash, self.diff) if weights_hash else None
+    def attach_to_record(self, parent: Record) -> UnappliedDiff | None:
+        """Name the result without the weights of `parent`, or return None if that is impossible."""
+        weights_hash = add_hashes(_get_linear_hash(parent), self.deltas_hash)
+        return UnappliedDiff(weights_hash, parent.weights_hash, self.diff) if weights_hash else None
 
-    def refine_grid(self, parent: Weights) -> "EarlyUpdate":
+    def refine_grid(self, parent: Record) -> "EarlyUpdate":
         """A late update must not move the weights back to the coarser grid of its ancestor."""
-        update = refine_update(self.update, parent.grid_step)
-        if update is self.update:
+        count = self.parameter_count
+        if not has_grid(_get_linear_hash(parent), self.update.grid_step / GRID_RATIO, count):
             return self
-        return encode_early_update(update, self.visit, parent.parameter_count)
+        return encode_early_update(refine_update(self.update, GRID_RATIO), self.visit, count)
 
-    def apply_to_weights(self, parent: Weights, is_version: bool) -> CachedWeights:
-        """A version is named by its cryptographic hash."""
+    def apply_to_weights(self, parent: Weights) -> tuple[CachedWeights, CachedWeights]:
+        """Return the result under its linear hash, and under its cryptographic hash."""
         weights = decode_weights(self.diff, parent)
-        named = weights if is_version else weights.name_linearly(parent)
-        return CachedWeights(named, parent.weights_hash, self.diff)
+        return (
+            CachedWeights(weights.name_linearly(parent), parent.weights_hash, self.diff),
+            CachedWeights(weights, parent.weights_hash, self.diff),
+        )
 
 
 def encode_early_update(update: Update, visit: Visit, parameter_count: int) -> EarlyUpdate:
@@ -44,4 +50,11 @@ def encode_early_update(update: Update, visit: Visit, parameter_count: int) -> E
     deltas_hash = hash_deltas(
         update.deltas, update.block_indices, update.grid_step, parameter_count
     )
-    return EarlyUpdate(update, replace(visit, diff_hash=compute_hash(diff)), diff, deltas_hash)
+    visit = replace(visit, diff_hash=compute_hash(diff))
+    return EarlyUpdate(update, visit, parameter_count, diff, deltas_hash)
+
+
+def _get_linear_hash(record: Record) -> bytes:
+    """Return the linear hash of the record's weights if it names one, or else their other hash."""
+    weights_hash, linear_hash = record.version_hashes or (None, b"")
+    return linear_hash if weights_hash == record.weights_hash else record.weights_hash

@@ -129,6 +129,9 @@ class Lookahead:
         ).can_follow(context.site)
         if max_age > (depth if can_wait else manifest.training.get_max_start_age(tail.step)):
             return
+        if distance == 0 and not get_overtaken_count(walk, context.site):
+            # A holder that yields lets the late sites go first.
+            max_age += min(depth, len(walk.late_sites))
         entry = self._weights.get(record.weights_hash)
         assert entry is not None
         position, now = get_data_position(walk, context.site), context.get_time()

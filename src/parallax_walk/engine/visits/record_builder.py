@@ -31,6 +31,8 @@ class RecordBuilder:
         self._parent_time = parent_time
         self._context = context
         self._publisher = publisher
+        # Set by a turn whose early update is to be staged.
+        self.version_hashes: tuple[bytes, bytes] | None = None
 
     def create_entry(
         self,
@@ -51,6 +53,7 @@ class RecordBuilder:
         if visit is not None:
             interval_ms = walk_time_ms - parent.walk_time_ms
             changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
+            changes["version_hashes"] = self.version_hashes
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
@@ -83,9 +86,9 @@ class RecordBuilder:
             **changes,
         )
 
-    def is_version_due(self, parent: Record) -> bool:
-        """Return whether an update of `parent` would be staged."""
-        current = Version(parent.step + 1, b"", self._get_walk_time_ms(parent))
+    def is_version_due(self, parent: Record, delay_ms: int) -> bool:
+        """Return whether an update of `parent` would have been staged `delay_ms` ago."""
+        current = Version(parent.step + 1, b"", self._get_walk_time_ms(parent) - delay_ms)
         return self._publisher.choose_versions(parent, current).staged is current
 
     def has_pending_change(self, chain: Chain) -> bool:

@@ -22,6 +22,7 @@ from parallax_walk.engine.visits.record_builder import RecordBuilder
 from parallax_walk.engine.visits.region_mixing import AgreementMeter, plan_run_limits
 from parallax_walk.engine.visits.update_job import UpdateJob
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
+from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
@@ -37,6 +38,7 @@ PLANNING_DELAY_S = 0.002
 # A yield costs a handoff and a detour later, so a holder waits for a result that is due within the
 # first time. It waits for the second beyond the expected end of its visit.
 YIELD_COST_S, OVERDUE_TIMEOUT_S = 0.15, 0.05
+VERSION_DELAY_MS = 3000
 
 
 @dataclass(slots=True)
@@ -196,24 +198,29 @@ class Turn:
             lookahead.release_visit()
             self._fail_visit(visit.result)
         else:
-            self._use_early_update(visit.result)
+            self._use_early_update(chain, visit.result)
 
-    def _use_early_update(self, early: EarlyUpdate) -> None:
-        """Only a version, its child and a change of the grid wait for the parent's weights."""
+    def _use_early_update(self, chain: Chain, early: EarlyUpdate) -> None:
+        """Only a version and a change of the grid wait for the parent's weights."""
         context, parent = self._context, self.parent
-        is_version = self._builder.is_version_due(parent)
+        if context.manifest.training.privacy.enabled:
+            early = early.refine_grid(parent)
+        # A site on a slow link leaves a version to the next, unless many have done so.
+        can_follow = FollowerPolicy(context, chain).can_follow(context.site)
+        is_version = self._builder.is_version_due(parent, 0 if can_follow else VERSION_DELAY_MS)
         child: ChildWeights | None
-        if is_version or (child := early.attach_to_hash(parent.weights_hash)) is None:
+        if is_version or (child := early.attach_to_record(parent)) is None:
             if (base := self._get_parent_weights()) is None:
                 return
-            if context.manifest.training.privacy.enabled:
-                early = early.refine_grid(base.weights)
             try:
-                child = early.apply_to_weights(base.weights, is_version)
+                child, version = early.apply_to_weights(base.weights)
             except ParallaxError as error:
                 self._lookahead.release_visit()
                 self._fail_visit(error)
                 return
+            if is_version:
+                self._builder.version_hashes = version.weights_hash, child.weights_hash
+                child = version
         self._lookahead.release_visit()
         assert early.visit.ancestor is not None
         count = get_overtaken_count(self.walk, context.site)

@@ -1,0 +1,63 @@
+# Twenty updates a second through one token
+
+## Problem
+
+With lookahead, `consortium-private.json` saved 7 updates a second at depth 8, and no more at depth 16.
+Of the 142 ms of an update, 66 were spent waiting for unfinished visits and 42 in the holder. The goal
+was 1,000% of the sequential ceiling from step 0, a mean of 16.4 updates a second, which needs about
+20 at the peak because the depth starts low.
+
+## Roofline
+
+| limit | formula | updates a second |
+|---|---|---|
+| The age that the model tolerates | (depth + 1) / turnaround. The turnaround runs from an ancestor's record to the turn: at least the mean visit, 0.61 s | 28 at depth 16, 41 at 24 |
+| The token with its diff | 29 ms on the route, 56 ms if regions alternate | 34, 18 |
+| The token as a header | 10 ms, or 36 ms | 100, 28 |
+| **A holder that needs its parent's weights** | a 20 Mb/s site must receive 2 MB of weights and every diff from then until its turn: 2.5 MB/s / (141 kB + 2 MB / 47) | **13.6** |
+
+The last row decided the design. One site in eight has such a link, so one of them is always about to
+hold the token. No order of sending helps, because the limit is that site's downlink.
+
+## Options for the token's path
+
+| option | result |
+|---|---|
+| Send the diff ahead of the token | Not built. It shortens the second row and leaves the last. While the depth is the limit, a result is also ready only just before its turn |
+| Put all slow links in one part of the round | Not built. About 20 a second on paper, but 76 small clinics would train in a row, which [costs quality](region-mixing.md) |
+| A hash chained over the diffs | Not built. It is no function of the weights, so fetched weights could not be verified |
+| A linear hash for every record | Rejected. Analysts and audits would lose the cryptographic hash of a version |
+| **A linear hash for early updates that are not versions** | Chosen. The holder needs only the parent's header |
+
+The linear hash has six lanes modulo 2^32 - 5. Each row of 256 weights is multiplied by a fixed matrix
+of 13-bit coefficients, exactly in float64, and the result by a 32-bit multiplier for that row and lane.
+An error that does not depend on those constants escapes with probability 2^-78. On one core it takes
+1.0 ms for an update of 570,000 deltas, 1.2 ms to check the changed pages of the result, and 8.6 ms for
+4 million weights. The sequential walk never computes it.
+
+It cost the [delay correction](lookahead.md), which needed the parent's weights. Three things then
+had to follow:
+
+- **Headers overtake each other's diffs.** A follower saw a gap and fetched 2 MB at once: 15 MB of
+  fetches for each update in the first run. Every proposal now names the diffs of all its records.
+- **An author can stop with its diff half sent,** while up to 16 records build on it. The holder then
+  resigns after 0.3 s. The sites of the discarded records keep their results and propose them again, so
+  no budget is lost. They do so once: a result with a wrong hash would otherwise block the walk for good.
+- **A receiver may have passed the token on before it has the weights to save.** It keeps fetching them.
+
+## Options for slow sites
+
+| option | result |
+|---|---|
+| The token waits, and a site that was slow starts earlier (0.3.0) | 42 ms an update. It does nothing in the first round, and raises the mean age 22% above the depth |
+| Overtaking across rounds | Not built. It would raise the bound on a site's wait |
+| The holder skips any site that has not reported a result | Not built. Worked through by hand, one site that is skipped 20 ms too early makes every later site yield |
+| **The site itself yields, within its round** | Chosen. A round stays a permutation, so the bound and its proof stay. Late sites count toward the depth |
+
+- The first version let a site start on any weights that it had once they trailed the token by half the
+  depth. A site with old weights in memory then trained at four times the depth, although its
+  prefetch was about to end. Only a late site and one on a slow link may do that now.
+- The first version yielded after 50 ms. On real nodes 24% of the records were yields, of 89 ms each,
+  which was 37% of the time, and most came from sites that were about to finish.
+- A site that takes 4 s stalled the end of most rounds for about 2.5 s, since nothing may overtake it there.
+  The walk state now lists such sites, and they are planned before a round's end.
