@@ -68,6 +68,9 @@ step, the margin fell from 2.5 to 2 deviations, and there are 4 widths per octav
 batch of 256 single notes, the simulated useful share is 55% for short notes of log-normal length, 64%
 for lengths uniform up to 256, and 87% for full windows.
 
+The survey counted units without a row in a bin of their own. A review showed that blanking a unit then
+moves it between bins, which is twice the variance that the noise covered. Such units now add nothing.
+
 Two more paths between rows turned up. Experts multiply all tokens that are routed to them, so those
 models take one row per pass. And transformers picks another attention kernel when no row of a batch
 restarts its positions, so every packed row ends in a padding token at position 0.

@@ -76,6 +76,8 @@ def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
         budget.charge_release(REPORT, LONG_PLAN)
     assert "is unknown" in budget.read_status(LONG_PLAN).error
     budget.declare_spending({"training": expected.spent_share, "held_out": 1.0}, LONG_PLAN)
+    with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
+        budget.verify_history(6)
     budget.declare_spending({"training": 0.0, "held_out": 0.0}, LONG_PLAN)
     assert budget.read_status(LONG_PLAN).spent_share == pytest.approx(expected.spent_share)
     charge_step(budget, 5, LONG_PLAN)
@@ -83,6 +85,13 @@ def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
         budget.charge_release(REPORT, LONG_PLAN)
     with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
         budget.verify_history(7)
+
+
+def test_declaration_before_the_start_covers_the_steps_up_to_the_next_charge(budget):
+    budget.declare_spending({"training": 0.3}, LONG_PLAN)
+    charge_step(budget, 40, LONG_PLAN)
+    with pytest.raises(PrivacyBudgetError, match="lack 2 of"):
+        budget.verify_history(43)
 
 
 def test_declared_share_bounds_no_lower_epsilon(budget):

@@ -233,6 +233,25 @@ def test_survey_is_kept_over_restarts_until_it_is_outdated(tmp_path, monkeypatch
     assert [count_surveys(), count_surveys()] == [0, 1]
 
 
+@pytest.mark.parametrize("size", [UnitSize(1, 1), UnitSize(20, 100), UnitSize(32, 512)])
+def test_blanking_a_unit_changes_the_survey_by_what_its_noise_covers(monkeypatch, size):
+    noise_counts = []
+
+    def create_zero_noise(count, device):
+        noise_counts.append(count)
+        return torch.zeros(count)
+
+    monkeypatch.setattr(survey, "sample_gaussian_noise", create_zero_noise)
+    plan, others = PLAN._replace(sample_rate=1), [UnitSize(9, 18)] * 99
+    first, second = (
+        survey._release_histogram([*others, last], plan, 100) for last in (size, UnitSize(0, 0))
+    )
+    change = np.linalg.norm(np.subtract(first[:2], second[:2]))
+    assert change == pytest.approx(first.noise_deviation / survey.plan_survey(plan, 100)[1])
+    # No count beyond those of the histogram is released.
+    assert noise_counts[:2] == [list_widths(32).index(32) + 1, len(list_widths(32))]
+
+
 def test_survey_reports_an_unreadable_store():
     with pytest.raises(ConfigurationError, match="cannot be read"):
         create_steps(ListCorpus([None] * 5000)).prepare_step(PLAN)

@@ -88,7 +88,11 @@ class PrivacyBudget:
                 if cost > 0:
                     key = (split, accountant.order)
                     history.declarations[key] = history.declarations.get(key, 0.0) + cost
-            history.waiver_count = history.expired_waiver_count + 1
+            if history.missing_step_count:
+                history.data_position = history.token_position
+            else:
+                # The node has not seen the token since the loss.
+                history.waiver_count = history.expired_waiver_count + 1
 
     def record_plain_steps(self, end_position: int) -> None:
         """Steps without privacy advance the data position, and no budget covers them."""

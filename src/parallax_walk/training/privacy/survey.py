@@ -84,10 +84,10 @@ def plan_survey(plan: StepPlan, unit_count: int) -> tuple[float, float]:
 def _release_histogram(sizes: list[UnitSize], plan: StepPlan, unit_count: int) -> LengthHistogram:
     """Each sampled unit adds 1 to one count of each field of UnitSize: a vector of norm sqrt(2).
 
-    The first count is of the units without a row.
+    A unit without a row adds nothing, because a blanked unit would otherwise change four counts.
     """
     sample_rate, noise_multiplier = plan_survey(plan, unit_count)
-    expected_count, widths = sample_rate * unit_count, [0, *list_widths(plan.sequence_length)]
+    expected_count, widths = sample_rate * unit_count, list_widths(plan.sequence_length)
     deviation = math.sqrt(len(UnitSize._fields)) * noise_multiplier
 
     def release_shares(lengths: list[int], max_width: int) -> list[float]:
@@ -97,8 +97,10 @@ def _release_histogram(sizes: list[UnitSize], plan: StepPlan, unit_count: int) -
         counts = np.rint(np.bincount(bins, minlength=bin_count) + deviation * noise)
         return np.pad(counts / expected_count, (0, len(widths) - bin_count)).tolist()
 
+    sizes = [size for size in sizes if size.first_length]
     first = release_shares([size.first_length for size in sizes], plan.sequence_length)
     total = release_shares([size.total_length for size in sizes], widths[-1])
-    if first[0] > 0.5 + 6 * (deviation / expected_count + expected_count**-0.5):
+    sum_deviation = deviation * math.sqrt(widths.index(plan.sequence_length) + 1) / expected_count
+    if sum(first) < 0.5 - 6 * (sum_deviation + expected_count**-0.5):
         raise ConfigurationError("most training notes cannot be read; run `parallax doctor`")
-    return LengthHistogram(first[1:], total[1:], deviation / expected_count, sample_rate)
+    return LengthHistogram(first, total, deviation / expected_count, sample_rate)
