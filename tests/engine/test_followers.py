@@ -39,9 +39,9 @@ def test_followers_are_more_urgent_than_the_ledger_and_versions():
         simulation = start_simulation(lookahead_depth=depth)
         engine = simulation.hosts[0].engine
         policy = FollowerPolicy(engine.context, engine.replica.latest.chain)
-        priorities = [policy.get_priority(distance) for distance in range(MAX_ROUTE_LENGTH)]
-        assert priorities == sorted(priorities)
-        assert priorities[0] == TOKEN_PRIORITY and priorities[-1] < LEDGER_PRIORITY
+        for get_priority in (policy.get_diff_priority, policy.get_fetch_priority):
+            priorities = [get_priority(distance) for distance in range(MAX_ROUTE_LENGTH)]
+            assert min(priorities) >= TOKEN_PRIORITY and max(priorities) < LEDGER_PRIORITY
 
 
 def test_site_too_slow_for_the_diffs_gets_none_and_still_trains_and_saves(monkeypatch):

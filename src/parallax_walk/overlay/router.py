@@ -31,6 +31,8 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     is_destination: bool
     branches: list[Branch]
     payload: memoryview
+    # Whether the recipient may be the next holder.
+    is_urgent: bool = False
 
 
 _DECODER = msgspec.msgpack.Decoder(Envelope)
@@ -88,7 +90,7 @@ class Router:
     def receive_frame(self, frame: bytes, deliver: Callable[[int, memoryview], None]) -> None:
         """Relay `frame`, and deliver its origin and payload if this site is a destination.
 
-        A destination may be the next holder, so less urgent branches wait for what it schedules.
+        At the next holder, less urgent branches wait for what the delivery schedules.
         """
         try:
             envelope = _DECODER.decode(frame)
@@ -97,7 +99,7 @@ class Router:
         origin, payload, deferred = envelope.origin, envelope.payload, []
         for branch in envelope.branches:
             forward = partial(self._forward, origin, branch, payload, envelope.is_control)
-            if envelope.is_destination and branch.priority > TOKEN_PRIORITY:
+            if envelope.is_urgent and branch.priority > TOKEN_PRIORITY:
                 deferred.append(forward)
             else:
                 forward()
@@ -107,7 +109,10 @@ class Router:
             self._defer(forward)
 
     def _forward(self, origin: int, branch: Branch, payload: memoryview, is_control: bool) -> None:
-        envelope = Envelope(origin, is_control, branch.is_destination, branch.children, payload)
+        is_urgent = branch.is_destination and branch.priority == TOKEN_PRIORITY
+        envelope = Envelope(
+            origin, is_control, branch.is_destination, branch.children, payload, is_urgent
+        )
         priority = max(TOKEN_PRIORITY, min(branch.priority, LOWEST_PRIORITY))
         self._send_frame(
             branch.site, _ENCODER.encode(envelope), CONTROL_PRIORITY if is_control else priority

@@ -82,7 +82,7 @@ class Follower:
             if context.site in state.route:
                 self._upcoming_hash = chain.tail.hash
                 self._distance = state.route.index(context.site)
-                self._priority = policy.get_priority(self._distance)
+                self._priority = policy.get_fetch_priority(self._distance)
                 self._prepare_visit(state)
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:

@@ -17,6 +17,8 @@ PREFETCH_SNAPSHOT_FACTOR = 2.0
 LOOKAHEAD_MARGIN_FACTOR = 0.4
 # Proposals without diffs cost little, so they may start this many times `max_prefetch_depth` ahead.
 HEADER_LEAD_FACTOR = 2
+# A visit starts when a diff arrives, which is up to this long after its proposal.
+START_WINDOW_S = 0.3
 
 
 class Recipients(NamedTuple):
@@ -37,6 +39,9 @@ class FollowerPolicy:
         self.diff_size = next(filter(None, sizes), 0)
         # The time between updates if nothing but the visits took time.
         self._period_s = max(chain.tail.typical_visit_ms / 1000 / (self.depth + 1), 0.001)
+        self._interval_s = self._period_s
+        if self.depth:
+            self._interval_s = max(self._period_s, chain.tail.typical_interval_ms / 1000)
 
     def can_follow(self, site: int) -> bool:
         """Return False if lookahead can produce diffs faster than `site` receives them.
@@ -47,14 +52,21 @@ class FollowerPolicy:
             return True
         return self.diff_size / self._context.network.get_path_rate(site) <= self._period_s
 
-    def get_priority(self, distance: int) -> int:
-        """Return the priority of weights for the site at index `distance` of the route.
+    def get_diff_priority(self, distance: int) -> int:
+        """Return the priority of a diff for the site at index `distance` of the route.
 
-        Sites within the lookahead depth are training already, and are equally urgent.
+        Under lookahead, the sites that are training need it only later, to save.
         """
-        near_distance = min(distance, ACCEPTOR_PRIORITY)
-        far_distance = max(0, distance - max(self.depth, ACCEPTOR_PRIORITY))
-        return min(TOKEN_PRIORITY + near_distance + far_distance, LEDGER_PRIORITY - 1)
+        if not self.depth:
+            return self.get_fetch_priority(distance)
+        is_training = (self.depth - distance) * self._interval_s > START_WINDOW_S
+        return ACCEPTOR_PRIORITY + 1 if is_training else ACCEPTOR_PRIORITY - 1
+
+    def get_fetch_priority(self, distance: int) -> int:
+        """Under lookahead a fetch follows all diffs, each of which many sites wait for."""
+        if self.depth:
+            distance = ACCEPTOR_PRIORITY + 1 + max(0, distance - self.depth)
+        return min(TOKEN_PRIORITY + distance, LEDGER_PRIORITY - 1)
 
     def list_recipients(self, route: Sequence[int]) -> Recipients:
         voter_sites = sorted({voter.site for voter in self._chain.get_voters()})
@@ -63,7 +75,7 @@ class FollowerPolicy:
             can_follow = site in voter_sites or self.can_follow(site)
             if distance <= self.depth + self._get_lead_count(site, can_follow):
                 priorities = recipients.with_diff if can_follow else recipients.without_diff
-                priority = self.get_priority(distance)
+                priority = self.get_diff_priority(distance)
                 priorities[site] = min(priority, priorities.get(site, priority))
         return recipients
 
@@ -75,10 +87,7 @@ class FollowerPolicy:
         if self.depth:
             lead_s *= LOOKAHEAD_MARGIN_FACTOR
         max_count = context.manifest.walk.max_prefetch_depth
-        period_s = self._period_s
-        if self.depth:
-            # Weights that are requested too early add to the age of an update, or to the traffic.
-            period_s = max(period_s, self._chain.tail.typical_interval_ms / 1000)
+        period_s = self._interval_s
         if not can_follow:
             return min(math.ceil(lead_s / period_s), HEADER_LEAD_FACTOR * max_count)
         return min(math.ceil(lead_s / max(period_s, self.diff_size / rate)), max_count)
