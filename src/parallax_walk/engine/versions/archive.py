@@ -29,6 +29,9 @@ from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
 UPDATE_INTERVAL_S = 2.0
 # The files are read back one at a time, to find deleted and corrupt ones before they are needed.
 MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
+# Sites start to download a staged version at random times within a window, because all at once
+# they stall the walk and delay reads. A small network needs none.
+STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.03, 50, 1 / 8
 
 
 class Archive:
@@ -58,6 +61,8 @@ class Archive:
         self._anchor_versions: object = None
         self._scrub_at = context.get_time() + self._get_scrub_interval_s() * context.random.random()
         self._scrub_count = 0
+        # The newest staged version, and the time from which this site downloads it.
+        self._staged_download = replica.anchor.staged, float("-inf")
         self._has_recreated_initial_weights = False
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(VersionList, self._receive_list)
@@ -96,8 +101,7 @@ class Archive:
             self._update_versions()
         # The newest two are the staged and the published version, unless those are stored.
         for version in self._missing[:2]:
-            is_published = version.step <= self._replica.anchor.published.step
-            if not is_published and weights.should_defer_version(_get_purpose(version)):
+            if self._should_defer(version):
                 continue
             find_sources = partial(self._find_sources, version)
             if weights.store_snapshot(_get_purpose(version), version.weights_hash, find_sources):
@@ -106,6 +110,27 @@ class Archive:
         if now >= self._scrub_at:
             self._scrub_at = now + self._get_scrub_interval_s()
             self._scrub_next_file()
+
+    def get_stagger_s(self) -> float:
+        """Return the longest time that a site waits before it downloads a staged version."""
+        context = self._context
+        site_count = len(context.topology.static_view.members)
+        return min(
+            STAGGER_S_PER_SITE * max(0, site_count - MIN_STAGGERED_SITE_COUNT),
+            MAX_STAGGER_INTERVAL_SHARE * context.manifest.walk.publish_interval_s,
+        )
+
+    def _should_defer(self, version: Version) -> bool:
+        context, anchor = self._context, self._replica.anchor
+        is_staged = version == anchor.staged and version.step > anchor.published.step
+        if not is_staged or context.voter in anchor.child_acceptors:
+            return False
+        if version != self._staged_download[0]:
+            stagger_s = self.get_stagger_s()
+            delay_s = context.random.uniform(0, stagger_s) if stagger_s else 0.0
+            self._staged_download = version, context.get_time() + delay_s
+        is_early = context.get_time() < self._staged_download[1]
+        return is_early or self._weights.should_defer_version(_get_purpose(version))
 
     def _request_update(self) -> None:
         self._update_at = float("-inf")

@@ -93,7 +93,8 @@ class Publisher:
             spread_s = SPREAD_BASE_S + SPREAD_TRANSFER_COUNT * transfer_s
             if self._weights.has_snapshot(parent.staged.weights_hash):
                 reports = self.evaluations.get_decisive_reports(parent, spread_s)
-                if reports is None or age_s < min(spread_s, interval_s / 2):
+                min_age_s = min(spread_s + self.archive.get_stagger_s(), interval_s / 2)
+                if reports is None or age_s < min_age_s:
                     return fields
                 review, published = judge_version(manifest, parent, reports)
                 return VersionFields(parent.staged, published or parent.published, review)

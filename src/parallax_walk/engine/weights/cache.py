@@ -11,6 +11,8 @@ from parallax_walk.errors import CorruptDataError
 MEMORY_BUDGET_BYTES, ACCEPTOR_MEMORY_BUDGET_BYTES = 16 << 20, 64 << 20
 MIN_ENTRY_COUNT, MAX_ENTRY_COUNT = 3, 24
 IDLE_TIMEOUT_S = 5.0
+# Neighbors ask for a version at different times.
+VERSION_DIFF_TIMEOUT_S = 20.0
 
 
 @dataclass(slots=True)
@@ -72,7 +74,7 @@ class WeightCache:
 
     @property
     def is_empty(self) -> bool:
-        return not self._entries and not self._version_diffs
+        return not self._entries
 
     def __contains__(self, weights_hash: bytes | None) -> bool:
         return weights_hash in self._entries
@@ -122,8 +124,9 @@ class WeightCache:
     def poll(self) -> None:
         deadline = self._context.get_time() - IDLE_TIMEOUT_S
         if self._version_diffs:
+            min_time = self._context.get_time() - VERSION_DIFF_TIMEOUT_S
             self._version_diffs = {
-                key: item for key, item in self._version_diffs.items() if item[2] > deadline
+                key: item for key, item in self._version_diffs.items() if item[2] > min_time
             }
         while self._entries:
             weights_hash, oldest = next(iter(self._entries.items()))
