@@ -39,8 +39,7 @@ def compute_page_sums(
 ) -> Sums:
     """Return the sums of each page at the ascending `page_indices`."""
     rows = (page_indices[:, None] * _ROWS_PER_PAGE + np.arange(_ROWS_PER_PAGE)).reshape(-1)
-    values = np.concatenate([np.empty(0, np.int16), *(pages[index] for index in page_indices)])
-    row_sums = _compute_row_sums(values, rows, parameter_count)
+    row_sums = _compute_row_sums([pages[index] for index in page_indices], rows, parameter_count)
     sums: Sums = row_sums.reshape(-1, _ROWS_PER_PAGE, LANE_COUNT).sum(axis=1) % _MODULUS
     return sums
 
@@ -62,7 +61,8 @@ def hash_deltas(
 ) -> bytes:
     """Return the hash of weights that are `deltas` in the given blocks, and 0 elsewhere."""
     rows = np.arange(-(-parameter_count // _ROW_LENGTH)) if block_indices is None else block_indices
-    return hash_sums(_compute_row_sums(deltas, rows, parameter_count), grid_step, parameter_count)
+    pages = [deltas[start : start + PAGE_LENGTH] for start in range(0, deltas.size, PAGE_LENGTH)]
+    return hash_sums(_compute_row_sums(pages, rows, parameter_count), grid_step, parameter_count)
 
 
 def has_same_grid(first: bytes, second: bytes) -> bool:
@@ -84,16 +84,17 @@ def _create_suffix(grid_step: float, parameter_count: int) -> bytes:
 
 
 def _compute_row_sums(
-    values: NDArray[np.signedinteger], rows: NDArray[np.signedinteger], parameter_count: int
+    pages: list[NDArray[np.signedinteger]], rows: NDArray[np.signedinteger], parameter_count: int
 ) -> Sums:
-    """`values` is the concatenation of `rows`. Missing values at its end count as 0."""
+    """`pages` hold the values of `rows`. Missing values at the end of the last one count as 0."""
     coefficients, multipliers = _create_constants(parameter_count)
     products = np.empty((len(rows), LANE_COUNT))
     batch = np.empty((_BATCH_ROW_COUNT, _ROW_LENGTH))
     for start in range(0, len(rows), _BATCH_ROW_COUNT):
-        part = values[start * _ROW_LENGTH : (start + _BATCH_ROW_COUNT) * _ROW_LENGTH]
-        batch.reshape(-1)[: part.size] = part
-        batch.reshape(-1)[part.size :] = 0
+        parts = pages[start // _ROWS_PER_PAGE : (start + _BATCH_ROW_COUNT) // _ROWS_PER_PAGE]
+        size = sum(map(len, parts))
+        np.concatenate(parts, out=batch.reshape(-1)[:size])
+        batch.reshape(-1)[size:] = 0
         # BLAS runs a product of this size on the calling thread.
         products[start : start + _BATCH_ROW_COUNT] = batch[: len(rows) - start] @ coefficients
     residues = (products.astype(np.int64) % _MODULUS).astype(np.uint64)

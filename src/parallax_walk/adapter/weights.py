@@ -149,7 +149,17 @@ def split_pages(values: IntegerArray) -> list[IntegerArray]:
     """Make `values` read-only, and return its pages, each in its own canonical type."""
     values.flags.writeable = False
     pages = [values[start : start + PAGE_LENGTH] for start in range(0, values.size, PAGE_LENGTH)]
-    return pages if values.dtype == _INT16 else list(map(convert_to_canonical_type, pages))
+    if values.dtype == _INT16:
+        return pages
+    if values.dtype != _INT32:
+        return list(map(convert_to_canonical_type, pages))
+    narrow, starts = values.astype(_INT16), np.arange(0, values.size, PAGE_LENGTH)
+    narrow.flags.writeable = False
+    is_wide = np.logical_or.reduceat(narrow != values, starts)
+    return [
+        page if is_page_wide else narrow[start : start + PAGE_LENGTH]
+        for page, start, is_page_wide in zip(pages, starts.tolist(), is_wide.tolist(), strict=True)
+    ]
 
 
 def get_magnitude(values: IntegerArray) -> int:
@@ -191,6 +201,9 @@ def change_grid(values: IntegerArray, old_step: float, new_step: float) -> Integ
     """Return the nearest points of the new grid, clamped to int32, the same on every platform."""
     if old_step == new_step:
         return values
+    ratio = old_step / new_step
+    if ratio.is_integer() and max(1, get_magnitude(values)) * ratio < 2**31:
+        return np.multiply(values, int(ratio), dtype=_INT32)
     scaled = values * np.float64(min(old_step / new_step, 2.0**32))
     return np.clip(np.rint(scaled, out=scaled), -(2**31), 2**31 - 1, out=scaled).astype(_INT32)
 

@@ -22,7 +22,15 @@ class PathTree:
     that a source with a slow uplink sends one copy of a multicast.
     """
 
-    def __init__(self, view: NetworkView, source: int, size: int, first_hop: int | None) -> None:
+    def __init__(
+        self,
+        view: NetworkView,
+        source: int,
+        size: int,
+        first_hop: int | None,
+        link_cost_s: float = 0.0,
+    ) -> None:
+        self._relay_cost_s = RELAY_DELAY_S + link_cost_s
         self._edges = view.edges
         self._size = size
         self._settled: dict[int, tuple[float, Path]] = {source: (0.0, ())}
@@ -54,7 +62,7 @@ class PathTree:
             settled[site] = (cost, path)
             for neighbor, delay_s, bytes_per_s in self._edges[site]:
                 if neighbor not in settled:
-                    next_cost = cost + RELAY_DELAY_S + delay_s + size / bytes_per_s
+                    next_cost = cost + self._relay_cost_s + delay_s + size / bytes_per_s
                     if next_cost < best_costs.get(neighbor, math.inf):
                         best_costs[neighbor] = next_cost
                         heapq.heappush(heap, (next_cost, neighbor, path))

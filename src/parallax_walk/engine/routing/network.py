@@ -27,6 +27,8 @@ CHUNK_DURATION_S, URGENT_CHUNK_DURATION_S = 0.025, 0.005
 MIN_CHUNK_SIZE, RELAYED_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 60 << 10, 256 << 10
 # A link of a shared tree costs this share of the time that its payload takes on the slowest link.
 LINK_COST_FACTOR = 0.5
+# The same for the path of a blob with many chunks, which a further fast link hardly speeds up.
+BULK_LINK_COST_FACTOR, MIN_BULK_SIZE = 0.1, 1 << 20
 MAX_CACHED_TREE_COUNT, MAX_CACHED_PATH_COUNT = 8, 64
 PATH_LIFETIME_S = 15.0
 
@@ -195,7 +197,9 @@ class Network:
             self._trees.clear()
         key = (1 << max(size, CONTROL_SIZE).bit_length() - 1, first_hop)
         if key not in self._trees:
-            self._trees[key] = PathTree(view, self.site, *key)
+            factor = BULK_LINK_COST_FACTOR if size >= MIN_BULK_SIZE else 0.0
+            link_cost_s = factor * key[0] / self.slowest_bytes_per_s
+            self._trees[key] = PathTree(view, self.site, *key, link_cost_s)
         return self._trees[key]
 
     def _get_slowest_rate(self, site: int, branches: list[Branch]) -> float:

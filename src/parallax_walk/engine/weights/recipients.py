@@ -14,7 +14,7 @@ PREFETCH_SETUP_S = 0.4
 PREFETCH_SNAPSHOT_FACTOR = 2.0
 # Under lookahead a late prefetch delays one site and not the token, and each update of margin
 # costs one more copy of every diff.
-LOOKAHEAD_MARGIN_FACTOR = 0.4
+LOOKAHEAD_MARGIN_FACTOR = 0.8
 # Proposals without diffs cost little, so they may start this many times `max_prefetch_depth` ahead.
 HEADER_LEAD_FACTOR = 2
 # A visit starts when a diff arrives, which is up to this long after its proposal.
