@@ -45,6 +45,7 @@ class Network:
         self._control_paths: dict[int, tuple[Path | None, float]] = {}
         self._shared_tree: SharedTree | None = None
         self._shared_tree_key: object = None
+        self._fast_sites: Sequence[int] = ()
         self._path_rates: list[float] | None = None
         self._set_slow_rate()
 
@@ -103,28 +104,28 @@ class Network:
         )
 
     def plan_shared_multicast(
-        self, priorities: Mapping[int, int], size: int, first: int | None
+        self, priorities: Mapping[int, int], size: int, fast_sites: Sequence[int]
     ) -> list[Branch]:
-        """Return a tree of few links, in which `first` has its fastest path.
+        """Return a tree of few links, in which the first of `fast_sites` has its fastest path.
 
-        The other sites join the tree in the order of `priorities`. They keep their paths in later
-        calls with the same `first`, so a call during the visit takes the search off the handoff.
+        The other sites join in the order of `priorities`. All keep their paths in later calls whose
+        first site is one of `fast_sites`, so a handoff need not repeat the search.
         """
-        view = self.topology.get_view()
-        first_path = None if first is None else self.get_path(first, size)
-        key = (view.edges, first_path, size.bit_length())
-        if self._shared_tree is None or key != self._shared_tree_key:
-            distributor = choose_distributor(view, self.site, first_path[0] if first_path else None)
+        view, first = self.topology.get_view(), next(iter(fast_sites), None)
+        key = (view.edges, size.bit_length())
+        is_reusable = key == self._shared_tree_key and first in (None, *self._fast_sites)
+        if self._shared_tree is None or not is_reusable:
+            paths = [path for site in fast_sites if (path := self.get_path(site, size))]
+            distributor = choose_distributor(view, self.site, paths[0][0] if paths else None)
             link_cost_s = LINK_COST_FACTOR * size / self.slowest_bytes_per_s
             self._shared_tree = SharedTree(view, self.site, size, distributor, link_cost_s)
-            self._shared_tree.add_path(first_path or ())
-            self._shared_tree_key = key
-        tree = self._shared_tree
-        sites = sorted(priorities, key=lambda site: site != first)
+            self._shared_tree_key, self._fast_sites = key, fast_sites
+            for path in paths:
+                self._shared_tree.add_path(path)
         return create_tree(
             (path, priorities[site])
-            for site in sites
-            if site in view.reachable and (path := tree.add_destination(site))
+            for site in sorted(priorities, key=lambda site: site != first)
+            if site in view.reachable and (path := self._shared_tree.add_destination(site))
         )
 
     def send_on_tree(

@@ -63,14 +63,18 @@ class HandoffSender:
         # A chain without a diff, as at the start of the walk, gives no estimate of the size.
         key = (chain.get_voters(), route, policy.diff_size > 0, context.topology.digest)
         if key != self._planned_key:
-            recipients, first = policy.list_recipients(route), route[0] if route else None
-            if first is not None and policy.depth:
-                network.get_path(first, CONTROL_SIZE)
-                recipients.without_diff.pop(first, None)
-                first = None
+            recipients, depth = policy.list_recipients(route), policy.depth
+            # The site at index `depth` starts with this diff. A yield may shift it by one.
+            fast_sites = list(route[depth : depth + 1])
+            if route and depth:
+                fast_sites += [*route[depth - 1 : depth], *route[depth + 1 : depth + 2]]
+                network.get_path(route[0], CONTROL_SIZE)
+                recipients.without_diff.pop(route[0], None)
             self._planned_key = key
             self._planned_trees = Trees(
-                network.plan_shared_multicast(recipients.with_diff, policy.diff_size, first),
-                network.plan_shared_multicast(recipients.without_diff, policy.diff_size, first),
+                network.plan_shared_multicast(recipients.with_diff, policy.diff_size, fast_sites),
+                network.plan_shared_multicast(
+                    recipients.without_diff, policy.diff_size, fast_sites
+                ),
             )
         return self._planned_trees

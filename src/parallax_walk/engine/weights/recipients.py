@@ -55,10 +55,13 @@ class FollowerPolicy:
     def get_diff_priority(self, distance: int) -> int:
         """Return the priority of a diff for the site at index `distance` of the route.
 
-        Under lookahead, the sites that are training need it only later, to save.
+        Under lookahead one site starts its visit with it, and those that are training need it only
+        later, to save.
         """
         if not self.depth:
             return self.get_fetch_priority(distance)
+        if distance == self.depth:
+            return TOKEN_PRIORITY
         is_training = (self.depth - distance) * self._interval_s > START_WINDOW_S
         return ACCEPTOR_PRIORITY + 1 if is_training else ACCEPTOR_PRIORITY - 1
 
