@@ -130,15 +130,29 @@ def test_recovery_record_publishes_nothing_and_gives_other_weights_a_new_step(
     assert record.staged == (published if expected_step == 2 else Version(3, b"older", 0))
 
 
-@pytest.mark.parametrize("is_available", [False, True])
-def test_recovery_record_keeps_the_baseline_only_if_a_site_has_its_weights(is_available):
-    review = Review(
-        baseline=Version(1, b"baseline", 0), reference_loss=2.0, consecutive_held_count=1
-    )
-    parent = append_record(COMMITTED, review=review).entries[-1]
-    sources = {WEIGHTS.weights_hash: 0} | ({b"baseline": 1} if is_available else {})
+BASELINE, VERIFIED, PUBLISHED = (Version(step, b"%d" % step, 0) for step in (1, 2, 3))
+REVIEW = Review(
+    baseline=BASELINE, verified=VERIFIED, next_measurement_step=9, consecutive_held_count=1
+)
+
+
+@pytest.mark.parametrize(
+    ("baseline", "available", "expected_review"),
+    [
+        (BASELINE, [BASELINE, VERIFIED, PUBLISHED], REVIEW),
+        (BASELINE, [BASELINE, PUBLISHED], Review(baseline=BASELINE, consecutive_held_count=1)),
+        (BASELINE, [BASELINE, VERIFIED], Review(baseline=BASELINE, consecutive_held_count=1)),
+        (BASELINE, [VERIFIED, PUBLISHED], Review(baseline=PUBLISHED, consecutive_held_count=1)),
+        (BASELINE, [VERIFIED], Review(consecutive_held_count=1)),
+        (None, [PUBLISHED], Review(consecutive_held_count=1)),
+    ],
+)
+def test_recovery_record_relies_on_no_lost_version(baseline, available, expected_review):
+    review = replace(REVIEW, baseline=baseline)
+    parent = append_record(COMMITTED, review=review, published=PUBLISHED).entries[-1]
+    sources = {item.weights_hash: 0 for item in (WEIGHTS, *available)}
     record = create_recovery_entry(parent, WEIGHTS, sources, OTHER_COMMITTEE, 1, 1).record
-    assert record.review == (review if is_available else Review(consecutive_held_count=1))
+    assert record.review == expected_review
 
 
 def test_recovery_record_keeps_the_walk_state_and_so_every_data_position():

@@ -247,3 +247,25 @@ def test_pinned_texts_vouch_for_the_last_version_of_an_idle_walk(monkeypatch):
     simulation.authority._push_manifest(replace(simulation.manifest, evaluation_texts=("Text.",)))
     simulation.wait_until(lambda: simulation.head.published.step == simulation.head.step)
     assert simulation.get_status(0).publication_notice is None
+
+
+def test_recovery_without_the_best_version_compares_with_the_published_one(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, get_loss=lambda step, site: 3.0)
+    simulation.wait_until(lambda: simulation.head.review.baseline)
+    simulation.wait_for_publication()
+    resume_walk = simulation.authority.pause_walk()
+    simulation.loop.run_for(15)
+    baseline, published = simulation.head.review.baseline, simulation.head.published
+    simulation.stop_sites(simulation.sites)
+    for machine in simulation.machines:
+        machine.disk.delete_blobs([get_blob_name(baseline.weights_hash, None)])
+    simulation.start_sites(simulation.sites)
+    simulation.run_recover()
+    # Far above the published version's loss, and still below the base model's.
+    simulation.get_loss = lambda step, site: 3.0 if step <= published.step else 3.8
+    resume_walk()
+    simulation.wait_until(
+        lambda: simulation.head.review.held or simulation.head.published != published
+    )
+    assert simulation.head.published == published
+    assert simulation.head.review.held[-1].cause == "worse_than_best"

@@ -17,7 +17,7 @@ from parallax_walk.protocol.resumption import (
     list_obtainable_proposals,
 )
 from parallax_walk.protocol.state import ReplicaState
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import Review, Version
 
 
 def select_recovered_chain(
@@ -70,9 +70,7 @@ def create_recovery_entry(
     parent = parent_entry.record
     step = parent.step + (weights.weights_hash != parent.weights_hash)
     version = Version(step, weights.weights_hash, parent.walk_time_ms)
-    published, review = parent.published, parent.review
-    if review.baseline is not None and review.baseline.weights_hash not in sources:
-        review = replace(review, baseline=None, reference_loss=None)
+    published = parent.published
     return create_child(
         parent,
         Kind.RECOVER,
@@ -85,8 +83,21 @@ def create_recovery_entry(
         weights_hash=weights.weights_hash,
         manifest_serial=manifest_serial,
         staged=version if step > published.step else published,
-        review=review,
+        review=_drop_lost_versions(parent.review, published, sources),
     )
+
+
+def _drop_lost_versions(review: Review, published: Version, sources: Mapping[bytes, int]) -> Review:
+    """If weights that `review` relies on are lost, measure the next version without delay.
+
+    `published` replaces a lost baseline, because step 0 would admit much worse versions.
+    """
+    versions = filter(None, (review.baseline, review.verified, published))
+    if all(item.weights_hash in sources for item in versions):
+        return review
+    candidates = (review.baseline, published) if review.baseline else ()
+    baseline = next((item for item in candidates if item.weights_hash in sources), None)
+    return replace(review, baseline=baseline, verified=None, next_measurement_step=0)
 
 
 def explain_loss(
