@@ -5,7 +5,7 @@ therefore confirms a read only while a majority has recently stated that it is n
 recovery that may have missed a quorum of acceptors waits until their leases have expired.
 
 This is the only rule that depends on clocks. The alternative is a round trip to half of all
-members for every read; see journal/restores.md.
+members for every read; see journal/restores-and-proof.md.
 """
 
 from collections.abc import Set
