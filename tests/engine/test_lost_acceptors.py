@@ -122,7 +122,7 @@ def test_removal_of_the_missing_last_receiver_asks_for_recover_and_for_no_other_
     simulation.install_newest_manifest(simulation.list_acceptors()[0])
     pause = simulation.expect_pause()
     assert (pause.cause, pause.sites) == (PauseCause.NEEDS_RECOVERY, ())
-    simulation.run_recover()
+    simulation.run_recover(waits_for_leases=True)
     simulation.wait_for_saves(3)
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.reporting import get_node_status
+from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 from parallax_walk.testbed.simulator.authority import MAX_LEASE_WAIT_S, SimulatedAuthority
@@ -117,8 +118,9 @@ class ScriptedSimulation(Simulation):
         outbound = self.links.list_crossing(sites)
         self.links.set_cut(outbound + [endpoint.peer for endpoint in outbound], is_isolated)
 
-    def run_recover(self):
+    def run_recover(self, waits_for_leases=False):
         """Return the plan that the authority signed."""
+        timeout_s = 60 + MAX_LEASE_WAIT_S if waits_for_leases else RECOVERY_DELAY_S
         self.authority.start_recovery()
-        assert self.loop.run_until(lambda: not self.authority.is_recovering, 60 + MAX_LEASE_WAIT_S)
+        assert self.loop.run_until(lambda: not self.authority.is_recovering, timeout_s)
         return self.checker.plans[-1]

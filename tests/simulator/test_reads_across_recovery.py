@@ -43,7 +43,7 @@ def test_returning_acceptors_confirm_no_read_of_the_old_generation(fault):
 
     set_fault(True)
     simulation.loop.run_for(4)
-    simulation.run_recover()
+    simulation.run_recover(waits_for_leases=True)
     new_reads, answering_sites = [], set()
     assert simulation.loop.run_until(
         lambda: simulation.checker.chosen[-1].published.step > old_step + 2, 30

@@ -104,5 +104,8 @@ def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
     ]
     return len(continuous) <= len(committee) - get_required_vote_count(committee) and (
         any(machines[voter.site].is_damaged_as(voter) for voter in committee)
-        or any(hosts[item].engine.replica.state.identity.has_lost_state for item in holders)
+        or any(
+            machines[item].last_damage and hosts[item].engine.replica.state.identity.has_lost_state
+            for item in holders
+        )
     )
