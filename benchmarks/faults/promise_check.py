@@ -19,6 +19,7 @@ from benchmarks.faults.promises import upgrade
 from benchmarks.faults.promises.checks import check_history
 from benchmarks.faults.promises.clients import run_clients
 from benchmarks.faults.promises.cluster import (
+    ADAPTER_MB,
     CheckedCluster,
     LivenessError,
     create_checked_scenario,
@@ -26,7 +27,8 @@ from benchmarks.faults.promises.cluster import (
 from benchmarks.faults.promises.disasters import DISASTERS
 from benchmarks.faults.promises.faults import FAULTS, run_episode
 from benchmarks.faults.promises.history import History
-from benchmarks.faults.promises.operations import PRIVATE_SETTINGS, spend_budgets
+from benchmarks.faults.promises.operations import DELAY_TOLERANCE, PRIVATE_SETTINGS, spend_budgets
+from parallax_walk.cli.bench import parse_lookahead_depth
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.scenario import load_scenario
 
@@ -52,7 +54,9 @@ async def run_episodes(arguments: argparse.Namespace, cluster: CheckedCluster) -
     else:
         await cluster.wait_for_recovery()
     if arguments.private:
-        await cluster.apply_change("set", *PRIVATE_SETTINGS)
+        await cluster.apply_change(
+            "set", *PRIVATE_SETTINGS, f"training.delay_tolerance={DELAY_TOLERANCE}"
+        )
     for index in range(arguments.episodes):
         await run_episode(cluster, Random(f"{arguments.seed} {index}"), kinds)
     if arguments.private:
@@ -66,7 +70,13 @@ async def record_history(arguments: argparse.Namespace) -> tuple[CheckedCluster,
     if arguments.upgrade_from:
         cluster = await run_earlier_release(arguments, history)
     else:
-        scenario = create_checked_scenario(arguments.seed, arguments.sites, arguments.private)
+        scenario = create_checked_scenario(
+            arguments.seed,
+            arguments.sites,
+            arguments.private,
+            arguments.adapter_mb,
+            arguments.link_mbit_s,
+        )
         depth = arguments.lookahead_depth
         cluster = CheckedCluster(scenario, arguments.output, history, lookahead_depth=depth)
     with cluster.log.append_to_file(arguments.output / "log.jsonl"):
@@ -95,7 +105,11 @@ def main() -> int:
     parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
     parser.add_argument("--omit-faults", nargs="+", choices=FAULT_KINDS, default=[])
     parser.add_argument("--private", action="store_true", help="ends by spending every budget")
-    parser.add_argument("--lookahead-depth", type=int, default=0, help="at the start")
+    parser.add_argument(
+        "--lookahead-depth", type=parse_lookahead_depth, default=0, help="at the start"
+    )
+    parser.add_argument("--adapter-mb", type=float, default=ADAPTER_MB)
+    parser.add_argument("--link-mbit-s", type=float, help="lets the token overtake its diffs")
     parser.add_argument("--upgrade-from", type=Path, help="a checkout of an earlier release")
     parser.add_argument("--api-port", type=int, default=8400, help="for --upgrade-from")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")

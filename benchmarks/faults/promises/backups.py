@@ -2,10 +2,13 @@
 
 import asyncio
 import shutil
+import signal
 import sqlite3
 import time
 from contextlib import closing, suppress
 from pathlib import Path
+
+import psutil
 
 from benchmarks.faults.promises.cluster import CheckedCluster
 from parallax_walk.notes.corpus import SPLITS
@@ -28,15 +31,25 @@ def copy_database(source_path: Path, destination_path: Path) -> None:
         source.backup(destination)
 
 
+def signal_processes(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
 async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
     """Copy the state directory at one instant, as a file system snapshot does, and the budget."""
     directory = get_backup_directory(cluster, site_id)
     shutil.rmtree(directory, ignore_errors=True)
     cluster.pause_node(site_id)
+    # A worker writes its copy of the budget to the state directory.
+    workers = psutil.Process(cluster.nodes[site_id].pid).children(recursive=True)
+    signal_processes(workers, signal.SIGSTOP)
     await asyncio.sleep(0.02)
     try:
         shutil.copytree(cluster.get_state_directory(site_id), directory / "state")
     finally:
+        signal_processes(workers, signal.SIGCONT)
         cluster.resume_node(site_id)
     if (budget_path := cluster.get_budget_path(site_id)).exists():
         await asyncio.to_thread(copy_database, budget_path, directory / budget_path.name)
@@ -45,6 +58,7 @@ async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
 
 def record_ledger(cluster: CheckedCluster, site_id: str) -> None:
     directory = cluster.get_state_directory(site_id)
+    cluster.history.state_losses.append((site_id, time.time()))
     if (directory / "state.db").exists():
         records = [row.record for row in read_ledger(directory)]
         ledger = {record.slot: (record.generation, record.hash) for record in records}

@@ -13,11 +13,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from benchmarks.faults.promises.clients import digest_tensors
 from benchmarks.faults.promises.cluster import CheckedCluster
-from benchmarks.faults.promises.history import QUORUM_SIZE, History, Read
+from benchmarks.faults.promises.history import QUORUM_SIZE, History, Read, Recovery
+from benchmarks.faults.promises.lookahead_checks import check_lookahead
 from benchmarks.faults.promises.privacy_checks import check_budgets, check_marker
 from benchmarks.faults.promises.resource_checks import check_disks, check_processes
 from benchmarks.faults.promises.status_checks import check_statuses
-from benchmarks.faults.promises.version_checks import check_exported_losses
+from benchmarks.faults.promises.version_checks import check_exported_losses, check_publications
 from parallax_walk.adapter.weights import create_initial_weights, split_tensors
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.loading import load_node_config
@@ -100,15 +101,31 @@ class Checks:
     def _exempt_admitted_losses(self, records: dict[int, Record]) -> None:
         """Exempt the slots and versions that a recovery dropped after it had warned of a loss."""
         for recovery in self.history.recoveries:
-            if not recovery.may_have_lost_saved_updates:
-                continue
             first = min(s for s, item in records.items() if item.generation >= recovery.generation)
+            if not recovery.may_have_lost_saved_updates:
+                is_kept = records[first].weights_hash == records[first - 1].weights_hash
+                self.check(is_kept, "P2", f"{recovery} changed the weights")
+                continue
             self.lossy_records.append(records[first])
             started_at, step = recovery.started_at, records[first].published.step
-            self.saves = [s for s in self.saves if s["time"] > started_at or s["slot"] < first]
+            self.saves = [s for s in self.saves if not self._may_be_lost(s, recovery, first)]
             for read in self.answers:
                 if read.finished_at < started_at and read.step > step:
                     read.abandoned_at = read.abandoned_at or started_at
+
+    def _may_be_lost(self, save: dict, recovery: Recovery, first_slot: int) -> bool:
+        """A recovery must keep a save whose receiver took part with its disk intact."""
+        site_id = save["site"]
+        if save["time"] > recovery.started_at or save["slot"] < first_slot:
+            return False
+        return (
+            site_id in recovery.absent_sites
+            or site_id not in self.cluster.members
+            or any(
+                site == site_id and save["time"] < time < recovery.started_at
+                for site, time in self.history.state_losses
+            )
+        )
 
     def _list_valid_votes(self, row: LedgerRow) -> list:
         votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
@@ -124,7 +141,7 @@ class Checks:
     def check_chain(self) -> None:
         """P1 to P3: one line of holders, each visit once, and versions from that line."""
         positions: Counter[int] = Counter()
-        weights_hashes, rollback_step = {0: self.records[0].weights_hash}, 0
+        weights_hashes = {0: self.records[0].weights_hash}
         for parent, record in pairwise(self.records):
             label, manifest = f"slot {record.slot}", self.manifests[record.manifest_serial]
             is_linked = record.parent_hash == blake3(parent.data).digest()
@@ -149,24 +166,9 @@ class Checks:
                 self.check(not manifest.walk.paused, "pause", f"{label} trains during a pause")
                 is_member = not manifest.sites[record.author].removed
                 self.check(is_member, "removal", f"{label} is from a removed site")
-                if record.visit.ancestor is not None:
-                    self._check_ancestor(record, weights_hashes, rollback_step)
-            elif is_step:
-                rollback_step = record.step
         if self.history.final_slot is not None:
             rollbacks = [item.weights_hash for item in self.records if item.kind == "rollback"]
             self.check(rollbacks == self.history.rollback_hashes, "rollback", "orders != records")
-
-    def _check_ancestor(self, record: Record, hashes: dict[int, bytes], rollback_step: int) -> None:
-        """An early visit's ancestor is committed, recent, and not before the last rollback."""
-        ancestor = record.visit.ancestor
-        step, weights_hash = ancestor.step, ancestor.weights_hash
-        max_age = ancestor.max_age + ancestor.overtaken_count
-        limit = self.manifests[record.manifest_serial].training.get_max_age(record.step)
-        message = f"slot {record.slot} at step {record.step} has {record.visit.ancestor}"
-        self.check(hashes.get(step) == weights_hash and step >= rollback_step, "lookahead", message)
-        self.check(0 <= record.step - 1 - step <= max_age <= limit, "lookahead", message)
-        self.counts["early_visit_count"] = self.counts.get("early_visit_count", 0) + 1
 
     def check_saves(self) -> None:
         """P2: every acknowledgment is in the final ledger, once."""
@@ -303,5 +305,7 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
         checks.check_replay()
     counts = checks.counts | check_marker(cluster) | check_statuses(history)
+    counts |= check_lookahead(history, checks.records, checks.manifests)
+    counts |= check_publications(history, checks.records, checks.manifests)
     counts |= check_budgets(cluster, checks.records, checks.manifests)
     return counts | check_exported_losses(cluster, checks.records)

@@ -18,7 +18,14 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from benchmarks.faults.promises.history import MARKER, History, Recovery, StatusSample
+from benchmarks.faults.promises.history import (
+    MARKER,
+    QUORUM_SIZE,
+    Fault,
+    History,
+    Recovery,
+    StatusSample,
+)
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.storage.ledger_reader import read_ledger_hashes
@@ -35,6 +42,11 @@ STATUS_TIMEOUT_S = 1.0
 REGION_COUNT = 6
 # A status must advise `parallax recover` for this long before the operator runs it.
 RECOVERY_ADVICE_S = 10.0
+# `parallax recover` waits this long for leases to expire, if a quorum of sites is absent.
+LEASE_WAIT_S = 40.0
+ADAPTER_MB = 0.05
+LOSS_KINDS = ("wipe", "file_copy", "disk_image", "corrupt_database", "remove_site")
+REBOOT_KINDS = ("reboot", "blackout")
 
 
 class LivenessError(Exception):
@@ -45,11 +57,20 @@ class CommandError(Exception):
     pass
 
 
-def create_checked_scenario(seed: int, site_count: int, is_private: bool) -> Scenario:
+def create_checked_scenario(
+    seed: int,
+    site_count: int,
+    is_private: bool,
+    adapter_mb: float = ADAPTER_MB,
+    link_mbit_s: float | None = None,
+) -> Scenario:
     random = Random(seed)
-    settings = {"adapter_mb": 0.05, "train_ms": 60.0, "seed": seed, "private": is_private}
+    settings = {"adapter_mb": adapter_mb, "train_ms": 60.0, "seed": seed, "private": is_private}
     scenario = create_scenario(site_count, REGION_COUNT, **settings)
-    links = tuple(replace(link, rtt_ms=random.choice((0, 4, 30))) for link in scenario.links)
+    links = tuple(
+        replace(link, mbit_s=link_mbit_s, rtt_ms=random.choice((0, 4, 30)))
+        for link in scenario.links
+    )
     return replace(scenario, links=links)
 
 
@@ -65,6 +86,14 @@ def is_best_plausible(versions: list[dict[str, Any]]) -> bool:
             for item in measured
         )
     )
+
+
+def has_loss_beside_reboots(faults: list[Fault]) -> bool:
+    """In this episode a site lost its state, and with the rebooted ones it can be a quorum."""
+    episode = [fault for fault in faults if fault.last_slot is None]
+    lost = {site for fault in episode if fault.kind in LOSS_KINDS for site in fault.sites}
+    rebooted = {site for fault in episode if fault.kind in REBOOT_KINDS for site in fault.sites}
+    return bool(lost) and len(lost | rebooted) >= QUORUM_SIZE
 
 
 class CheckedCluster(LocalCluster):
@@ -151,14 +180,24 @@ class CheckedCluster(LocalCluster):
         if status["slot"] != slot or not self.is_recovery_advised(status):
             return
         message = f"{status['pause_reason']} after {self.history.faults[-3:]}"
-        self.history.check_condition(self.may_need_recovery, "no operator", message)
-        started_at = time.time()
+        is_justified = self.may_need_recovery or has_loss_beside_reboots(self.history.faults)
+        self.history.check_condition(is_justified, "no operator", message)
+        await self.record_recovery(site_id, [])
+
+    async def record_recovery(self, site_id: str, absent_sites: list[str]) -> None:
+        started_at, faults = time.time(), self.history.faults[-3:]
         try:
             report = await self.run_recover_command(site_id)
         except CommandError as error:
-            raise LivenessError(f"`parallax recover` failed after {message}: {error}") from None
-        recovery = msgspec.convert(report | {"started_at": started_at}, Recovery)
-        self.history.recoveries.append(recovery)
+            raise LivenessError(f"`parallax recover` failed after {faults}: {error}") from None
+        duration_s = time.time() - started_at
+        self.history.check_condition(
+            (duration_s >= LEASE_WAIT_S) == (len(absent_sites) >= QUORUM_SIZE),
+            "lease",
+            f"`parallax recover` took {duration_s:.0f} s without {absent_sites} after {faults}",
+        )
+        fields = {"started_at": started_at, "absent_sites": absent_sites}
+        self.history.recoveries.append(msgspec.convert(report | fields, Recovery))
 
     async def restart_site(
         self, site_id: str, downtime_s: float, edit_files: Callable[[], None] | None = None
@@ -221,7 +260,9 @@ class CheckedCluster(LocalCluster):
         saved_count = self.saved_count
 
         async def has_saved() -> bool:
-            status = await self.fetch_json(self.members[0], "/admin/status")
+            # A node that starts on a full disk exits, and stays stopped until the episode's end.
+            site_id = next(filter(self.is_node_running, self.members), self.members[0])
+            status = await self.fetch_json(site_id, "/admin/status")
             if self.is_recovery_advised(status):
                 await self.run_recovery(status)
             return self.saved_count > saved_count

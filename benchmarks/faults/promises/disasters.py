@@ -22,6 +22,7 @@ from benchmarks.faults.promises.stalls import resume_by_status
 from parallax_walk.testbed.cluster.processes import ClusterError
 
 MAX_FAILOVER_S = 10.0
+PARTITION_DETECTION_S = 10.0
 
 
 def list_acceptors_first(cluster: CheckedCluster, random: Random) -> list[str]:
@@ -164,6 +165,25 @@ async def lose_acceptors(cluster: CheckedCluster, random: Random, fault: Fault) 
     )
 
 
+async def recover_beside_acceptors(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    """A running minority with a quorum of acceptors is cut off during a `parallax recover`."""
+    # The links of an added site have no proxy, so they cannot be cut.
+    if cluster.added_neighbors or get_minority_size(cluster) < QUORUM_SIZE:
+        fault.kind = "none"
+        return
+    island = list_acceptors_first(cluster, random)[: get_minority_size(cluster)]
+    fault.sites, fault.detail = list(cluster.members), f"acceptors {cluster.acceptors}; {island}"
+    links = cluster.get_partition_links(set(island), one_way=False)
+    cluster.cut_links(links)
+    await asyncio.sleep(PARTITION_DETECTION_S)
+    status = max((await cluster.fetch_statuses()).values(), key=lambda s: s["reachable_count"])
+    is_connected = status["reachable_count"] == len(cluster.members) - len(island)
+    if is_connected and len(set(status["acceptors"]) - set(island)) < QUORUM_SIZE:
+        await cluster.record_recovery(status["site_id"], island)
+        await asyncio.sleep(random.uniform(2, 5))
+    cluster.heal_links(links)
+
+
 DISASTERS = {
     "restore_beside_stale_sites": restore_beside_stale_sites,
     "restore_acceptors": restore_acceptors,
@@ -171,4 +191,5 @@ DISASTERS = {
     "restart_some_sites": restart_some_sites,
     "restore_online": restore_online,
     "lose_acceptors": lose_acceptors,
+    "recover_beside_acceptors": recover_beside_acceptors,
 }

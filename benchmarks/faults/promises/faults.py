@@ -62,9 +62,10 @@ async def reboot_sites(cluster: CheckedCluster, random: Random, fault: Fault) ->
     )
 
 
-async def kill_candidates(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
-    """Kill the holder, then each of the next three sites that start a regeneration."""
+async def kill_at_events(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    """Kill the holder and the next three candidates, or four authors as they propose."""
     loop = asyncio.get_running_loop()
+    event_name = "proposed" if fault.kind == "kill_authors" else "regeneration_started"
     restarts = []
 
     def kill_site(site_id: str) -> None:
@@ -73,11 +74,12 @@ async def kill_candidates(cluster: CheckedCluster, random: Random, fault: Fault)
             restarts.append(loop.create_task(cluster.restart_site(site_id, random.uniform(0, 3))))
 
     def watch_event(event: dict) -> None:
-        if event["event"] == "regeneration_started" and len(restarts) < 4:
+        if event["event"] == event_name and len(restarts) < 4:
             kill_site(event["site"])
 
     cluster.log.listeners.insert(0, watch_event)
-    kill_site(cluster.resolve_targets(["@holder"])[0])
+    if fault.kind == "kill_candidates":
+        kill_site(cluster.resolve_targets(["@holder"])[0])
     await asyncio.sleep(6)
     cluster.log.listeners.remove(watch_event)
     await asyncio.gather(*restarts)
@@ -189,7 +191,8 @@ def damage_file(path: Path, random: Random) -> str:
 FAULTS: dict[str, Callable] = {
     "kill": kill_sites,
     "kill_all": kill_sites,
-    "kill_candidates": kill_candidates,
+    "kill_candidates": kill_at_events,
+    "kill_authors": kill_at_events,
     "reboot": reboot_sites,
     "blackout": reboot_sites,
     "pause": pause_sites,
@@ -227,8 +230,7 @@ async def run_episode(cluster: CheckedCluster, random: Random, kinds: list[str])
     chosen = random.sample(kinds, min(len(kinds), random.choice((1, 2, 2, 3, 3, 3))))
     if disasters and (not kinds or random.random() < DISASTER_PROBABILITY):
         chosen = [random.choice(disasters)]
-    # A blackout needs every acceptor, so it cannot end once one of them has been removed.
-    cluster.may_need_recovery = "remove_site" in chosen and bool({"blackout", "reboot"} & {*chosen})
+    cluster.may_need_recovery = False
     faults = [Fault(kind, time.time(), cluster.saved_slot) for kind in chosen]
     history.faults += faults
 

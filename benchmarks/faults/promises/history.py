@@ -61,6 +61,8 @@ class Recovery(msgspec.Struct):
     """A run of `parallax recover`, with its report."""
 
     started_at: float
+    # The sites that the command could not reach.
+    absent_sites: list[str]
     generation: int
     may_have_lost_saved_updates: bool
 
@@ -70,6 +72,8 @@ class History(msgspec.Struct):
     faults: list[Fault] = []
     # The generation and hash of each slot, from ledgers that a fault was about to destroy.
     destroyed_ledgers: list[dict[int, tuple[int, bytes]]] = []
+    # The site and the time of each wipe, restore or damage of a state directory.
+    state_losses: list[tuple[str, float]] = []
     statuses: list[StatusSample] = []
     recoveries: list[Recovery] = []
     # The cause of each pause in which the operator started the sites that the status named.

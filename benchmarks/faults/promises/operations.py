@@ -20,6 +20,8 @@ DAMAGING_RATE_FACTOR = 100
 DAMAGE_TIMEOUT_S = 25.0
 # Steps that are fast, and large enough that the tiny model has a gain to lose.
 PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=64", "training.learning_rate=0.01")
+# With the rate above, "auto" starts at a depth of 2, which rises during a run.
+DELAY_TOLERANCE = 0.035
 LOOKAHEAD_DEPTHS = (0, 1, 4, 16)
 
 
@@ -166,7 +168,8 @@ async def weaken_privacy(cluster: CheckedCluster, random: Random, fault: Fault) 
 async def set_lookahead(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
     async with cluster.operator_lock:
         current = cluster.load_manifest().training.lookahead_depth
-        fault.detail = str(random.choice([item for item in LOOKAHEAD_DEPTHS if item != current]))
+        depths = (*LOOKAHEAD_DEPTHS, "auto") if cluster.scenario.private else LOOKAHEAD_DEPTHS
+        fault.detail = str(random.choice([item for item in depths if item != current]))
         await cluster.apply_change("set", f"training.lookahead_depth={fault.detail}")
 
 

@@ -1,16 +1,50 @@
-"""Scores the adapters that clients exported, independently of the sites' evaluation."""
+"""Checks the evidence for each publication, and scores the adapters that clients exported."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
 
 import numpy as np
 
 from benchmarks.faults.promises.cluster import CheckedCluster
+from benchmarks.faults.promises.history import History
 from parallax_walk.config.loading import load_node_config
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
 
 # `evaluation.max_loss_increase`, plus the errors of the sites' estimate and of this one.
 MAX_LOSS_INCREASE = 0.6
 SCORED_SITE_COUNT = 5
+# In standard errors, from docs/versions.md.
+LIMIT_MARGIN, IMPROVEMENT_MARGIN = 2.0, 2.5
+
+
+def check_publications(
+    history: History, records: Sequence[Record], manifests: Mapping[int, Manifest]
+) -> dict[str, float]:
+    """A version has evidence against the best one since the last rollback, or is a rollback."""
+    check, publication_count = history.check_condition, 0
+    for parent, record in pairwise(records):
+        version, review = record.published, parent.review
+        is_new = version.step > parent.published.step and record.kind != "rollback"
+        # An earlier release recorded no evidence.
+        if not is_new or record.review.loss_source is None:
+            continue
+        publication_count += 1
+        limit = manifests[record.manifest_serial].evaluation.max_loss_increase
+        baseline_step = review.baseline.step if review.baseline else 0
+        message = f"slot {record.slot} publishes {version} after {review}"
+        if (change := version.change) is not None:
+            is_within = change.value + LIMIT_MARGIN * change.error <= limit
+            check(is_within and version.compared_step == baseline_step, "publication", message)
+        else:
+            distance = math.inf if version.distance is None else version.distance
+            check(distance + math.sqrt(distance) <= limit, "publication", message)
+        is_better = change is not None and change.value + IMPROVEMENT_MARGIN * change.error < 0
+        check(is_better == (record.review.baseline == version), "best version", message)
+        if review.best == review.baseline:
+            check(is_better == (record.review.best == version), "best version", message)
+    return {"publication_count": publication_count}
 
 
 def check_exported_losses(cluster: CheckedCluster, records: Sequence[Record]) -> dict[str, float]:
