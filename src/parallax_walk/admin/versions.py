@@ -10,6 +10,7 @@ from parallax_walk.adapter.peft_import import read_peft_adapter
 from parallax_walk.config.evaluation import validate_evaluation_texts
 from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.notes.formats.rows import ReadOptions
+from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.reading import SourceReader
 from parallax_walk.protocol.versions import Version
 
@@ -28,7 +29,7 @@ def pin_texts(manifest: Manifest, sources: Sequence[Path], text_column: str | No
     with tempfile.TemporaryDirectory() as name:
         reader = SourceReader(sources, Path(name), options)
         for record in reader.read_records() if sources else ():
-            if reader.report.note_count > len(texts):
+            if isinstance(record, NoteRecord) and reader.report.note_count > len(texts):
                 texts.append(record.text.decode())
             validate_evaluation_texts(texts)
     return replace(manifest, evaluation_texts=tuple(texts))

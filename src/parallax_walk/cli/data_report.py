@@ -58,6 +58,7 @@ def format_import(
         "Stored notes that these rows removed": counts.retracted_count,
         "Skipped, because a later version or a retraction is stored": counts.outdated_count,
         "Stored notes that moved to another patient identifier": counts.moved_count,
+        "Links between patient identifiers": report.patient_link_count,
         "Patient identifiers that were merged into another": counts.merged_patient_count,
         "Supervised examples": report.supervised_count,
         "Rows that were joined into notes by their line numbers": report.joined_row_count,

@@ -5,10 +5,13 @@ from dataclasses import dataclass
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
-from parallax_walk.notes.note import NoteRecord, NoteStatus
+from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+# An amendment keeps at least this share of the words of the shorter text.
+_MIN_SHARED_WORD_SHARE = 0.5
 
 
 @dataclass
@@ -43,14 +46,28 @@ class NoteImporter:
         self._restores_withdrawn = restores_withdrawn
         self._counts = InsertionCounts()
         self._file: str | None = None
-        self._last_note_id_before_file = 0
+        self._last_note_id_before_file = self._last_old_note_id = self._tables.last_note_id
+        self._answers = answers
+        # Of the amendments that name no patient, by whether they resemble the stored text.
+        self._similar_count = self._unrelated_count = 0
+        self._unrelated_location: str | None = None
 
-    def import_records(self, records: Iterable[NoteRecord]) -> InsertionCounts:
+    def import_records(self, records: Iterable[NoteRecord | PatientLink]) -> InsertionCounts:
         """Raise UncertainSourcesError if a note or a patient cannot be identified."""
         for record in records:
+            if isinstance(record, PatientLink):
+                self._patients.record_link(record)
+                continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
+        if self._unrelated_count > max(1, self._similar_count):
+            raise UncertainSourcesError(
+                self._unrelated_location,
+                "most notes with a stored identifier and no patient have an unrelated text; pass "
+                "--trust-note-ids if they replace the stored notes, or --note-id-column '' if "
+                "each export numbers its notes anew",
+            )
         self._counts.merged_patient_count = self._patients.resolve_patients()
         self._counts.withheld_count = self._tables.publish_changes()
         self._counts.removed_count = self._withdrawals.removed_count
@@ -63,6 +80,14 @@ class NoteImporter:
         stored = self._find_by_id(record, id_digest)
         if stored and _is_newer(stored.version, record.version):
             counts.outdated_count += 1
+        elif record.status == NoteStatus.UNREADABLE:
+            if stored and stored.note_id <= self._last_old_note_id:
+                raise UncertainSourcesError(
+                    record.format_location(),
+                    "a stored note has no usable text in this export; correct the export, erase "
+                    "the note with `parallax data remove --note-id`, or keep the stored text with "
+                    "--skip-bad-rows",
+                )
         elif record.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED):
             self._retract_note(record, stored, id_digest, text_digest)
         elif self._is_withdrawn(record, text_hash, stored):
@@ -178,6 +203,14 @@ class NoteImporter:
                 "--line-column NAME to join them, --version-column NAME to keep the latest, or "
                 "--note-id-column '' if they are separate notes",
             )
+        if record.patient_id is None and not self._answers.trusts_note_ids:
+            # Without a patient, only the text shows that an identifier was used for another note.
+            old, new = (set(text.split()) for text in (self._tables.read_text(stored), record.text))
+            if len(old & new) >= _MIN_SHARED_WORD_SHARE * min(len(old), len(new)):
+                self._similar_count += 1
+            else:
+                self._unrelated_count += 1
+                self._unrelated_location = self._unrelated_location or record.format_location()
 
     def _retract_note(
         self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
@@ -244,7 +277,7 @@ class NoteImporter:
             return False
         if Kind.PATIENT_NOTE_ID in kinds and Kind.PATIENT not in kinds and patient:
             self._patients.withdraw_new_identifier(record, text_hash)
-        if Kind.PATIENT in kinds and record.note_id is not None:
+        if Kind.PATIENT in kinds and Kind.NOTE_ID not in kinds and record.note_id is not None:
             id_digest = self._tables.key.digest_note_id(record.note_id)
             withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
         if stored is not None and Kind.PATIENT in kinds:

@@ -36,6 +36,8 @@ class NoteStatus(Enum):
     RETRACTED = auto()
     # Only this text is retracted. Another version may have the same identifier.
     SUPERSEDED = auto()
+    # Current, but the source has no usable text for it, so a stored text may be out of date.
+    UNREADABLE = auto()
 
 
 class NoteRecord(msgspec.Struct, gc=False):
@@ -51,6 +53,13 @@ class NoteRecord(msgspec.Struct, gc=False):
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"
+
+
+class PatientLink(msgspec.Struct, gc=False):
+    """A source states that two identifiers are one patient. `patient_id` survives the merge."""
+
+    former_patient_id: str
+    patient_id: str
 
 
 # A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from parallax_walk.notes.answers import Answers, SameText, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, is_hash_held_out
-from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -21,11 +21,21 @@ _TEMPORARY_TABLES = (
     # `source` had, or a note identifier that has both another text and another patient.
     """evidence (kind, source, target, note_count, location,
         PRIMARY KEY (kind, source, target)) WITHOUT ROWID""",
+    # The pairs of units that a source states to be one patient.
+    "links (source, target)",
+    # A note that a unit shares with a withdrawn patient, one of `total_count` of its first owner.
+    # `id_digest` is NULL if only the text is shared.
+    "shared_notes (unit_id, id_digest, total_count, location)",
 )
+_SPLIT_KINDS = (Kind.TRAINING_PATIENT, Kind.HELD_OUT_PATIENT)
+_THIRD_HOLDER = """
+SELECT 1 FROM notes AS own CROSS JOIN notes AS other USING (text_digest)
+WHERE own.unit_id = ?1 AND other.unit_id NOT IN (?1, ?2)"""
 _NEW_PATIENT_SPLITS = """
 CREATE TEMPORARY TABLE splits AS
-SELECT unit_id, min(notes.is_held_out) AS lowest, max(notes.is_held_out) AS highest
-FROM pending CROSS JOIN notes USING (note_id)
+SELECT unit_id, min(notes.is_held_out) AS lowest, max(notes.is_held_out) AS highest,
+    units.is_held_out AS initial
+FROM pending CROSS JOIN notes USING (note_id) CROSS JOIN units USING (unit_id)
 WHERE unit_id > ? AND notes.is_held_out IS NOT NULL AND text_digest NOT IN withheld_texts
 GROUP BY unit_id"""
 
@@ -70,6 +80,9 @@ class PatientTracker:
             ):
                 is_held_out, folded_digest = sibling.is_held_out, sibling.folded_digest
             digest = tables.key.digest_patient_id(patient_id)
+            for split, kind in enumerate(() if self._withdrawals.is_empty else _SPLIT_KINDS):
+                if self._withdrawals.is_withdrawn((kind, digest)):
+                    is_held_out = split
             unit = tables.add_unit(digest, True, is_held_out, folded_digest)
         tables.execute("INSERT OR IGNORE INTO named VALUES (?)", (unit.unit_id,))
         return unit
@@ -77,6 +90,11 @@ class PatientTracker:
     def add_text_unit(self, text_hash: bytes, text_digest: bytes) -> Unit:
         is_held_out = is_hash_held_out(text_hash, self._held_out_fraction)
         return self._tables.add_unit(text_digest, False, is_held_out)
+
+    def record_link(self, link: PatientLink) -> None:
+        units = map(self.register_patient, (link.former_patient_id, link.patient_id))
+        unit_ids = [unit.unit_id for unit in units if unit]
+        self._tables.execute("INSERT INTO links VALUES (?, ?)", unit_ids)
 
     def record_move(self, record: NoteRecord, source: Unit, target: Unit, is_amended: bool) -> None:
         is_sibling = (
@@ -101,7 +119,9 @@ class PatientTracker:
             entry = (Kind.TEXT_WITHOUT_PATIENT, tables.key.encrypt_hashes(text_hash))
             if not withdrawals.is_empty and withdrawals.is_withdrawn(entry):
                 self._add_evidence("text", _WITHDRAWN_UNIT_ID, patient.unit_id, record)
-        elif holder.note_id <= self._last_old_note_id and holder.unit_id != patient.unit_id:
+                if withdrawals.count_patient_texts(text_hash) == 1:
+                    self._add_shared_note(record, patient, None, 1)
+        elif holder.unit_id != patient.unit_id:
             condition = "text_digest = ? AND unit_id != ?"
             if not tables.find_note(condition, holder.text_digest, holder.unit_id):
                 self._add_evidence("text", holder.unit_id, patient.unit_id, record)
@@ -110,10 +130,15 @@ class PatientTracker:
         """`record` has the identifier of a withdrawn patient's note, and another patient."""
         withdrawals = self._withdrawals
         entry = (Kind.TEXT_WITHOUT_PATIENT, self._tables.key.encrypt_hashes(text_hash))
-        if withdrawals.is_withdrawn(entry) or self._answers.trusts_note_ids:
+        patient = self.find_patient(record.patient_id)
+        if not (withdrawals.is_withdrawn(entry) or self._answers.trusts_note_ids):
+            self._add_withdrawn_conflict(record, self.register_patient(record.patient_id))
+        elif patient is None or patient.unit_id > self._last_old_unit_id:
             withdrawals.withdraw_entries(withdrawals.list_patient_entries(record.patient_id or ""))
         else:
-            self._add_withdrawn_conflict(record, self.register_patient(record.patient_id))
+            id_digest = self._tables.key.digest_note_id(record.note_id or "")
+            total_count = withdrawals.count_patient_texts(text_hash)
+            self._add_shared_note(record, patient, id_digest, total_count)
 
     def withdraw_former_identifier(
         self, record: NoteRecord, stored: StoredNote, text_hash: bytes
@@ -121,14 +146,18 @@ class PatientTracker:
         """`record` has a withdrawn patient, and the identifier of another unit's note."""
         owner = self._tables.get_unit(stored.unit_id)
         is_same_text = stored.text_digest == self._tables.key.digest_hash(text_hash)
-        if is_same_text or self._answers.trusts_note_ids or not owner.is_patient:
+        if not owner.is_patient:
             self._withdrawals.withdraw_unit(owner)
+        elif is_same_text or self._answers.trusts_note_ids:
+            self._add_shared_note(record, owner, stored.id_digest, self._count_notes(owner.unit_id))
+            self._withdrawals.withdraw_notes("note_id = ?", stored.note_id)
         else:
             self._add_withdrawn_conflict(record, owner)
 
     def resolve_patients(self) -> int:
         """Merge units and select the splits of new ones. Return the number of merges."""
-        merged_count = 0
+        links = self._tables.execute("SELECT * FROM links")
+        merged_count = sum(self._merge_units(*link) for link in links)
         for source, target, *_ in self._list_evidence("move"):
             is_left_empty = not self._tables.find_note("unit_id = ?", source)
             # A note that moves between two patients who both remain was filed wrongly.
@@ -138,43 +167,70 @@ class PatientTracker:
                     merged_count += self._merge_units(source, target)
         for row in self._list_evidence("text"):
             merged_count += self._resolve_same_texts(*row)
+        query = """SELECT unit_id, count(DISTINCT id_digest), max(total_count), min(location)
+            FROM shared_notes GROUP BY unit_id"""
+        for row in self._tables.execute(query):
+            self._resolve_shared_notes(*row)
         for row in self._list_evidence("conflict"):
             self._check_conflict(*row)
         self._select_splits()
+        query = """SELECT is_held_out, digest FROM splits CROSS JOIN units USING (unit_id)
+            WHERE is_patient AND is_held_out != initial"""
+        # The site's list keeps these splits for a directory that has no predecessor.
+        self._withdrawals.record_entries(
+            (_SPLIT_KINDS[split], digest) for split, digest in self._tables.execute(query)
+        )
         return merged_count
 
     def _resolve_same_texts(
         self, source: int, target: int, match_count: int, location: str
     ) -> bool:
         is_withdrawn = source == _WITHDRAWN_UNIT_ID
-        query = "SELECT count(*) FROM notes WHERE unit_id = ?"
-        note_count = self._read_integer(query, target if is_withdrawn else source)
-        if not is_withdrawn and (
-            self._is_named(source) or not self._tables.get_unit(source).is_patient
-        ):
+        note_count = self._count_notes(target if is_withdrawn else source)
+        if not is_withdrawn and not self._tables.get_unit(source).is_patient:
             return False
         if note_count == 0 or match_count < min(2, note_count):
             return False
-        is_certain = match_count >= max(2, note_count)
-        if not is_certain and self._answers.same_text == SameText.OTHER_PATIENT:
+        is_complete, is_named = match_count >= max(2, note_count), self._is_named(source)
+        # Two patients of one import may share templates, so only a full and exclusive copy counts.
+        if is_named and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target)):
             return False
-        if not is_certain and self._answers.same_text is None:
-            raise UncertainSourcesError(
-                location,
-                "this patient has notes whose text is that of another or a withdrawn patient; pass "
-                "--same-text same-patient if the record number has changed, or --same-text "
-                "other-patient if different patients have such texts",
-            )
+        if (is_named or not is_complete) and not self._is_same_patient(location):
+            return False
         if is_withdrawn:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))
             return False
         return self._merge_units(source, target)
 
+    def _resolve_shared_notes(
+        self, unit_id: int, shared_count: int, total_count: int, location: str
+    ) -> None:
+        """Withdraw the unit after a merge, and only the shared notes if they were filed wrongly."""
+        withdrawals, unit_id = self._withdrawals, self._get_survivor_id(unit_id)
+        is_merge = 2 * shared_count > total_count or self._is_withdrawn(unit_id)
+        if is_merge or self._is_same_patient(location):
+            withdrawals.withdraw_unit(self._tables.get_unit(unit_id))
+            return
+        query = "SELECT id_digest FROM shared_notes WHERE unit_id = ? AND id_digest IS NOT NULL"
+        for (id_digest,) in self._tables.execute(query, (unit_id,)):
+            withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
+            withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)], is_withdrawn=False)
+
+    def _is_same_patient(self, location: str) -> bool:
+        """Return the site's answer, or raise UncertainSourcesError if it has given none."""
+        if self._answers.same_text is None:
+            raise UncertainSourcesError(
+                location,
+                "this patient has notes whose text is that of another or a withdrawn patient; pass "
+                "--same-text same-patient if the record number has changed, or --same-text "
+                "other-patient if different patients have such texts or the notes were misfiled",
+            )
+        return self._answers.same_text == SameText.SAME_PATIENT
+
     def _check_conflict(self, source: int, target: int, _: int, location: str) -> None:
         """A conflict is settled if other notes of the import show that the patients are one."""
         if source == _WITHDRAWN_UNIT_ID:
-            entries = self._withdrawals.list_unit_entries(target)
-            if any(map(self._withdrawals.is_withdrawn, entries)):
+            if self._is_withdrawn(target):
                 return
         elif target > 0 and self._get_survivor_id(source) == self._get_survivor_id(target):
             return
@@ -190,8 +246,9 @@ class PatientTracker:
         source_id, target_id = self._get_survivor_id(source_id), self._get_survivor_id(target_id)
         if source_id == target_id:
             return False
-        if any(map(self._withdrawals.is_withdrawn, self._withdrawals.list_unit_entries(target_id))):
-            self._withdrawals.withdraw_unit(tables.get_unit(source_id))
+        if self._is_withdrawn(source_id) or self._is_withdrawn(target_id):
+            for unit_id in (source_id, target_id):
+                self._withdrawals.withdraw_unit(tables.get_unit(unit_id))
         for note in tables.drain_notes("unit_id = ?", source_id):
             copy = tables.find_note(
                 "text_digest = ? AND unit_id = ? AND note_id > ? AND is_held_out IS NULL",
@@ -199,7 +256,7 @@ class PatientTracker:
                 target_id,
                 self._last_old_note_id,
             )
-            if copy is None or note.is_held_out is None:
+            if copy is None or (note.is_held_out is None and note.id_digest is not None):
                 tables.move_note(note, target_id)
             else:
                 query = "UPDATE notes SET is_held_out = ? WHERE note_id = ?"
@@ -243,6 +300,12 @@ class PatientTracker:
     def _add_withdrawn_conflict(self, record: NoteRecord, unit: Unit | None) -> None:
         self._add_evidence("conflict", _WITHDRAWN_UNIT_ID, unit.unit_id if unit else -1, record)
 
+    def _add_shared_note(
+        self, record: NoteRecord, unit: Unit, id_digest: bytes | None, total_count: int
+    ) -> None:
+        row = (unit.unit_id, id_digest, total_count, record.format_location())
+        self._tables.execute("INSERT INTO shared_notes VALUES (?, ?, ?, ?)", row)
+
     def _add_evidence(self, kind: str, source: int, target: int, record: NoteRecord) -> None:
         self._tables.execute(
             """INSERT INTO evidence VALUES (?, ?, ?, 1, ?) ON CONFLICT (kind, source, target)
@@ -253,6 +316,13 @@ class PatientTracker:
     def _list_evidence(self, kind: str) -> Iterator[tuple[int, int, int, str]]:
         query = "SELECT source, target, note_count, location FROM evidence WHERE kind = ?"
         return self._tables.execute(query, (kind,))
+
+    def _count_notes(self, unit_id: int) -> int:
+        return self._read_integer("SELECT count(*) FROM notes WHERE unit_id = ?", unit_id)
+
+    def _is_withdrawn(self, unit_id: int) -> bool:
+        entries = self._withdrawals.list_unit_entries(unit_id)
+        return any(map(self._withdrawals.is_withdrawn, entries))
 
     def _is_named(self, unit_id: int) -> bool:
         return bool(self._read_integer("SELECT 1 FROM named WHERE unit_id = ?", unit_id))

@@ -18,7 +18,7 @@ from parallax_walk.notes.formats.rows import (
     SourceNote,
 )
 from parallax_walk.notes.fragments import FragmentTable
-from parallax_walk.notes.note import NoteRecord, NoteStatus, get_note_text
+from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink, get_note_text
 from parallax_walk.notes.sources import find_source_files, open_source_file, read_source
 
 PROBLEMS_FILE_NAME = "problems.jsonl"
@@ -39,6 +39,7 @@ class ReadReport:
     problems_file: str
     note_count: int = 0
     retraction_count: int = 0
+    patient_link_count: int = 0
     supervised_count: int = 0
     without_patient_count: int = 0
     joined_row_count: int = 0
@@ -69,7 +70,7 @@ class SourceReader:
         self._long_note_characters = 0
         self._first_cause: tuple[str, str] | None = None
 
-    def read_records(self) -> Generator[NoteRecord, None, None]:
+    def read_records(self) -> Generator[NoteRecord | PatientLink, None, None]:
         """Raise UncertainSourcesError after the last file, once every problem is listed."""
         report = self.report
         sizes = [path.stat().st_size if path.is_file() else 0 for path in self._paths]
@@ -90,12 +91,12 @@ class SourceReader:
             report.window_coverage = round(covered_characters / self._long_note_characters, 3)
         if self._first_cause is not None:
             raise UncertainSourcesError(*self._first_cause)
-        if report.note_count + report.retraction_count == 0:
+        if report.note_count + report.retraction_count + report.patient_link_count == 0:
             raise UncertainSourcesError(None, "the sources contain no valid note")
 
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
-    ) -> Iterator[NoteRecord]:
+    ) -> Iterator[NoteRecord | PatientLink]:
         position = None
         try:
             with open_source_file(path) as file:
@@ -104,6 +105,10 @@ class SourceReader:
                         self._report_progress(read_bytes + file.tell(), total_bytes)
                     if isinstance(row, Notice):
                         self._add_notice(f"{str(path)!r}: {row.text}")
+                        continue
+                    if isinstance(row, PatientLink):
+                        self.report.patient_link_count += 1
+                        yield row
                         continue
                     position = row.position
                     if isinstance(row, SourceNote) and row.line_number is not None:
@@ -127,17 +132,24 @@ class SourceReader:
                 report.retraction_count += is_retraction
                 if not is_retraction:
                     self._count_note(row)
-                note_id = row.note_id and self._options.note_id_prefix + row.note_id
-                return NoteRecord(
-                    text, row.patient_id, note_id, row.version, row.status, str(path), row.position
-                )
-            row = text
+                return self._create_record(path, row, text, row.status)
+            row = text._replace(source=row)
         report.bad_row_count += 1
         report.uncertain_row_count += row.is_uncertain
         is_fatal = row.is_uncertain and not self._options.skips_bad_rows
         remedy = "; --skip-bad-rows leaves such rows out" if is_fatal else ""
         self._record_problem(path, row.position, row.reason + remedy, is_fatal)
+        if row.source and row.source.note_id and not (is_fatal or self._options.skips_bad_rows):
+            return self._create_record(path, row.source, b"", NoteStatus.UNREADABLE)
         return None
+
+    def _create_record(
+        self, path: Path, row: SourceNote, text: bytes, status: NoteStatus
+    ) -> NoteRecord:
+        note_id = row.note_id and self._options.note_id_prefix + row.note_id
+        return NoteRecord(
+            text, row.patient_id, note_id, row.version, status, str(path), row.position
+        )
 
     def _count_note(self, row: SourceNote) -> None:
         report = self.report

@@ -8,7 +8,7 @@ from pathlib import Path
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
 from parallax_walk.notes.initialization import open_tables
-from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink
 from parallax_walk.notes.site_files import find_site
 from parallax_walk.notes.withdrawal_list import apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
@@ -33,7 +33,7 @@ def remove_notes(
     directory: Path,
     patient_ids: Sequence[str],
     note_ids: Sequence[str],
-    records: Iterable[NoteRecord],
+    records: Iterable[NoteRecord | PatientLink],
     config_file: Path | None = None,
 ) -> RemovalReport:
     """Erase the matching notes. A record without a patient matches by text alone."""
@@ -49,7 +49,11 @@ def remove_notes(
                     for patient_id in patient_ids
                 ),
                 "note id": (_withdraw_note_id(withdrawals, note_id) for note_id in note_ids),
-                "note": (_withdraw_record(withdrawals, record) for record in records),
+                "note": (
+                    _withdraw_record(withdrawals, record)
+                    for record in records
+                    if isinstance(record, NoteRecord) and record.status != NoteStatus.UNREADABLE
+                ),
             }
             report.unmatched = [
                 f"{kind} {number}"

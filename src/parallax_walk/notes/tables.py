@@ -62,6 +62,10 @@ class NoteTables:
         row = self.execute(f"SELECT * FROM notes WHERE {condition} LIMIT 1", parameters).fetchone()
         return row and StoredNote(*row)
 
+    def read_text(self, note: StoredNote) -> bytes:
+        [(text,)] = self.execute("SELECT text FROM texts WHERE note_id = ?", (note.note_id,))
+        return text
+
     def drain_notes(self, condition: str, *parameters: object) -> Iterator[StoredNote]:
         """Yield matching notes until none is left. The caller must move or delete each."""
         return iter(lambda: self.find_note(condition, *parameters), None)

@@ -31,6 +31,9 @@ class Kind(StrEnum):
     TEXT_OF_PATIENT = "text_of_patient"
     # The key of a store of format version 2, then a row of its table `withdrawals`.
     VERSION_2 = "version_2"
+    # Not withdrawals: a patient whose split is that of an earlier identifier or of their notes.
+    TRAINING_PATIENT = "training_patient"
+    HELD_OUT_PATIENT = "held_out_patient"
 
 
 Entry = tuple[str, bytes]
@@ -83,6 +86,23 @@ class Withdrawals:
             (Kind.PATIENT, self._key.digest_patient_id(patient_id)),
             (Kind.FOLDED_PATIENT, self._key.encrypt_hashes(hash_folded_patient_id(patient_id))),
         ]
+
+    def count_patient_texts(self, text_hash: bytes) -> int:
+        """Count the texts of the withdrawn patient who had this one. Return 0 if none had it."""
+        text = self._key.encrypt_hashes(text_hash)
+        return self.tables.writer.read_integer(
+            """SELECT count(*) FROM withdrawal_entries WHERE kind = ?1 AND substr(value, ?2) IN (
+                SELECT patients.value FROM withdrawal_entries AS texts
+                CROSS JOIN withdrawal_entries AS patients
+                ON patients.kind = ?3 AND patients.value = substr(texts.value, ?2)
+                WHERE texts.kind = ?1 AND texts.value BETWEEN ?4 AND ?5
+                    AND patients.is_withdrawn)""",
+            Kind.TEXT_OF_PATIENT,
+            len(text) + 1,
+            Kind.PATIENT,
+            text,
+            text + b"\xff" * DIGEST_BYTES,
+        )
 
     def record_entries(self, entries: Iterable[Entry], is_withdrawn: bool = True) -> None:
         self.is_empty = False
@@ -154,8 +174,7 @@ class Withdrawals:
 
     def _withdraw_note(self, note: StoredNote, id_kind: Kind) -> None:
         """Also withdraw the text, for exports that lack the note's identifier or its patient."""
-        [(text,)] = self.tables.execute("SELECT text FROM texts WHERE note_id = ?", (note.note_id,))
-        value = self._key.encrypt_hashes(hash_text(text))
+        value = self._key.encrypt_hashes(hash_text(self.tables.read_text(note)))
         entries: list[Entry] = [(Kind.TEXT_WITHOUT_PATIENT, value)]
         unit = self.tables.get_unit(note.unit_id)
         if unit.digest == unit.folded_digest:

@@ -17,7 +17,7 @@ _CONTENT_ROLES = ("text", "prompt", "completion", "messages")
 
 
 class Layout(NamedTuple):
-    """The index of the column that has each role."""
+    """The index of the column that has each role, and of each field in `EXAMPLE_FIELDS`."""
 
     text: int | None = None
     prompt: int | None = None
@@ -28,6 +28,15 @@ class Layout(NamedTuple):
     line: int | None = None
     status: int | None = None
     version: int | None = None
+    label: int | None = None
+    tools: int | None = None
+    images: int | None = None
+    chat_template_kwargs: int | None = None
+
+
+# The fields with which TRL changes the meaning of an example. They cannot be ignored.
+EXAMPLE_FIELDS = ("label", "tools", "images", "chat_template_kwargs")
+_ROLES = tuple(name for name in Layout._fields if name not in EXAMPLE_FIELDS)
 
 
 def has_note_column(names: Sequence[str], options: ReadOptions) -> bool:
@@ -51,7 +60,7 @@ def is_patient_column(name: str, options: ReadOptions) -> bool:
 def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
     """`names` must satisfy `has_note_column`. Raise SourceFileError unless each is explained."""
     columns = _get_named_columns(names, options)
-    indices = {role: _find_column(names, role, columns.get(role)) for role in Layout._fields}
+    indices = {role: _find_column(names, role, columns.get(role)) for role in _ROLES}
     # Content columns that the user named take precedence over those with default names.
     named_roles = {
         role for role in _CONTENT_ROLES if columns.get(role) and indices[role] is not None
@@ -75,7 +84,10 @@ def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
             if index is not None and (role in columns or role not in _CONTENT_ROLES)
         }
         options.answers.add_table(names, present)
-    return layout
+    if layout.completion is None and layout.messages is None:
+        return layout
+    fields = {name.partition(".")[0]: index for index, name in enumerate(names)}
+    return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
 
 
 def _check_explained(names: Sequence[str], layout: Layout) -> None:
@@ -100,7 +112,7 @@ def _check_explained(names: Sequence[str], layout: Layout) -> None:
 def _get_named_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:
     """Return the names given in this run, and for the other roles those remembered for `names`."""
     table = options.answers.find_table(names)
-    given = {role: getattr(options, f"{role}_column") for role in Layout._fields}
+    given = {role: getattr(options, f"{role}_column") for role in _ROLES}
     return (table.columns if table else {}) | {
         role: name for role, name in given.items() if name is not None
     }

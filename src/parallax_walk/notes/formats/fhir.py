@@ -11,7 +11,7 @@ import msgspec
 
 from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceNote
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.note import NoteStatus
+from parallax_walk.notes.note import NoteStatus, PatientLink
 
 MAX_BUNDLE_DEPTH = 4
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
@@ -42,6 +42,7 @@ class Meta(msgspec.Struct, rename="camel"):
 class Identifier(msgspec.Struct):
     system: str | None = None
     value: str | None = None
+    use: str | None = None
 
 
 class Reference(msgspec.Struct):
@@ -66,13 +67,26 @@ class Resource(Element, kw_only=True):
 
 
 class Relation(msgspec.Struct):
-    code: Any = None
+    # A string up to FHIR R4, and a concept from R5.
+    code: str | Concept = ""
     target: Reference = msgspec.field(default_factory=Reference)
+
+    @property
+    def is_replacement(self) -> bool:
+        if isinstance(self.code, str):
+            return self.code == "replaces"
+        return any(coding.code == "replaces" for coding in self.code.coding)
+
+
+class Link(msgspec.Struct):
+    other: Reference
+    type: str = ""
 
 
 class Patient(msgspec.Struct):
     id: str | None = None
     identifier: list[Identifier] = []
+    link: list[Link] = []
 
 
 class DocumentReference(Resource):
@@ -119,6 +133,8 @@ def read_resource(
             yield from _read_document(position, document, options, context)
         elif resource_type == "Bundle" and context.depth < MAX_BUNDLE_DEPTH:
             yield from _read_bundle(position, msgspec.convert(resource, Bundle), options, context)
+        elif resource_type == "Patient":
+            yield from _read_links(position, msgspec.convert(resource, Patient), options, context)
         else:
             yield BadRow(position, "resourceType is not DocumentReference")
     except (msgspec.ValidationError, ValueError):
@@ -145,10 +161,34 @@ def _read_bundle(
         entry_position = f"{position}, entry {number}"
         if entry.request.method == "DELETE":
             yield from _retract_reference(entry_position, entry.request.url)
-        elif entry.resource.get("resourceType") != "Patient":
+        else:
             status = _apply_restrictions(context.status, bundle, [entry], options)
             inner_context = Context(patients, status, context.depth + 1)
             yield from read_resource(entry_position, entry.resource, options, inner_context)
+
+
+def _read_links(
+    position: str, patient: Patient, options: ReadOptions, context: Context
+) -> Iterator[Row]:
+    """Every type of link between two Patient resources states that they are one person."""
+    system = options.answers.patient_system
+    links = [link for link in patient.link if "RelatedPerson/" not in (link.other.reference or "")]
+    links += [
+        Link(Reference(identifier=Identifier(item.system, item.value)), "replaces")
+        for item in patient.identifier
+        if item.use == "old" and (item.system == system if system else not patient.id)
+    ]
+    for link in links:
+        try:
+            patient_ids = [
+                _select_patient_id(item, system)
+                for item in (patient, _resolve_reference(link.other, [], system, context))
+            ]
+        except ValueError:
+            yield BadRow(position, "a linked Patient has no identifier; check --patient-system")
+        else:
+            is_replaced = link.type in ("replaced-by", "refer")
+            yield PatientLink(*(patient_ids if is_replaced else reversed(patient_ids)))
 
 
 def _retract_reference(position: str, reference: str) -> Iterator[Row]:
@@ -169,7 +209,9 @@ def _read_document(
     if "entered-in-error" in (document.status, document.doc_status):
         row.status = NoteStatus.RETRACTED
     elif document.status == "superseded":
-        row.status = NoteStatus.SUPERSEDED
+        # Unlike an identifier, an `id` is not shared with the successor.
+        has_history = document.id is not None and row.version is not None
+        row.status = NoteStatus.RETRACTED if has_history else NoteStatus.SUPERSEDED
     is_current = row.status in (NoteStatus.CURRENT, NoteStatus.ADMITTED)
     is_final = document.doc_status in _FINAL_DOCUMENT_STATUSES
     if is_current and not (is_final and document.status in (None, "current")):
@@ -183,7 +225,7 @@ def _read_document(
         row.note = _read_attachment(document)
     except ValueError as error:
         if not is_retracted_by_id:
-            yield BadRow(position, str(error))
+            yield BadRow(position, str(error), source=row)
             return
     try:
         row.patient_id = _get_patient_id(document, options, context)
@@ -195,7 +237,7 @@ def _read_document(
     for relation in document.relates_to if is_current else ():
         reference = relation.target.reference or ""
         is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
-        if relation.code == "replaces" and not is_itself:
+        if relation.is_replacement and not is_itself:
             yield from _retract_reference(position, reference)
 
 
@@ -227,22 +269,35 @@ def _get_patient_id(
     """Raise ValueError if the subject does not name the same patient in every export."""
     if document.subject is None:
         return None
-    reference, system = document.subject.reference or "", options.answers.patient_system
-    patient = Patient(None, list(filter(None, [document.subject.identifier])))
+    system = options.answers.patient_system
+    patient = _resolve_reference(document.subject, document.contained, system, context)
+    return _select_patient_id(patient, system)
+
+
+def _resolve_reference(
+    subject: Reference, contained: list[dict[str, Any]], system: str | None, context: Context
+) -> Patient:
+    reference = subject.reference or ""
+    patient = Patient(None, list(filter(None, [subject.identifier])))
     if reference and reference in context.patients:
         patient = context.patients[reference]
     elif match := _CONDITIONAL_REFERENCE.fullmatch(unquote(reference)):
         patient.identifier = [Identifier(*match.groups())]
     elif reference.startswith("#"):
-        for resource in document.contained:
+        for resource in contained:
             if resource.get("id") == reference[1:]:
                 patient.identifier += msgspec.convert(resource, Patient).identifier
     # A URN is valid in one Bundle only.
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference
+    return patient
+
+
+def _select_patient_id(patient: Patient, system: str | None) -> str:
     if patient.id and not system:
         return patient.id
-    values = {item.value for item in patient.identifier if not system or item.system == system}
+    identifiers = [item for item in patient.identifier if not system or item.system == system]
+    values = {item.value for item in identifiers if item.use != "old" or len(identifiers) == 1}
     if len(values) == 1 and (value := values.pop()):
         return value
     raise ValueError(

@@ -14,8 +14,16 @@ from parallax_walk.notes.formats.columns import (
     has_note_column,
 )
 from parallax_walk.notes.formats.fhir import read_resource
-from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceFileError, read_lines
+from parallax_walk.notes.formats.rows import (
+    BadRow,
+    ReadOptions,
+    Row,
+    SourceFileError,
+    SourceNote,
+    read_lines,
+)
 from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.note import NoteStatus
 
 MAX_WRAPPER_DEPTH = 4
 # Another list, such as `entities`, may have a field `text` that is not a note.
@@ -54,6 +62,8 @@ class RecordParser:
     def __init__(self, options: ReadOptions) -> None:
         self._options = options
         self._get_layout = functools.lru_cache(maxsize=256)(self._find_layout)
+        # Whether the file's first object with a note identifier has a patient field.
+        self._has_patient_field: bool | None = None
 
     def parse_record(self, position: str, record: object, depth: int = 0) -> Iterator[Row]:
         if not isinstance(record, dict):
@@ -65,7 +75,10 @@ class RecordParser:
             if layout := self._get_layout(tuple(fields)):
                 if list in map(type, fields.values()):
                     self._check_not_wrapper(position, fields)
-                yield read_values(position, list(fields.values()), layout, self._options)
+                row = read_values(position, list(fields.values()), layout, self._options)
+                if isinstance(row, SourceNote) and row.note_id and row.status == NoteStatus.CURRENT:
+                    self._check_patient_field(position, layout.patient is not None)
+                yield row
             else:
                 yield from self._parse_wrapper(position, fields, depth)
 
@@ -80,6 +93,17 @@ class RecordParser:
         for number, item in enumerate(items, 1):
             record = shared | item if isinstance(item, dict) else item
             yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
+
+    def _check_patient_field(self, position: str, has_patient_field: bool) -> None:
+        """Exporters omit a null field, and such a note must not become a unit of its own."""
+        if self._has_patient_field is None:
+            self._has_patient_field = has_patient_field
+        elif has_patient_field != self._has_patient_field:
+            raise SourceFileError(
+                "only some objects have a patient field; correct the export, or move the notes "
+                "that belong to no patient to a file of their own",
+                position,
+            )
 
     def _check_not_wrapper(self, position: str, fields: dict[str, Any]) -> None:
         items = (item for item in _list_wrapped_items(fields) if isinstance(item, dict))

@@ -11,7 +11,7 @@ import msgspec
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.answers import Answers
-from parallax_walk.notes.note import Note, NoteStatus
+from parallax_walk.notes.note import Note, NoteStatus, PatientLink
 
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
 # What databases write for a missing value. In a label or a line of a note, "None" is text.
@@ -60,13 +60,15 @@ class BadRow(NamedTuple):
     position: str
     reason: str
     is_uncertain: bool = False
+    # The identity of the note whose text is unusable.
+    source: SourceNote | None = None
 
 
 class Notice(NamedTuple):
     text: str
 
 
-Row = SourceNote | BadRow | Notice
+Row = SourceNote | PatientLink | BadRow | Notice
 
 
 class SourceFormat(StrEnum):

@@ -7,7 +7,7 @@ from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
-from parallax_walk.notes.formats.columns import Layout
+from parallax_walk.notes.formats.columns import EXAMPLE_FIELDS, Layout
 from parallax_walk.notes.formats.examples import UnknownFieldError, read_example
 from parallax_walk.notes.formats.rows import (
     NULL_MARKERS,
@@ -41,7 +41,7 @@ def read_values(
         row.note = _read_note(position, values, layout)
     except ValueError as error:
         if not is_retracted_by_id:
-            return BadRow(position, str(error), is_uncertain=isinstance(error, UnknownFieldError))
+            return BadRow(position, str(error), isinstance(error, UnknownFieldError), row)
     if layout.patient is not None:
         row.patient_id = _read_identifier(values[layout.patient])
         if row.patient_id is None and not is_retracted_by_id:
@@ -115,7 +115,17 @@ def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
         )
     if messages is None and not has_pair:
         return _read_text(text)
+    _check_example_fields(values, layout)
     return read_example(prompt, completion, messages)
+
+
+def _check_example_fields(values: Sequence[Any], layout: Layout) -> None:
+    for name in EXAMPLE_FIELDS:
+        value = str(_get_value(values, getattr(layout, name))).lower()
+        if name == "label" and value == "false":
+            raise UnknownFieldError("'label' is false, which marks the answer as undesirable")
+        if name != "label" and value not in ("none", "[]", "{}"):
+            raise UnknownFieldError(f"field {name!r} of an example cannot be trained")
 
 
 def _get_value(values: Sequence[Any], index: int | None) -> Any:
