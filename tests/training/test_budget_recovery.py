@@ -74,7 +74,9 @@ def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
     budget.record_plain_steps(9)
     with pytest.raises(PrivacyBudgetError, match="of this site's 5 committed steps"):
         budget.charge_release(REPORT, LONG_PLAN)
-    assert "is unknown" in budget.read_status(LONG_PLAN).error
+    status = budget.read_status(LONG_PLAN)
+    assert "is unknown" in status.error
+    assert (status.spent_share, status.held_out_spent_share, status.epsilon) == (None, None, None)
     budget.declare_spending({"training": expected.spent_share, "held_out": 1.0}, LONG_PLAN)
     with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
         budget.verify_history(6)

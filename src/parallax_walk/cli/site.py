@@ -83,7 +83,7 @@ def declare_budget(
 ) -> None:
     """State what was spent, after the budget file and its copies were lost. It never refunds.
 
-    Take the last values of the metrics parallax_privacy_spent_share and
+    Take the highest values of the metrics parallax_privacy_spent_share and
     parallax_privacy_held_out_spent_share, and round them up. 100 is always safe.
     """
     import math

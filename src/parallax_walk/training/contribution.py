@@ -54,7 +54,7 @@ class Contribution(msgspec.Struct, frozen=True):
 
 
 class BudgetStatus(msgspec.Struct, frozen=True):
-    """A site's lifetime spending under the current limit. It is None if the file is unreadable."""
+    """A site's lifetime spending under the current limit. It is None if there is an `error`."""
 
     spent_share: float | None
     held_out_spent_share: float | None

@@ -39,6 +39,9 @@ class PrivacyBudget:
     def read_status(self, settings: PrivacySettings) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
         history = self._files.read_history()
+        if error := self._describe_missing_steps(history):
+            # The files' shares are too low, and an operator might declare them.
+            return BudgetStatus(None, None, None, settings.epsilon, error)
         accountant = create_filter(settings.epsilon, settings.delta)
         training, held_out = (history.compute_cost(split, accountant) for split in SPLITS)
         return BudgetStatus(
@@ -46,7 +49,6 @@ class PrivacyBudget:
             held_out / accountant.limit,
             accountant.convert_to_epsilon(training),
             settings.epsilon,
-            self._describe_missing_steps(history),
         )
 
     def charge_release(
