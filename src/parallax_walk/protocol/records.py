@@ -140,6 +140,8 @@ class Payload(Extensible, frozen=True):
     typical_interval_ms: int = 0
     # Both hashes of a version that an early update has staged, until the next update.
     version_hashes: tuple[bytes, bytes] | None = None
+    # The sum of the recent updates' ages beyond the lookahead depth, less those below it.
+    excess_age: int = 0
 
     def get_identity(self) -> Hashable:
         return Payload

@@ -19,6 +19,7 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Ancestor, Record
 from parallax_walk.training.update import TrainedUpdate
+from parallax_walk.walk.mean_age import get_start_age
 from parallax_walk.walk.readiness import get_overtaken_count
 from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
 
@@ -119,6 +120,7 @@ class Lookahead:
         """Start on the newest weights at hand, unless waiting gives an age within the depth."""
         context, manifest = self._context, self._context.manifest
         depth = manifest.training.get_lookahead_depth(tail.step)
+        start_age = get_start_age(tail, depth)
         if distance > depth or (record := self._find_ancestor(tail)) is None:
             return
         # Each site before this one adds at most one update.
@@ -127,7 +129,7 @@ class Lookahead:
         can_wait = not get_overtaken_count(walk, context.site) and FollowerPolicy(
             context, self._replica.latest.chain
         ).can_follow(context.site)
-        if max_age > (depth if can_wait else manifest.training.get_max_start_age(tail.step)):
+        if max_age > (start_age if can_wait else manifest.training.get_max_start_age(tail.step)):
             return
         if distance == 0 and not get_overtaken_count(walk, context.site):
             # A holder that yields lets the late sites go first.

@@ -15,6 +15,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Visit
 from parallax_walk.protocol.versions import Version
+from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import choose_next_acceptors
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 
@@ -54,6 +55,8 @@ class RecordBuilder:
             interval_ms = walk_time_ms - parent.walk_time_ms
             changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
             changes["version_hashes"] = self.version_hashes
+            depth = context.manifest.training.get_lookahead_depth(parent.step)
+            changes["excess_age"] = sum_excess_age(parent, visit, depth)
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
         if update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from parallax_walk.engine.context import Context
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.walk.mean_age import get_start_age
 
 # Time that an upcoming site needs to request weights and to warm up its trainer.
 PREFETCH_SETUP_S = 0.4
@@ -34,11 +35,13 @@ class FollowerPolicy:
     def __init__(self, context: Context, chain: Chain) -> None:
         self._context = context
         self._chain = chain
-        self.depth = context.manifest.training.get_lookahead_depth(chain.tail.step)
+        depth = context.manifest.training.get_lookahead_depth(chain.tail.step)
+        # The index of the route at which a site starts its visit.
+        self.depth = get_start_age(chain.tail, depth)
         sizes = (entry.record.diff_size for entry in reversed(chain.entries))
         self.diff_size = next(filter(None, sizes), 0)
         # The time between updates if nothing but the visits took time.
-        self._period_s = max(chain.tail.typical_visit_ms / 1000 / (self.depth + 1), 0.001)
+        self._period_s = max(chain.tail.typical_visit_ms / 1000 / (depth + 1), 0.001)
         self._interval_s = self._period_s
         if self.depth:
             self._interval_s = max(self._period_s, chain.tail.typical_interval_ms / 1000)
