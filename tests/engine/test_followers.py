@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.versions import archive
 from parallax_walk.engine.weights import diff_inbox
 from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.recipients import FollowerPolicy
@@ -18,13 +19,14 @@ from parallax_walk.walk.state import MAX_ROUTE_LENGTH
 SITE_COUNT, SLOW_SITE = 40, 21
 
 
-def start_simulation(slow_mbit_s=None, lookahead_depth=10):
+def start_simulation(slow_mbit_s=None, lookahead_depth=10, publish_interval_s=120.0):
     scenario = create_scenario(SITE_COUNT, train_ms=400)
     sites = list(scenario.sites)
     sites[SLOW_SITE] = replace(sites[SLOW_SITE], uplink_mbit_s=slow_mbit_s)
     links = tuple(replace(link, mbit_s=100, rtt_ms=4) for link in scenario.links)
     scenario = replace(scenario, sites=tuple(sites), links=links)
-    schedule = Schedule(0, scenario, WalkSettings(), parameter_count=20_000)
+    settings = WalkSettings(publish_interval_s=publish_interval_s)
+    schedule = Schedule(0, scenario, settings, parameter_count=20_000)
     simulation = Simulation(replace(schedule, lookahead_depth=lookahead_depth))
     simulation.start()
     return simulation
@@ -89,3 +91,17 @@ def test_wrong_result_of_a_batch_is_rejected_and_fetched_again(monkeypatch):
     run_to_step(simulation, 2 * SITE_COUNT)
     assert simulation.event_counts["diff_rejected"] > SITE_COUNT
     assert simulation.event_counts["saved"] > 1.5 * SITE_COUNT
+
+
+def test_staggered_version_reaches_every_site_before_it_is_published(monkeypatch):
+    monkeypatch.setattr(archive, "MIN_STAGGERED_SITE_COUNT", 0)
+    simulation, times = start_simulation(lookahead_depth=1, publish_interval_s=8.0), {}
+    simulation.listeners.append(
+        lambda now, site, event, fields: (
+            fields.get("step") and times.setdefault(event, []).append(now)
+        )
+    )
+    assert simulation.loop.run_until(lambda: "version_published" in times, 30)
+    stored_times = times["version_stored"]
+    assert len(stored_times) == SITE_COUNT
+    assert stored_times[-1] - stored_times[0] > archive.STAGGER_S_PER_SITE * SITE_COUNT / 2

@@ -29,9 +29,9 @@ from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
 UPDATE_INTERVAL_S = 2.0
 # The files are read back one at a time, to find deleted and corrupt ones before they are needed.
 MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
-# Sites start to download a staged version at random times within a window, because all at once
-# they stall the walk and delay reads. A small network needs none.
-STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.03, 50, 1 / 8
+# Lookahead keeps the links of a large network busy, so its sites start to download a staged version
+# at random times within a window. See journal/traffic-per-update.md.
+STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.04, 50, 1 / 5
 
 
 class Archive:
@@ -114,6 +114,8 @@ class Archive:
     def get_stagger_s(self) -> float:
         """Return the longest time that a site waits before it downloads a staged version."""
         context = self._context
+        if not context.manifest.training.lookahead_depth:
+            return 0.0
         site_count = len(context.topology.static_view.members)
         return min(
             STAGGER_S_PER_SITE * max(0, site_count - MIN_STAGGERED_SITE_COUNT),
