@@ -6,12 +6,14 @@ import time
 from collections import deque
 from typing import NamedTuple
 
-from parallax_walk.testbed.shaping.bottlenecks import MAX_CLOCK_LAG_S, Bottlenecks
+from parallax_walk.testbed.shaping.bottlenecks import Bottlenecks
 from parallax_walk.testbed.shaping.plan import ChannelTable, Direction
 from parallax_walk.testbed.shaping.timers import PreciseTimers
 
-# A node's largest paced write. Shorter slices multiply the wakeups of the proxy and the receiver.
-SLICE_DURATION_S = 0.005
+SLICE_DURATION_S = 0.002
+# The slices of one read are delivered together, up to a node's largest paced write. A receiver
+# cannot use part of it, and each delivery wakes two processes.
+SLICES_PER_DELIVERY = 3
 MIN_SLICE_SIZE = 8 * 1024
 MAX_SLICE_SIZE = 256 * 1024
 MAX_IN_FLIGHT_SIZE = 64 * 1024 * 1024
@@ -44,9 +46,11 @@ class Flow:
         self._direction = direction
         self._slice_size = get_slice_size(context.bottlenecks, direction)
         # Reserving this late delays no delivery, and lets one timer both deliver and reserve.
-        self._reservation_slack_s = min(direction.delay_s, MAX_CLOCK_LAG_S / 2)
+        self._reservation_slack_s = min(direction.delay_s, SLICE_DURATION_S)
         self._queue: deque[tuple[float, memoryview]] = deque()
         self._queue_size = 0
+        # The bytes at the start of the queue that have passed the bottlenecks.
+        self._reserved_size = 0
         self._in_flight: deque[tuple[float, memoryview]] = deque()
         self._in_flight_size = 0
         self._departure_time = 0.0
@@ -99,14 +103,21 @@ class Flow:
         return self._is_writable and bool(self._queue) and self._in_flight_size < MAX_IN_FLIGHT_SIZE
 
     def _reserve_slice(self) -> None:
-        arrival_time, data = self._queue.popleft()
-        if len(data) > self._slice_size:
-            self._queue.appendleft((arrival_time, data[self._slice_size :]))
-            data = data[: self._slice_size]
-        self._queue_size -= len(data)
+        arrival_time, data = self._queue[0]
+        size = min(self._slice_size, len(data) - self._reserved_size)
+        self._queue_size -= size
+        self._reserved_size += size
         self._departure_time = self._context.bottlenecks.reserve_bytes(
-            self._direction.bottlenecks, len(data), max(arrival_time, self._departure_time)
+            self._direction.bottlenecks, size, max(arrival_time, self._departure_time)
         )
+        if self._reserved_size == len(data):
+            self._queue.popleft()
+        elif self._reserved_size >= SLICES_PER_DELIVERY * self._slice_size:
+            self._queue[0] = arrival_time, data[self._reserved_size :]
+            data = data[: self._reserved_size]
+        else:
+            return
+        self._reserved_size = 0
         self._in_flight.append((self._departure_time + self._direction.delay_s, data))
         self._in_flight_size += len(data)
 
