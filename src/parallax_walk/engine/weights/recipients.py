@@ -13,9 +13,9 @@ from parallax_walk.walk.mean_age import get_start_age
 PREFETCH_SETUP_S = 0.4
 # An upcoming site downloads a snapshot while newer diffs compete for its link.
 PREFETCH_SNAPSHOT_FACTOR = 2.0
-# Under lookahead a late prefetch delays one site and not the token, and each update of margin
-# costs one more copy of every diff.
-LOOKAHEAD_MARGIN_FACTOR = 0.8
+# Under lookahead a late prefetch delays one site and not the token. Each update of margin costs one
+# more copy of every diff, or at a site that gets no diffs, one more update of age.
+LOOKAHEAD_MARGIN_FACTOR, WITHOUT_DIFFS_MARGIN_FACTOR = 0.8, 0.3
 # Proposals without diffs cost little, so they may start this many times `max_prefetch_depth` ahead.
 HEADER_LEAD_FACTOR = 2
 # A visit starts when a diff arrives, which is up to this long after its proposal.
@@ -91,7 +91,7 @@ class FollowerPolicy:
         rate = context.network.get_path_rate(site)
         lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * context.snapshot_size / rate
         if self.depth:
-            lead_s *= LOOKAHEAD_MARGIN_FACTOR
+            lead_s *= LOOKAHEAD_MARGIN_FACTOR if can_follow else WITHOUT_DIFFS_MARGIN_FACTOR
         max_count = context.manifest.walk.max_prefetch_depth
         period_s = self._interval_s
         if not can_follow:
