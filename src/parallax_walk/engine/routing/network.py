@@ -23,7 +23,7 @@ M = TypeVar("M", bound=Message)
 CONTROL_SIZE = 2048
 # Each chunk costs CPU time at every hop. A relay forwards whole chunks, so each hop also adds the
 # transmission time of one.
-CHUNK_DURATION_S, URGENT_CHUNK_DURATION_S = 0.025, 0.005
+CHUNK_DURATION_S, URGENT_CHUNK_DURATION_S = 0.025, 0.002
 MIN_CHUNK_SIZE, RELAYED_CHUNK_SIZE, MAX_CHUNK_SIZE = 8 << 10, 60 << 10, 256 << 10
 # A link of a shared tree costs this share of the time that its payload takes on the slowest link.
 LINK_COST_FACTOR = 0.5

@@ -11,9 +11,6 @@ from parallax_walk.testbed.shaping.plan import ChannelTable, Direction
 from parallax_walk.testbed.shaping.timers import PreciseTimers
 
 SLICE_DURATION_S = 0.002
-# The slices of one read are delivered together, up to a node's largest paced write. A receiver
-# cannot use part of it, and each delivery wakes two processes.
-SLICES_PER_DELIVERY = 3
 MIN_SLICE_SIZE = 8 * 1024
 MAX_SLICE_SIZE = 256 * 1024
 MAX_IN_FLIGHT_SIZE = 64 * 1024 * 1024
@@ -49,8 +46,6 @@ class Flow:
         self._reservation_slack_s = min(direction.delay_s, SLICE_DURATION_S)
         self._queue: deque[tuple[float, memoryview]] = deque()
         self._queue_size = 0
-        # The bytes at the start of the queue that have passed the bottlenecks.
-        self._reserved_size = 0
         self._in_flight: deque[tuple[float, memoryview]] = deque()
         self._in_flight_size = 0
         self._departure_time = 0.0
@@ -103,21 +98,14 @@ class Flow:
         return self._is_writable and bool(self._queue) and self._in_flight_size < MAX_IN_FLIGHT_SIZE
 
     def _reserve_slice(self) -> None:
-        arrival_time, data = self._queue[0]
-        size = min(self._slice_size, len(data) - self._reserved_size)
-        self._queue_size -= size
-        self._reserved_size += size
+        arrival_time, data = self._queue.popleft()
+        if len(data) > self._slice_size:
+            self._queue.appendleft((arrival_time, data[self._slice_size :]))
+            data = data[: self._slice_size]
+        self._queue_size -= len(data)
         self._departure_time = self._context.bottlenecks.reserve_bytes(
-            self._direction.bottlenecks, size, max(arrival_time, self._departure_time)
+            self._direction.bottlenecks, len(data), max(arrival_time, self._departure_time)
         )
-        if self._reserved_size == len(data):
-            self._queue.popleft()
-        elif self._reserved_size >= SLICES_PER_DELIVERY * self._slice_size:
-            self._queue[0] = arrival_time, data[self._reserved_size :]
-            data = data[: self._reserved_size]
-        else:
-            return
-        self._reserved_size = 0
         self._in_flight.append((self._departure_time + self._direction.delay_s, data))
         self._in_flight_size += len(data)
 
