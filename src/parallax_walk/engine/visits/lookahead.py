@@ -129,11 +129,13 @@ class Lookahead:
         can_wait = not get_overtaken_count(walk, context.site) and FollowerPolicy(
             context, self._replica.latest.chain
         ).can_follow(context.site)
-        if max_age > (start_age if can_wait else manifest.training.get_max_start_age(tail.step)):
+        if can_wait and max_age > start_age:
             return
         if distance == 0 and not get_overtaken_count(walk, context.site):
             # A holder that yields lets the late sites go first.
             max_age += min(depth, len(walk.late_sites))
+        if max_age > manifest.training.get_max_start_age(tail.step):
+            return
         entry = self._weights.get(record.weights_hash)
         assert entry is not None
         position, now = get_data_position(walk, context.site), context.get_time()
