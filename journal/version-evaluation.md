@@ -113,7 +113,7 @@ versions pause the walk only if they have lost half of the baseline's gain.
 
 ## What real nodes showed
 
-The first runs of `benchmarks/learning/damaged_versions.py` found six faults.
+The first runs of `benchmarks/learning/damaged_versions.py` found seven faults.
 
 - **A loss of 10 to 21 did not pause a private walk.** The clipped change stopped at 1, below half of a
   gain of 1.5 plus the limit. A change near the clip is now severe too.
@@ -123,6 +123,9 @@ The first runs of `benchmarks/learning/damaged_versions.py` found six faults.
 - **Fifty held-out examples had almost no wrong answer.** The report said 0.10 +-0.09 for a true 0.60,
   and versions up to 0.29 above the best were served. The sample variance shrinks exactly when the
   sample is lucky, so each site's error now allows for one missed answer.
+- **The allowance was not enough: reports stayed low in a second run,** 0.08 +-0.16 for 0.41. Sites were
+  weighted by their measured errors, and a site with a wrong answer has a larger one, so the weights
+  favored the lucky sites. Without privacy the weight now follows from the number of units.
 - **A label that was learned late made its site an outlier,** at a loss of 1.9 against 0.25. Later changes
   then left that site out: +0.41 for a true +0.05, and damage to it would have passed. Examples now need
   a distance of 4, at which a label is never predicted anyway.

@@ -105,7 +105,8 @@ class ConsortiumModel:
             for item in columns.values()
         )
         accuracy = Estimate(0.9, 0.02) if self.has_examples else None
-        return Comparison(loss, change, base_loss if plan.measures_base_loss else None, accuracy)
+        base_loss = base_loss if plan.measures_base_loss else None
+        return Comparison(loss, change, base_loss, accuracy, unit_count=unit_count)
 
     def compute_max_excess(self):
         """Return the most by which a published version was above the best one before it."""

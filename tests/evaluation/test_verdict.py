@@ -214,7 +214,12 @@ def test_best_of_release_0_3_0_stays_unless_it_is_worse_than_the_base(loss, expe
 
 def test_noisy_site_counts_less():
     estimates = [Estimate(0.0, 0.01)] * 4 + [Estimate(1.0, 1.0)] * 3
-    assert pool_estimates(estimates, 7, 0.15).value < 0.03
+    assert pool_estimates(estimates, [None] * 7, 7, 0.15).value < 0.03
+
+
+def test_measured_error_does_not_lower_the_weight_of_a_damaged_site():
+    estimates = [Estimate(0.0, 0.01)] * 4 + [Estimate(1.0, 0.7)]
+    assert pool_estimates(estimates, [10] * 5, 5, 0.15).value == pytest.approx(0.2)
 
 
 def test_evaluators_come_from_every_region_in_proportion():

@@ -133,6 +133,7 @@ class VersionMeasurer:
             else None,
             accuracy=sample.estimate_accuracy(matches),
             repetitive_share=sample.estimate_share(is_repetitive),
+            unit_count=len(np.unique(sample.unit_indices)),
         )
 
 

@@ -158,7 +158,7 @@ def release_comparison(
         error = math.hypot(error, offset * share.error) / divisor
         # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
         estimates[name] = Estimate(round(center + offset, 4), round(error, 4))
-    return Comparison(budget_share=release.budget_share, **estimates)
+    return Comparison(budget_share=release.budget_share, unit_count=None, **estimates)
 
 
 def round_unit_count(unit_count: int) -> float:

@@ -140,6 +140,8 @@ class Comparison(Extensible, frozen=True):
     budget_share: float = 0.0
     # Without privacy: the share of notes that are examples or have the string that samples repeat.
     repetitive_share: Estimate | None = None
+    # Without privacy: the number of units that were scored.
+    unit_count: int | None = None
 
 
 class Measurement(Extensible, frozen=True):

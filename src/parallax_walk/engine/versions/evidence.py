@@ -52,24 +52,24 @@ def pool_reports(
     items = list(comparisons.values())
 
     def pool_field(name: str, deviation: float) -> Estimate | None:
-        estimates = [estimate for item in items if (estimate := getattr(item, name))]
-        return pool_estimates(estimates, site_count, deviation) if estimates else None
+        sample = [item for item in items if getattr(item, name)]
+        return _pool_comparisons(sample, name, site_count, deviation) if sample else None
 
     if len(comparisons) < MIN_SITE_COUNT:
         outlier_site = None
     ranked = sorted((c.change, site) for site, c in comparisons.items() if site != outlier_site)
-    changes = [change for change, _ in ranked]
+    changes = [comparisons[site] for _, site in ranked]
 
-    def pool_changes(estimates: list[Estimate]) -> Estimate:
-        omitted_count = len(items) - len(estimates)
-        return pool_estimates(estimates or changes, site_count - omitted_count, CHANGE_DEVIATION)
+    def pool_changes(sample: list[Comparison]) -> Estimate:
+        remaining_count = site_count - (len(items) - len(sample))
+        return _pool_comparisons(sample or changes, "change", remaining_count, CHANGE_DEVIATION)
 
     accuracy = pool_field("accuracy", CHANGE_DEVIATION)
     example_share = pool_field("example_share", CHANGE_DEVIATION)
     has_examples = accuracy is not None or (example_share is not None and example_share.value > 0.5)
     losses = {site: item.loss for site, item in comparisons.items()}
     return Evidence(
-        loss=pool_estimates([item.loss for item in items], site_count, LOSS_DEVIATION),
+        loss=_pool_comparisons(items, "loss", site_count, LOSS_DEVIATION),
         base_loss=pool_field("base_loss", LOSS_DEVIATION),
         accuracy=accuracy,
         example_share=example_share,
@@ -77,7 +77,7 @@ def pool_reports(
         change_without_best=pool_changes(changes[1:]),
         change_without_worst=pool_changes(changes[:-1]),
         worst_site=ranked[-1][1],
-        worst_change=changes[-1],
+        worst_change=changes[-1].change,
         is_repetition_normal=sum(map(_has_repetitive_notes, items)) >= min(2, site_count),
         outlier_site=find_outlier_site(losses, has_examples),
     )
@@ -89,6 +89,13 @@ def compute_lower_bound(estimate: Estimate) -> float:
 
 def compute_upper_bound(estimate: Estimate) -> float:
     return estimate.value + ERROR_MARGIN * estimate.error
+
+
+def _pool_comparisons(
+    sample: list[Comparison], name: str, site_count: int, deviation: float
+) -> Estimate:
+    estimates = [getattr(item, name) for item in sample]
+    return pool_estimates(estimates, [item.unit_count for item in sample], site_count, deviation)
 
 
 def _select_pinned_report(comparisons: dict[int, Comparison]) -> Evidence:

@@ -10,6 +10,8 @@ from parallax_walk.protocol.versions import Estimate
 # The standard deviations between sites that are assumed before any report. They count as much as
 # PRIOR_REPORT_COUNT reports.
 LOSS_DEVIATION, CHANGE_DEVIATION, PRIOR_REPORT_COUNT = 0.5, 0.15, 2
+# For the weights, a site's units are taken to vary this many times as much as sites do.
+UNIT_DEVIATION_FACTOR = 2.0
 # An outlier's loss is this many nats from the others' mean. A label that the model has yet to
 # learn must not make one, so examples need more.
 TEXT_OUTLIER_DISTANCE, EXAMPLE_OUTLIER_DISTANCE = 1.5, 4.0
@@ -18,12 +20,18 @@ OUTLIER_DEVIATION_COUNT, OUTLIER_ERROR_COUNT = 4.0, 2.0
 
 
 def pool_estimates(
-    estimates: Sequence[Estimate], site_count: int, prior_deviation: float
+    estimates: Sequence[Estimate],
+    unit_counts: Sequence[int | None],
+    site_count: int,
+    prior_deviation: float,
 ) -> Estimate:
     """Estimate the plain mean over `site_count` sites, of which `estimates` are a random sample.
 
     A noisy report gets less weight. The error covers the reports' own errors, and every difference
     between a site's weight and its share, which includes the sites without a report.
+
+    An error that was measured grows with the loss, and as a weight it would bias the mean downward.
+    Such a report has a unit count, from which its weight follows.
     """
     values, count = [item.value for item in estimates], len(estimates)
     site_count = max(site_count, count)
@@ -32,7 +40,11 @@ def pool_estimates(
     site_variance = (squares + PRIOR_REPORT_COUNT * prior_deviation**2) / (
         count - 1 + PRIOR_REPORT_COUNT
     )
-    precisions = [1 / (item.error**2 + site_variance) for item in estimates]
+    unit_variance = (UNIT_DEVIATION_FACTOR * prior_deviation) ** 2
+    precisions = [
+        1 / (site_variance + (unit_variance / unit_count if unit_count else item.error**2))
+        for item, unit_count in zip(estimates, unit_counts, strict=True)
+    ]
     weights = [precision / sum(precisions) for precision in precisions]
     variance = site_variance * (site_count - count) / site_count**2
     for weight, item in zip(weights, estimates, strict=True):
