@@ -78,6 +78,12 @@ The handoff of `loopback-168mb.json`, single runs on that machine, from the end 
 The first version wrote changed pages on a thread, as it did whole weights. The two thread switches
 cost 2 ms, nearly as much as the copy. [benchmarks.md](../docs/benchmarks.md) has the alternating runs.
 
+There the median fell from 150 to 56 ms. The target was 25 ms, from 107 on the machine that set it,
+so the ratio of 0.37 misses the 0.23 asked for. What is left follows the diff: 2.6 million deltas pass
+in series through the noise, the rounding, the encoder, three TLS links, the decoder and two copies
+into the model, each on one core with cold caches. Handing pages to the worker while the diff is
+still being decoded would hide the two copies, and was not built.
+
 ## Still in proportion to the adapter
 
 A site that visits once a round finds every page changed, so its prefetch and the snapshot that it
