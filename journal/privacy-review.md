@@ -3,10 +3,11 @@
 ## Problem
 
 The accountant, the fixed shapes, evaluation and removal were written separately, and the guarantee
-needs all of them. This review compared the documented promises with the code. It consisted of
-reading, the calculations below and a test for each fault. It attacked no running cluster.
+needs all of them. Two reviews compared the documented promises with the code. The first, before
+release 0.3.0, consisted of reading, the calculations below and a test for each fault. The
+[second](#the-second-audit) also ran real models and nodes.
 
-## Faults that were fixed
+## Faults that the first review fixed
 
 | Fault | Evidence | Change |
 |---|---|---|
@@ -71,5 +72,58 @@ cost exceeds the overflow's largest log likelihood ratio takes about 1 ms for a 
 - An evaluation of a mixture-of-experts model is not extended to a fixed time.
 - Only committed steps expose a lost or restored budget file. A site that has only evaluated since
   the backup regains that part of its held-out budget.
-- The unit counts are public, so the bound compares exports with equal counts.
 - A result that was computed before a removal is still delivered.
+
+## The second audit
+
+It followed the changes to the private step, the budget, the publication check, the notes store and
+the examples for release 0.4.0. It was independent of those changes, and used its own inputs and
+scripts. Everything ran on a CPU.
+
+### Method and results
+
+| Question | Method | Result |
+|---|---|---|
+| Does one unit change the sum by at most 1? | The shipped step with its own survey and layout, a window of 64, random adapter weights and no noise. 5,000 patients with 1 to 20 texts and examples of 2 to 400 words. pythia-14m and distilgpt2, each in float32, bfloat16 and nf4, with one note a row, and with packed rows on a third of the blocks. One unit was blanked, also one whose absence shifts the others' rows | 0.99900 in 34 of 36 pairs. In the other two the unit added nothing |
+| Is the reported epsilon right? | Three nodes trained pythia-14m on a labelling task until every budget was spent. The charges were integrated numerically, in both directions | Equal to `status`, `doctor` and the metrics, for example 5.3394. The ends were 7.92, 7.84 and 7.98 of 8 |
+| Does it survive faults? | In that run: plans of 1,000, 60 and 5 visits, an old file put back under a running node, two of three copies deleted, every copy lost and declared, epsilon lowered to 4 | No refund. The site without a copy stopped training and reporting |
+| Does a report's fixed sample cost what is charged? | Numerical integration in two dimensions over the displaced unit's direction, for 4 sample rates, 3 noise levels and 3 orders | At most 0.52 of the charge |
+| Does a year of exports equal one clean export? | Ten years of about 2,500 notes, five in CSV and five in FHIR, against a separate model of the hospital. Each has about 65 amendments, 50 retractions, 40 new record numbers, 35 merges, 18 misfiled notes, 30 withdrawals and 7 replays of an old export | The same notes and units, no erased text in a file and no changed split, also after a rebuild without the old directory. 1 to 4% of the notes are stored but unused |
+| Is an example trained as it is served? | 1,600 conversations under four templates against the stock tokenizer, and 30 prompts that end in a space after the private run | Every trained answer was whole and had a weight of 1. Every prompt that fitted was the stock one. The node and stock PEFT answered 30 of 30 |
+| Is an adapter that is not plain LoRA refused? | 12 adapters that stock PEFT wrote, some edited afterwards | All refused, with the cause |
+
+The overflow proof was derived again for one draw per width. The blocks are drawn before the sample
+and from no note, so drawing them in runs changes no bound. The result of `parallax evaluate` reaches only its own
+API route; its timing was not measured.
+
+### Faults that it found
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A survey was charged half of its cost | A blanked unit left one count and entered that of units without a row, in both histograms | Such units are not counted. The sensitivity measures 1.0 |
+| A report on examples had 1.11 times the charged squared sensitivity | A blanked unit was not the center of the share that can be scored | It is the center of every statistic |
+| A declaration's waiver survived in a backup | Read in the source | If the token's position is known, it is recorded instead |
+| After the loss of every copy the metric read 0%, and the manual said to declare its last value | The true share was 60% | No share is shown while it is unknown, and the manual asks for the highest value |
+| FHIR `Patient.link` was not read | A withdrawn patient returned under the surviving `id` | Links and old identifiers merge |
+| A replacement in FHIR R5's form was not a retraction | Both documents stayed | Both forms are read |
+| An amendment without usable text was a bad row | The old text stayed, with exit status 0 | The run fails |
+| Exports without patients that number their notes anew replaced each other | The earlier night's notes were erased | The run asks if most amendments share less than half of their words |
+| One misfiled note withdrew a second patient | Both patients' notes were erased | The run asks, unless most notes have moved |
+| Old and new record numbers in one run were two units | Without note identifiers | The run asks if one has all texts of the other, and no third patient has any |
+| A withdrawn patient with one note returned under a new number | Without note identifiers | The run asks |
+| A rebuild after deleting the directory moved renumbered patients across the split | 49 of 300 | The site's list keeps those splits |
+| A JSON object without its patient field was a unit of its own | Exporters omit null fields | The run fails, if the objects have note identifiers |
+| `--ignore-other-columns` dropped TRL's `label` and `tools` | An answer that was marked undesirable was stored | Such rows fail the run |
+
+### Left as it is
+
+- **Notes of patients who merge across the split stay unused.** Using them would let one text spend
+  both budgets, or score the model on what it was trained on.
+- **Moving a patient's only note is a merge,** although it may correct a misfiling. The export does not
+  tell them apart, and the merge is the side that weakens no guarantee.
+- **Reused identifiers without patients are missed** if the notes share most of their words, or if only
+  one note arrives.
+- **Subjects that name one patient by `id` in some documents and by `identifier` in others** are two units,
+  unless `--patient-system` selects the identifier for both.
+- **A top-level `weight` or `system` of an example** is asked about once, and then ignored. In a
+  hospital's table these names usually mean something else.
