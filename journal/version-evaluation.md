@@ -136,6 +136,16 @@ The first runs of `benchmarks/learning/damaged_versions.py` found seven faults.
   chose a sample of 32, which has twice the sensitivity and little amplification at low noise. A site
   now takes a larger sample whenever the small one would cost over 0.5% of its budget.
 
+Two things looked like faults and were the benchmark's. Its first 250 test rows were harder than
+average: a version reported at 0.164 +-0.027 scored 0.227 on them and 0.184 on 1,000 others. And sites
+of 20,000 patients repeat texts, so without privacy their held-out loss read up to 0.08 too low; those
+two runs served nothing above the limit, and are not in the table of the manual. On kernel
+documentation, whose notes fill the window, the loss read 0.05 to 0.08 below that of each note's first
+256 tokens, where the first design read 0.4 to 0.55 above.
+
+With 60 private sites, the built-in model and a 16 MB adapter, all six versions of 400 s were published.
+An evaluation took a site 0.6 to 2.1 s, and 3 to 5 s the first time.
+
 ## The first design
 
 ### The problem
