@@ -84,3 +84,18 @@ long batch jobs. It was not built.
 
 Most of what remains is importing torch, transformers and PEFT. A first measurement gave 27 s, because
 the environment had no bytecode files.
+
+## Analysts on 16 sites, release 0.3.0
+
+`benchmarks.serving.analysts --sites 16 --duration-s 21` on one 8-core VM, with shaped links, the built-in
+model and privacy off. Each analyst has a key, and asks for 16 tokens. Latencies are those of the analysts
+without `min_step`.
+
+| Adapter | Analysts, and their mean think time | Reads/s | p50 / p99 | Failed | Change in the walk's rate |
+|---|---|---|---|---|---|
+| 0.5 MB | 50 at one site, none | 214 | 0.22 / 0.51 s | 0 | 0% |
+| 0.5 MB | 500, 5 s | 101 | 0.22 / 0.96 s | 0 | -5% |
+
+No analyst saw an older version than before. Across four crashes of the holder, 3 of 841 reads lost their
+connection. In a partition, all 750 reads with `min_step` were answered, and the minority refused all 52
+without it.

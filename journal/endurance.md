@@ -16,6 +16,42 @@ With the [new check](version-evaluation.md) the soak runs with the defaults agai
 decline, measured against step 24,936: the first version was held at step 54,640, and from about 80,000
 on many were, at +0.19 to +0.28. The decline stayed too close to the limit to pause the walk.
 
+The whole run, as the largest value of the eight nodes:
+
+| handoffs | RSS MB | file descriptors | state directory MB | of which `weights/` |
+|---|---|---|---|---|
+| 10,000 | 73.0 | 36 | 17.3 | 0.13 |
+| 20,000 | 73.3 | 35 | 31.0 | 0.13 |
+| 40,000 | 73.9 | 36 | 31.8 | 0.10 |
+| 60,000 | 74.2 | 36 | 31.9 | 0.21 |
+| 80,000 | 74.2 | 35 | 31.9 | 0.12 |
+| 100,000 | 74.2 | 36 | 31.9 | 0.13 |
+
+The ledger stops at the [retention limit](../docs/protocol.md#formats-and-retention). The workers grew from
+829 to 850 MB in all between 20,000 and 100,000 handoffs. The check published 710 versions and held
+147: at its constant rate the model was best at step 24,936, and later about 0.2 above that.
+
+## Recovery times of release 0.3.0
+
+Privacy is off unless stated. The runs of 120 nodes had `--sites 120 --sites-per-region 20 --adapter-mb 16
+--train-ms 500 --publish-interval-s 20`, for 330 s with seed 7. The simulated row is
+`python -m benchmarks.faults.simulate_failover results --runs 4 --duration-s 100 --publish-interval-s 30`.
+Times are in seconds, and each row is one run unless stated.
+
+| setting | host CPU | kills | p50 | p99 | max | silent | p50 | p99 | max |
+|---|---|---|---|---|---|---|---|---|---|
+| 60 real nodes with privacy, five runs pooled | 57-61% | 370 | 0.57 | 1.12 | 1.41 | 248 | 3.14 | 3.87 | 4.08 |
+| 120 real nodes on 8 cores | 61% | 69 | 0.52 | 1.07 | 1.10 | 31 | 3.11 | 5.23 | 5.83 |
+| the same on a slower machine | 79% | 69 | 0.55 | 1.64 | 2.28 | 32 | 3.22 | 3.88 | 4.05 |
+| 600 simulated sites of `consortium.json` | | 55 | 0.52 | 1.17 | 1.31 | 49 | 3.17 | 3.85 | 3.85 |
+
+The checker found no violation. A p99 of so few faults rests on the worst one or two, and the tail
+depends on the host's load: the busier machine missed the kill target. [Failure detection](failure-detection.md) has earlier runs.
+
+A killed node answered a stock client 0.5 to 1.2 s after its restart (`benchmarks/serving/restart_read.py`,
+the same 120 nodes, 8 restarts after 20 s each). That leaves out loading Python and the base model,
+and checking the ledger, which takes about 1.2 s for each 200,000 records.
+
 ## Figures of release 0.2.0
 
 Measured on a shared 32 vCPU AMD EPYC machine.

@@ -94,3 +94,18 @@ takes four steps a visit and needed over 100 steps, so the private runs may simp
 
 Seven nodes of this model on one 8-core machine could not keep the 30 s deadline and filled its 32 GB,
 which is why the benchmark has a mode with one process.
+
+## The benchmark with privacy, release 0.3.0
+
+One run of SmolLM2-135M-Instruct in one process, at the default settings. Chance is 25%, and chat counts
+right answers to 12 unrelated questions.
+
+| Visits | Examples read | Accuracy | Chat | Median words in an answer |
+|---|---|---|---|---|
+| 7 | 1,790 | 25% | 7 | 1 |
+| 21 | 5,369 | 27% | 9 | 10 |
+| 28 | 7,158 | 25% | 7 | 6 |
+
+After 28 visits the model still gave nearly every definition the label of the last site that it visited.
+The conclusion that private training cannot learn the task was wrong: a separate, longer run of the same
+release reached 93% on a labelling task in 503 visits.

@@ -81,9 +81,9 @@ def format_forecasts(settings: TrainingSettings, model: ModelSpec) -> list[str]:
     if not (forecasts := forecast_sites(settings, model)):
         return lines
     sparsity = step_size.get_sparsity(settings, model.parameter_count)
-    share = "all" if sparsity == 1 else f"1/{sparsity}"
+    share = "all" if sparsity == 1 else f"1/{sparsity} of the"
     lines[0] += (
-        f" A visit changes up to {share} of the {model.parameter_count:,} weights. At epsilon "
+        f" A visit changes up to {share} {model.parameter_count:,} weights. At epsilon "
         f"{settings.privacy.epsilon:g}, from a site's first visit to its last:"
     )
     row = "{:>19}  {:>12}  {:>12}  {:>12}  {:>22}".format
@@ -106,7 +106,10 @@ def describe_lookahead(settings: TrainingSettings) -> str:
         return f"Lookahead has a fixed depth of {settings.lookahead_depth}."
     auto = msgspec.structs.replace(settings, lookahead_depth="auto")
     first, later = (auto.get_lookahead_depth(step) + 1 for step in (0, _LOOKAHEAD_STEP))
-    gain = f"{first} sites train at once at the start, and {later} after {_LOOKAHEAD_STEP:,} visits"
+    gain = (
+        f"the number of sites that train at once is {first} at the start, and {later} after "
+        f"{_LOOKAHEAD_STEP:,} visits"
+    )
     if settings.lookahead_depth:
         return f"With lookahead, {gain}."
     return (
