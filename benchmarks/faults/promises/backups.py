@@ -37,16 +37,26 @@ def signal_processes(processes: list[psutil.Process], number: int) -> None:
             process.send_signal(number)
 
 
+def is_suspended(process: psutil.Process) -> bool:
+    """A thread stops only after its system call, which can still rename a file."""
+    with suppress(psutil.NoSuchProcess):
+        states = {psutil.Process(thread.id).status() for thread in process.threads()}
+        return states <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+    return not process.is_running()
+
+
 async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
     """Copy the state directory at one instant, as a file system snapshot does, and the budget."""
     directory = get_backup_directory(cluster, site_id)
     shutil.rmtree(directory, ignore_errors=True)
     cluster.pause_node(site_id)
     # A worker writes its copy of the budget to the state directory.
-    workers = psutil.Process(cluster.nodes[site_id].pid).children(recursive=True)
+    node = psutil.Process(cluster.nodes[site_id].pid)
+    workers = node.children(recursive=True)
     signal_processes(workers, signal.SIGSTOP)
-    await asyncio.sleep(0.02)
     try:
+        while not all(map(is_suspended, [node, *workers])):
+            await asyncio.sleep(0.01)
         shutil.copytree(cluster.get_state_directory(site_id), directory / "state")
     finally:
         signal_processes(workers, signal.SIGCONT)
