@@ -49,6 +49,10 @@ class ReplicaView(Protocol):
     def is_caught_up(self) -> bool: ...
 
     @property
+    def has_rejoined(self) -> bool:
+        """Whether a quorum has confirmed the anchor since this process started."""
+
+    @property
     def has_left_fork(self) -> bool:
         """Whether the last recovery may have chosen another history than this site's."""
 

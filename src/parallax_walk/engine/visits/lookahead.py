@@ -109,6 +109,9 @@ class Lookahead:
         context = self._context
         return (
             tail.step != self._started_at_step
+            # A restored site would spend budget at an old data position, and so use up the
+            # declaration that should account for its lost steps.
+            and self._replica.has_rejoined
             and context.host.trainer.is_ready()
             and not context.is_draining
             and context.manifest.serial == tail.manifest_serial
