@@ -91,9 +91,13 @@ class Checks:
             has_quorum = signer_count >= get_quorum_size(row.record) or row.record.kind == "recover"
             self.check(has_quorum, "P1", f"slot {row.record.slot} lacks votes")
         certified_slots = {row.record.slot for row in certified.values()}
-        for record in self.records[1:]:
-            is_covered = record.next_acceptors is None or record.slot in certified_slots
-            self.check(is_covered, "P1", f"closing slot {record.slot} has no certificate")
+        # A recovery record also commits the uncertified records just before it.
+        is_adopted = False
+        for record in self.records[:0:-1]:
+            if record.slot in certified_slots:
+                is_adopted = record.kind == "recover"
+            elif record.next_acceptors is not None:
+                self.check(is_adopted, "P1", f"closing slot {record.slot} has no certificate")
         self.counts["admitted_loss_count"] = self.counts["saved_count"] - len(self.saves)
         self.counts["slot_count"] = len(self.records) - 1
         self.counts["regeneration_count"] = self.records[-1].epoch
