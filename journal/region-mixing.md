@@ -87,4 +87,32 @@ sees a site's update only after its first turn, and the same oracle from the sec
 
 ## Choice
 
-`adaptive` is the default.
+`adaptive` is the default: it is as good as a shuffled order under every skew tried, and costs 0.4 to
+4 ms where sites are alike. `alternate` learns slightly faster in the first 150 visits, and pays 25 ms
+a handoff for good. The route by itself, with the same private step in each row:
+
+| case, figure | `local` | `adaptive` | `alternate` | shuffled |
+|---|---|---|---|---|
+| pythia-14m labels, 140 and 420 visits | 53, 78.7 | 76, 86.9 | 77, 87.8 | 73, 86.5 |
+| distilgpt2 text, 140 and 420 visits | 3.537, 3.376 | 3.504, 3.353 | 3.486, 3.351 | 3.507, 3.363 |
+| 10 regions around hubs, labels | 45, 73.8 | 68, 84.4 | | 68, 85.5 |
+| regions of 240 to 20 sites, labels | 49, 68.6 | 60, 76.0 | | 59, 71.3 |
+| rank 64, a seventh of the blocks | 44, 74.7 | 74, 86.1 | | 68, 86.6 |
+| rank 256, a seventh in whole pages | | 62, 85.0 | | 65, 84.6 |
+
+The two rows on other topologies predate the classes of uplinks. In the uneven one, the 20 sites of the
+smallest region ended worse than the base in some seed under every order: their topic has 3% of the visits, and the
+order cannot change that. On `kernel`'s labels, which were not used for tuning, the route had 29% after
+1,000 visits, against 22% for 0.3.0 and 33% for a shuffled order.
+
+## What the route does not buy
+
+The aim was 0.4 of the time to 0.3.0's quality after five rounds, for labels with regional skew. With the
+new private step it is 0.50 and 0.55 ([table](../docs/learning.md#600-sites)). Long runs cost visits early, but by the fifth round the
+rate has decayed and 0.3.0 is within one point of a shuffled order, so the route adds little at that level. The
+rest is the step's gain, less its 1.7 times the tokens. By the labels' loss, which does not flatten, the times are
+0.37 and 0.53.
+
+On `kernel`'s labels the new step reaches a higher accuracy than 0.3.0 with a higher loss, 2.07 against 1.80,
+where the base has 2.04. A likely cause is that clipping gives a confident error no more weight than
+any other, so faster training grows more confident. That was not tested.

@@ -8,6 +8,8 @@ neighbor-to-neighbor walk stays in one region for up to 100 visits, which can ma
 forget the other regions. The route also has to stay fixed 16 sites ahead for prefetching, and the
 planner runs on every holder, so it must be greedy and take microseconds.
 
+The limit on runs in a region has since become adaptive: see [region-mixing.md](region-mixing.md).
+
 ## Options
 
 `python benchmarks/walk_routes.py --rounds 10`, one change at a time. Each cell is the mean handoff
