@@ -1,7 +1,7 @@
 """Measure held-out loss against wall time under each walk policy, and plot the runs.
 
     python -m benchmarks.handoff.plot_policies measure SCENARIO output/sweep-1.json --policy sweep
-    python -m benchmarks.handoff.plot_policies plot docs/images/policies.png output/*.json
+    python -m benchmarks.handoff.plot_policies plot output/policies.png output/*.json
 
 Runs with the same label, such as several seeds, are averaged. To measure another commit, put its
 `src` directory on PYTHONPATH and pass `--label`.
