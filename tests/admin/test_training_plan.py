@@ -40,7 +40,7 @@ def test_init_measures_the_delay_tolerance_that_an_automatic_depth_follows(autho
     assert "training.lookahead_depth=auto" in run_command(*INIT_COMMAND)["lookahead"]
     run_command("consortium", "set", "training.lookahead_depth=auto")
     training = Authority(authority).load_manifest().training
-    assert 1 < training.delay_tolerance / training.learning_rate < 8
+    assert 1 < training.delay_tolerance / training.learning_rate < 1.7
     assert training.get_lookahead_depth(0) < training.get_lookahead_depth(1000)
     with pytest.raises(ConfigurationError, match="auto needs"):
         run_command("consortium", "set", "training.privacy.enabled=false")

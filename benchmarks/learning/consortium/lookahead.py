@@ -14,7 +14,8 @@ from parallax_walk.model.pinning import pin_model
 from parallax_walk.training import calibration
 
 # The least time between two updates, and what a visit takes besides its computation.
-MIN_UPDATE_S, TURNAROUND_S = 0.05, 0.15
+# Both were measured on 600 nodes: see journal/token-pipeline.md.
+MIN_UPDATE_S, TURNAROUND_S = 0.054, 0.21
 
 
 def enable_lookahead(run, settings):

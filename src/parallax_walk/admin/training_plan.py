@@ -114,7 +114,7 @@ def describe_lookahead(settings: TrainingSettings) -> str:
         return f"With lookahead, {gain}."
     return (
         f"One site trains at a time. With training.lookahead_depth=auto, {gain}, for up to that "
-        "many times the visits per hour and about the same quality per visit."
+        "many times the visits per hour. Each visit then learns slightly less."
     )
 
 

@@ -10,6 +10,7 @@ from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch
+from parallax_walk.training.defaults import create_default_training
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM, RowClipper
 from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE
 
@@ -21,6 +22,8 @@ _MAX_SEQUENCE_LENGTH = 48
 _DRAW_COUNT = 2
 # The delay tolerance is this over the curvature. See journal/lookahead.md for the fit.
 _DELAY_SCALE = 1.7
+# It is at most this multiple of the default rate, because training can raise a low curvature.
+_MAX_DELAY_RATIO = 1.6
 _CURVATURE_ROW_COUNT, _CURVATURE_SEQUENCE_LENGTH = 8, 32
 _POWER_ITERATION_COUNT = 5
 # The length of a finite difference, in units of the noise tolerance.
@@ -76,7 +79,8 @@ def measure_delay_tolerance(model: AdapterModel, noise_tolerance: float) -> floa
         _load_noisy_weights(model, noise_tolerance, seed)
         length = _DIFFERENCE_LENGTH * noise_tolerance
         curvature += _measure_curvature(model, clipper, batch, length) / _DRAW_COUNT
-    return float(f"{_DELAY_SCALE / curvature:.2g}")
+    limit = _MAX_DELAY_RATIO * create_default_training(True, noise_tolerance).learning_rate
+    return float(f"{min(limit, _DELAY_SCALE / curvature):.2g}")
 
 
 def _measure_curvature(
