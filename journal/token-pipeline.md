@@ -61,3 +61,51 @@ had to follow:
   which was 37% of the time, and most came from sites that were about to finish.
 - A site that takes 4 s stalled the end of most rounds for about 2.5 s, since nothing may overtake it there.
   The walk state now lists such sites, and they are planned before a round's end.
+- A visit that started only when the token arrived did not count the late sites in its age. A yield to
+  one of them then dropped it, which cost 38 visits in 15,558. The simulator's checks had passed, because a
+  drop breaks no promise; it showed as stalls of one visit in the log of a real run.
+
+## Following the bottleneck
+
+All runs have 600 real nodes. Those on one machine shared it with other jobs, at 82% to 95% CPU, so they rank
+causes and do not measure gains. No change has a switch, and only the last two rows of the second table were
+measured by themselves.
+
+| version | machines, depth | updates a second | what limited it |
+|---|---|---|---|
+| Before | one, 16 | 6.4 | waiting for slow sites, and the holder |
+| Readiness and the linear hash | one, 16 | 5.8 | the header followed the diff's path, and took 123 ms. Fetches for gaps |
+| The header leaves first, on the path of least delay. Gaps wait. [Slow links get no diffs](traffic-per-update.md) | one, 16 | 11.6 | CPU |
+| The same, with runs of 6 in a region | six, 16 | 14 | yields, and 340 ms from a record to the visit that starts on it |
+| Fewer yields, slow sites planned early, depth 24 | six, 24 | 18.4 | the token: 55 ms an update |
+
+Of those 55 ms, 31 are the header's path, including the detours to late sites, about 10 the holders'
+work, and the rest short waits for results. The holder needs 3 ms of CPU before the header leaves, of which
+1.6 plan the route. Results are then ready 310 ms before their turn, so more depth adds only age.
+
+| smaller change | evidence |
+|---|---|
+| A version's record also has its linear hash, and a slow link leaves staging to the next site | The child of a version stalled the walk for 6.5 s on a 20 Mb/s site, while the acceptors spread that version |
+| A late update is moved to its parent's finer grid without the weights | Each halving of the grid stalled three sites for 0.6 to 1.6 s |
+| The walk's clock is timed by the sites on the route | Depth 16 had staged no version in 140 s. Now 915 s gave 7 versions at an interval of 120 s |
+| Terms are 1 + depth / 2 times as long | Not isolated. Each new acceptor fetches complete weights, which was every 3 s |
+| The trainer keeps its measured speed for five minutes | That measurement took 210 of the trainer's 280 ms of profiled CPU for each visit |
+| The site that starts on a diff gets it by the fastest path | Simulator on the scenario's links, depths 6 and 14: 95 to 76 ms and 115 to 92 ms until that start, and 3% more updates |
+| Other sites start later while the mean age is above the depth | The mean age had been 1.2 times the depth. Simulator at depth 14: 15.5 to 13.7, for about 5% of the rate |
+
+`max_slots_in_flight` stayed at 16: a save takes 300 ms at the median, which is 6 records.
+
+## The sequential walk
+
+`loopback-16mb.json`, 15 s, old and new alternately on an idle machine: a median overhead of 57.5, 48.5 and 48.8 ms at
+`3c1c850`, and 46.7, 42.6 and 36.2 ms at `ac9db4c`. The gain belongs to other changes between those commits.
+The runs show only that the default did not get slower.
+
+## What remains
+
+- **The ramp.** The depth rises with the square root of the step, so the rate rises linearly in time, and
+  its slope goes with the inverse square of the turnaround. That is 0.82 s at small depths, against a bound of 0.61 s plus about 0.08 s
+  for the diff.
+- **Late sites cost a yield and a detour,** about a quarter of the token's time. A site that knows that it
+  is slow could start early at its index on the route, if the others made up for its age.
+- **Versions staged after the walk has stopped** keep a linear hash. A record that renames weights would fix that.
