@@ -4,6 +4,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
 from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
@@ -160,3 +161,33 @@ def test_stalled_walk_drops_its_results_and_trains_no_more():
     simulation.loop.run_for(LIFETIME_DEADLINE_COUNT * simulation.manifest.walk.visit_deadline_s + 5)
     assert not any(simulation.hosts[site].engine.context.has_early_visit for site in survivors)
     assert counts["early_visit_started"] == 0
+
+
+def test_restored_site_spends_no_budget_at_its_old_data_position():
+    simulation = ScriptedSimulation(8, lookahead_depth=4)
+    simulation.wait_for_saves(10)
+    site = next(
+        site for site in get_newest_route(simulation)[3:] if site in simulation.list_acceptors()
+    )
+    backups, start_steps = simulation.create_backups(), []
+    simulation.wait_for_saves(30)
+    simulation.restore_sites([site], backups, "block_and_reboot")
+    step = simulation.checker.chosen[-1].step
+
+    def record_start(now, event_site, event, fields):
+        if (event, event_site) == ("early_visit_started", site):
+            start_steps.append(fields["step"])
+
+    simulation.listeners.append(record_start)
+    simulation.start_site(site)
+    # The link state of a majority can arrive before any newer certificate.
+    engine = simulation.hosts[site].engine
+    network, handlers = engine.context.network, engine.context.network._handlers
+    network._handlers = {
+        key: item if key is Advertisements else [] for key, item in handlers.items()
+    }
+    assert simulation.loop.run_until(lambda: engine.replica.is_caught_up, 5)
+    simulation.loop.run_for(2)
+    network._handlers = handlers
+    simulation.wait_for_saves(30)
+    assert min(start_steps) >= step
