@@ -2,19 +2,16 @@
 
 import asyncio
 import shutil
-import signal
 import sqlite3
 import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-import psutil
-
 from benchmarks.faults.promises.cluster import CheckedCluster
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.storage.ledger_reader import read_ledger
 from parallax_walk.testbed.faults.snapshots import restore_image
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.budget import STATE_COPY_NAME, PrivacyBudget
 
 LOSS_METHODS = ("file_copy", "disk_image", "wipe")
 
@@ -31,35 +28,19 @@ def copy_database(source_path: Path, destination_path: Path) -> None:
         source.backup(destination)
 
 
-def signal_processes(processes: list[psutil.Process], number: int) -> None:
-    for process in processes:
-        with suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
-
-
-def is_suspended(process: psutil.Process) -> bool:
-    """A thread stops only after its system call, which can still rename a file."""
-    with suppress(psutil.NoSuchProcess):
-        states = {psutil.Process(thread.id).status() for thread in process.threads()}
-        return states <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
-    return not process.is_running()
-
-
 async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
     """Copy the state directory at one instant, as a file system snapshot does, and the budget."""
     directory = get_backup_directory(cluster, site_id)
     shutil.rmtree(directory, ignore_errors=True)
     cluster.pause_node(site_id)
-    # A worker writes its copy of the budget to the state directory.
-    node = psutil.Process(cluster.nodes[site_id].pid)
-    workers = node.children(recursive=True)
-    signal_processes(workers, signal.SIGSTOP)
+    await asyncio.sleep(0.02)
     try:
-        while not all(map(is_suspended, [node, *workers])):
-            await asyncio.sleep(0.01)
-        shutil.copytree(cluster.get_state_directory(site_id), directory / "state")
+        # A worker is not paused, and renames its temporary file to the copy of the budget.
+        skip_names = shutil.ignore_patterns(f".{STATE_COPY_NAME}.*")
+        shutil.copytree(
+            cluster.get_state_directory(site_id), directory / "state", ignore=skip_names
+        )
     finally:
-        signal_processes(workers, signal.SIGCONT)
         cluster.resume_node(site_id)
     if (budget_path := cluster.get_budget_path(site_id)).exists():
         await asyncio.to_thread(copy_database, budget_path, directory / budget_path.name)

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
 import msgspec
+import networkx
 import numpy as np
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
@@ -262,6 +263,16 @@ class Checks:
                 if start <= read.finished_at < end:
                     self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
 
+    def _list_connected_sites(self, first_slot: int) -> set[str]:
+        """Return the largest component of the sites that the episode at `first_slot` spared."""
+        # Later additions and removals must not change who was a neighbor in the episode.
+        first_record = self.records[min(first_slot, len(self.records) - 1)]
+        links = self.manifests[first_record.manifest_serial].links
+        graph = networkx.Graph((self.site_ids[link.a], self.site_ids[link.b]) for link in links)
+        for fault in self.history.faults:
+            graph.remove_nodes_from(fault.sites if fault.first_slot == first_slot else ())
+        return max(networkx.connected_components(graph), key=len, default=set())
+
     def check_visit_gaps(self) -> None:
         """P5: a site's count of updates restarts only while a fault affects that site."""
         member_count = len(self.site_ids)
@@ -270,16 +281,7 @@ class Checks:
         for index, site_id in enumerate(self.site_ids):
             exempt_slots = set()
             for fault in self.history.faults:
-                # Later additions and removals must not change who was a neighbor in the episode.
-                first_record = self.records[min(fault.first_slot, len(self.records) - 1)]
-                neighbors = {
-                    self.site_ids[link.a + link.b - index]
-                    for link in self.manifests[first_record.manifest_serial].links
-                    if index in (link.a, link.b)
-                }
-                episode = [f for f in self.history.faults if f.first_slot == fault.first_slot]
-                is_isolated = neighbors <= {site for item in episode for site in item.sites}
-                if site_id in fault.sites or is_isolated:
+                if site_id not in self._list_connected_sites(fault.first_slot):
                     last_slot = fault.last_slot or len(self.records)
                     exempt_slots.update(range(fault.first_slot, last_slot + 1))
             gap = 0

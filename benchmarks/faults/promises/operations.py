@@ -187,11 +187,12 @@ async def spend_budgets(cluster: CheckedCluster) -> None:
         )
 
     await cluster.retry_until(are_all_spent, "the pause for spent budgets")
-    saved_count = cluster.saved_count
+    # With lookahead, updates that were charged before can still be saved after this.
+    first_index = len(cluster.events)
     for site_id, method in zip(cluster.members, ("wipe", "file_copy"), strict=False):
         await cluster.restart_site(site_id, 0, partial(discard_state, cluster, site_id, method))
     await cluster.retry_until(are_all_spent, "the pause for spent budgets after a wipe")
-    is_unchanged = cluster.saved_count == saved_count
+    is_unchanged = all(item["event"] != "privacy_charged" for item in cluster.events[first_index:])
     cluster.history.check_condition(is_unchanged, "budget", "a site trained on a spent budget")
 
 
