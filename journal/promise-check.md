@@ -334,3 +334,71 @@ schedules, where it had to be the first violation.
 - Whether timing depends on a sample, and that an update really carries its noise.
 - A restored budget file at a site that has not trained since the backup. From reading the source,
   its evaluation reports since then are forgotten.
+
+## Check of release 0.4.0
+
+A model that wrote none of the product or of the check extended it from the documents, and read the
+fault tests that had changed since a761831.
+
+### Added promises
+
+| Promise | Source | Check |
+|---|---|---|
+| `recover` resumes from the newest state on the surviving sites | recovery.md | After a warning, a save may be missing only if its receiver was absent or lost its disk. Without one, the weights stay |
+| No read goes back across a `recover` | protocol.md | A running minority with a quorum of acceptors is cut off, and the others recover. P3 holds on both sides |
+| `recover` waits 40 s exactly if four sites are absent | recovery.md | Its duration |
+| A version is published only on evidence against the best | versions.md | Every publication in the ledger has a change within the limit by two errors, against the baseline of its parent, or a distance within it |
+| `best` moves at a gain of 2.5 errors | versions.md | In the ledger, in both directions |
+| An update starts at most 4 depths old, and is overtaken at most 8 depths of times | lookahead.md | Each ancestor. The count of overtaking turns needs an earlier `yield` of that site |
+| A turn causes at most two yields, and P5 holds in any order | walk.md | The count of yields; the unchanged bound |
+| A token that is ahead of its diffs saves no wrong weight | lookahead.md | Authors are killed as they propose, with 1 MB adapters on 20 Mb/s links. Without privacy, the replay gives every linear hash |
+| `auto` raises the depth as the rate falls | lookahead.md | The age limits at each step's depth |
+
+### Findings
+
+14. **A recovery could publish a damaged version.** If no site had the best version's weights, the
+    recovery record fell back to the base model as the baseline. In the simulator, a version with a
+    loss of 3.8 then followed one of 3.0, because the base model had 5.0. The published version now
+    replaces a lost baseline. The first attempt left the review alone, since evaluators have that
+    fallback too. It failed an existing test: they first wait for a timeout, and with the published
+    version lost as well, no read succeeds meanwhile. The record therefore also forgets a lost
+    verified version and the pacing.
+15. **A restored site used up its operator's declaration** (seed 9, depth 16). After a disk image, it
+    called itself caught up at its old slot (finding 13) and began an early visit there. That charge
+    ended the declaration, so the real token showed 12 uncharged steps, and the site stopped training.
+    Nothing leaked. An early visit now waits until a quorum has confirmed the site's certificate.
+16. **An update was 33 steps old at depth 8** (seed 7), one more than the limit. The late sites were
+    added to the age after its test.
+
+Five reports were errors of the check, which was corrected:
+
+- "The best version is missing or wrong" (seed 21) required the lowest printed loss. Step 935 had
+  2.1002 and the best, step 924, had 2.1008. Their paired change was -0.0005 with an error of 0.003, so
+  `best` rightly stayed. The first replacement allowed three unpaired errors, which is 0.07 here and
+  nine times the rule's margin. The ledger check above is exact.
+- Three acceptors were wiped during a blackout, and the status asked for `recover` (seed 4), as
+  recovery.md says. That is now allowed if a site lost its state and, with the rebooted ones, four are affected.
+- A closing record had no certificate (seed 9). A recovery had adopted it, which commits it.
+- The wait for a save asked only the first site, which had refused to start on a full disk (seed 5).
+- A backup met a worker that was renaming its copy of the budget (seeds 2 and 8). It now waits until
+  every thread of the site has stopped.
+
+Seen and left alone: a kill during the write of the budget's copy leaves a small temporary file in the
+state directory.
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| Cases that expected `all_members` | Yes. They now require the pause, and that `recover` loses no save. The case on real nodes no longer reboots its two intact sites, and the promise check has that variant |
+| 60 s more for every scripted recovery | No: a needless wait for leases would have passed. Only the two cases with four absent sites have it now, and the others must end within 40 s. Drawn schedules keep the longer timeout, because any number of sites can be absent there |
+| The simulator's rule for a justified `recover` | It follows the new rule, but believed a receiver that claimed to have lost its state. That now needs true damage too |
+| The promise check allows `recover` after any restore in a blackout | It follows the new rule, since those faults restore acceptors first. But nearly every such recovery warns, which exempted every lost save. See the first row above |
+| The Spin mutant `members_of_an_old_manifest` | Yes. It broke the deleted rule `all_members` |
+| `ignore_recovery_fence`, `acknowledge_before_commit` | Yes. Same effect, same expected violation |
+| P5 after the order by readiness | Yes. The bound in updates is unchanged, and a yield does not restart a site's wait. The bound in links grows only by the yields that happened |
+| The age of an ancestor | No: the count of overtaking turns was the author's claim, under one combined limit. See the added promises |
+| Records instead of seconds until a first publication | Yes. It is a precondition, the staging still has 12 s, and the publication three records |
+
+An older holder drops unknown fields of the walk state. That is right for fields that describe the
+route, which it changes, so protocol.md now states it.
