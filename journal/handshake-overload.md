@@ -30,7 +30,7 @@ machine, and their speeds differ. The idle nodes alone need about three of the c
 
 | nodes | proxies | handshake timeouts | link timeouts | first start | stall after the kill |
 |---|---|---|---|---|---|
-| before | normal | about 3,000 | about 400 | 105 s | 56 s |
+| before | normal | 3,400 | 435 | 105 s | 56 s |
 | before | normal | 4,718 | 644 | 151 s | 54 s |
 | after, but 2.5 s for every handshake | normal | 6,715 | 1 | none in 300 s | |
 | after | normal | 0 | 871 | 120 s | 36 s |
