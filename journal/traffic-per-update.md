@@ -61,6 +61,7 @@ Less needs a prefetch that is not exact, or a receiver that saves without the we
 | A training site sums its diffs and applies them at once | 16 diffs in 27 instead of 37 ms with int16 weights, and in 28 instead of 53 ms with int32 | alone on one core |
 | The linear hash reads pages without joining them; int32 pages are narrowed in one pass | 16 diffs one by one: 53 to 37 ms, and 72 to 53 ms with int32 | alone on one core |
 | Priorities by who waits, no relay delayed by its own delivery, a longer lead | visits that start within 80 ms of their prefetch: 29% to 10%. Median time from a proposal to the visit on it: 239 to 195 ms | five machines, one run each |
+| Chunks of 2 instead of 5 ms on the relayed path to a waiting holder | about 3 ms per handoff without lookahead | computed only |
 | The fastest path to the site that starts with a diff | about 15 ms | the model only |
 | `malloc_trim` once per idle period | 22 to 8-16 ms per update | profile |
 | A site whose visit is near defers a staged version | not isolated | |
@@ -75,9 +76,10 @@ versions. Followers now stay above the ledger.
   Consecutive sites of the route are two to three links apart, and the one that is adjacent is still fetching.
 - **One merged diff instead of following.** Sixteen updates merge into 1.27 MB instead of 2.3 MB, but from an
   acceptor that crosses 2.6 links instead of about 1.5. It would also load the sites that commit.
-- **A shorter lead** (0.4 instead of 0.8 of the sequential one) saved no measurable bytes, and a third of the
-  visits then waited for their prefetch, which takes 0.6 s at the median.
-- **The batch was expected to halve the cost of applying diffs, and cut a third.** Its result is hashed nearly
+- **A shorter lead** (0.4 instead of 0.8 of the sequential one) saved no measurable bytes, and 29% of the
+  visits then started within 80 ms of their prefetch, which takes 0.6 s at the median.
+- **The batch was expected to halve the cost of applying diffs.** It cut a third in the local runs, together
+  with the faster hash, and nothing in a run on five machines before that. Its result is hashed nearly
   whole, since 16 diffs touch 91% of the pages, and the acceptors still apply each diff.
 - **Proxy slices of 5 ms** cut the proxies' time, but a slow link beside fast ones then took 23% longer than
   its fair share instead of 11%, and a short message waited 5 ms instead of 0.5. Delivering three 2 ms slices
@@ -88,3 +90,21 @@ versions. Followers now stay above the ledger.
 A read is 80 ms of inference, and the busiest site gets 30% of them. Their p99 follows the machine's spare
 CPU: 0.3 to 0.9 s without a version, and 3.8 to 4.7 s on five 8-core machines at 75% while a version spread
 every 30 s. A spread costs about 150 core-seconds, and its twelve evaluations 30 more.
+With downloads staggered over 22 s and a version every 120 s, the same machines answered every read with a
+p99 of 461 ms, at 8 to 11 updates a second and 49% host CPU.
+
+## 2,000 sites
+
+They kept 71% of the rate of 600 sites on the same twelve machines, against a target of 80%
+([scale.md](../docs/scale.md)). From the logs of the first 120 s, in ms:
+
+| mean | 600 sites | 2,000 sites |
+|---|---|---|
+| from a holder's result or token to its sent diff | 14 | 51 |
+| from an update's proposal to the visit that starts on it, at 100 Mb/s or more | 143 | 340 |
+| a slot with an update, with a yield | 58, 74 | 74, 121 |
+
+The run was not profiled. The likely cause of the first row is the search for the route and for the shared tree,
+both of which grow with the graph. The tree is planned during the visit, but again at the turn when a yield has
+moved the site that starts next by more than one index, and a holder that yields has no plan. Sending the diff to
+that site before planning the rest, and no shared tree for a record without a diff, are the next things to try.
