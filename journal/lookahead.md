@@ -5,7 +5,9 @@
 A sequential walk uses one of 600 accelerators, and with sparse private diffs it already spends 91% of
 its time training. Only parallel work could make it much faster. The goals were three times the
 sequential ceiling in updates per hour, a given loss in a third of the time, and twice the speed of
-private federated averaging. The first was met and the other two were not; docs/lookahead.md has the figures.
+private federated averaging. The first was met and the other two were not: depth 8 reached a loss about
+twice as soon, with 2 to 2.5 times the visits. This entry covers that first design, with a fixed depth. Later came
+[a depth that follows the rate](automatic-depth.md) and [a faster token](token-pipeline.md), which removed the correction below.
 
 ## Design
 
@@ -27,7 +29,7 @@ therefore stay as they were, and visits without privacy get lookahead and their 
 
 ## Method
 
-`benchmarks/lookahead_loss.py`: the `ontologies` corpus, one topic per region, 600 sites, rank 8, 48
+`benchmarks/lookahead_loss.py` of release 0.3.0: the `ontologies` corpus, one topic per region, 600 sites, rank 8, 48
 tokens, a constant age. A step reads 16 notes, or 8 where marked *, with the noise scaled to the signal
 of the site's full batch. distilgpt2 runs in bfloat16. A cell is the number of updates until a mean of
 three reports stays below the loss, for one seed unless it lists more. The sequential walk needs 310 to

@@ -106,7 +106,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The upcoming sites that train on an ancestor of the token while they wait. It multiplies the
     # updates per hour, and is off so that a visit starts from exactly its parent's weights. Set
     # "auto" when time matters: the depth then rises as the rate falls, and a visit learns almost
-    # as much. A fixed depth lowers the rate instead. See journal/lookahead.md.
+    # as much. A fixed depth lowers the rate instead. See journal/automatic-depth.md.
     lookahead_depth: LookaheadDepth = 0
     # The sum of the rates of concurrent visits that the model tolerates, as `consortium init`
     # measured it. The depth of "auto" follows from it.

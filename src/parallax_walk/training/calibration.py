@@ -20,7 +20,7 @@ _DEVIATIONS = [2.0**exponent for exponent in range(-11, -2)]
 _ROW_COUNT = 4
 _MAX_SEQUENCE_LENGTH = 48
 _DRAW_COUNT = 2
-# The delay tolerance is this over the curvature. See journal/lookahead.md for the fit.
+# The delay tolerance is this over the curvature. See journal/automatic-depth.md for the fit.
 _DELAY_SCALE = 1.7
 # It is at most this multiple of the default rate, because training can raise a low curvature.
 _MAX_DELAY_RATIO = 1.6
