@@ -3,8 +3,10 @@
 import json
 
 import pytest
+from typer.testing import CliRunner
 
 from benchmarks.learning.nightly_exports import ANSWERS, Hospital, hash_stored_units
+from parallax_walk.cli.data import data_app
 from tests.notes.note_files import (
     SECRET,
     build_document,
@@ -246,6 +248,15 @@ def test_unexplained_column_is_asked_about_once(tmp_path, column, suffix):
     assert prepare_record({"body": "c", column: 1}) is None
     assert "column 2, 4 is not known" in prepare_record(record | {"deleted": "Y"}, *options)
     assert list_units(tmp_path) == [["a", "b", "c"]]
+
+
+def test_cause_of_a_failed_import_is_printed_once(tmp_path):
+    (tmp_path / "a.csv").write_text("mrn,ward,text\n1,x,a\n")
+    arguments = ["prepare", str(tmp_path / "a.csv"), "--output", str(tmp_path / "out")]
+    result = CliRunner().invoke(data_app, arguments)
+    assert result.exit_code == 1
+    assert "column 2 is not known" in result.stderr
+    assert "column 2" not in result.stdout
 
 
 def test_table_that_loses_its_patient_column_is_asked_about_again(tmp_path):

@@ -223,6 +223,8 @@ def _print_result(
     if as_json:
         print(json.dumps({**fields, **counts, "error": error}))
     else:
+        # `error` ends with the line of the problem that caused it.
+        lines = [line for line in lines if not (error and error.endswith(line))]
         print(*lines, format_store_counts(counts), sep="\n")
         if error:
             print(f"error: {error}", file=sys.stderr)
