@@ -69,7 +69,7 @@ had to follow:
 
 All runs have 600 real nodes. Those on one machine shared it with other jobs, at 82% to 95% CPU, so they rank
 causes and do not measure gains. No change has a switch, and only the last two rows of the second table were
-measured by themselves.
+measured by themselves, in the simulator.
 
 | version | machines, depth | updates a second | what limited it |
 |---|---|---|---|
@@ -94,6 +94,27 @@ work, and the rest short waits for results. The holder needs 3 ms of CPU before 
 | Other sites start later while the mean age is above the depth | The mean age had been 1.2 times the depth. Simulator at depth 14: 15.5 to 13.7, for about 5% of the rate |
 
 `max_slots_in_flight` stayed at 16: a save takes 300 ms at the median, which is 6 records.
+
+## Whole runs
+
+docs/lookahead.md has the table. The target of 1,000% was met only with the first margin of 4.15, which
+[the quality runs](lookahead.md) then lowered to 2.15 and to 1.6. While the depth is the limit, the number of steps
+goes with the square of the margin. A model in which an update takes the greater of 0.82 s / (depth + 1) and 54 ms gives:
+
+| margin | turnaround of 0.69 s, no floor | the model | measured |
+|---|---|---|---|
+| 4.15 | 2,054% | 1,076% | 1,032% |
+| 2.15 | 1,514% | 885% | 646% |
+| 1.6 | 914% | 643% | not measured; 508% with the second run's rate at each depth |
+
+The second run leveled off at 13 updates a second, not 18. One of its six machines was saturated: its
+visits overran by 354 ms against 35 to 80, and its sites of normal speed yielded 467 times against 28 to 130. It also held
+the mean age at the depth. It was not repeated, so a regression between the two commits is not ruled out: on the
+other machines, the holder's time up to the diff's departure had doubled to 10 ms, after the header.
+
+With the 15 faults, on one machine of which other jobs took 14 cores, the stalls were 0.4 to 3.1 s, and 12 of about 8,100
+visits were dropped. Four of the nine kills stalled for 1.5 to 2.4 s. Where that was traced, the
+regeneration began late, or the new holder had to train again because its ancestor was discarded.
 
 ## The sequential walk
 
