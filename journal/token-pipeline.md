@@ -113,8 +113,8 @@ the mean age at the depth. It was not repeated, so a regression between the two 
 other machines, the holder's time up to the diff's departure had doubled to 10 ms, after the header.
 
 With the 15 faults, on one machine of which other jobs took 14 cores, the stalls were 0.4 to 3.1 s, and 12 of about 8,100
-visits were dropped. Four of the nine kills stalled for 1.5 to 2.4 s. Where that was traced, the
-regeneration began late, or the new holder had to train again because its ancestor was discarded.
+visits were dropped. Three of the nine kills stalled for 1.7 to 2.4 s. Where that was traced, the
+regeneration began late, or the new holder took 0.8 s for its update.
 
 ## The sequential walk
 
