@@ -95,8 +95,8 @@ def test_chosen_update_survives_the_late_restore_of_its_voters_and_its_receiver(
     for site in restored:
         simulation.machines[site].restore_disk(backups[site], False, simulation.loop.now)
     simulation.start_sites(restored)
-    simulation.expect_recovery()
-    assert simulation.checker.chosen[record.slot] == record
+    assert not simulation.expect_recovery()
+    assert simulation.checker.history.newest.has_retained(record)
 
 
 def cut_power_after_save(simulation):
