@@ -224,11 +224,12 @@ class Checks:
     def check_reads(self) -> None:
         """P3, and the promises of docs/analyst-guide.md."""
         published = {item.published.step: item.published.weights_hash for item in self.records}
-        held_steps = {item.step for record in self.records for item in record.review.held}
-        self.counts["held_version_count"] = len(held_steps)
+        hold_end_times = self._find_hold_end_times()
+        self.counts["held_version_count"] = len(hold_end_times)
         contents = defaultdict(set)
         for read in self.answers:
-            self.check(read.step not in held_steps, "held version", str(read))
+            is_held = read.finished_at < hold_end_times.get(read.step, 0)
+            self.check(not is_held, "held version", str(read))
             is_known = read.step <= max(published) or self.history.final_slot is not None
             if is_known and read.abandoned_at is None:
                 self.check(read.step in published, "P3", f"unpublished: {read}")
@@ -249,6 +250,18 @@ class Checks:
             is_refused = read.must_succeed and "version_unavailable" in read.error
             is_removed = read.site not in self.cluster.members and "was removed" in read.error
             self.check(is_removed or not is_refused, "local read", str(read))
+
+    def _find_hold_end_times(self) -> dict[int, float]:
+        """Only an unverified version can be published later, on evidence from another source."""
+        proposals = [event for event in self.cluster.events if event["event"] == "proposed"]
+        times = {(event["epoch"], event["slot"]): event["time"] for event in proposals}
+        causes, end_times = {}, {}
+        for record in self.records:
+            for item in record.review.held:
+                causes[item.step], end_times[item.step] = item.cause, math.inf
+            if causes.pop(record.published.step, None) == "unverified":
+                end_times[record.published.step] = times.get((record.epoch, record.slot), math.inf)
+        return end_times
 
     def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
         """An abandoned version binds only the reads that started before its recovery."""
