@@ -370,7 +370,7 @@ fault tests that had changed since a761831.
 16. **An update was 33 steps old at depth 8** (seed 7), one more than the limit. The late sites were
     added to the age after its test.
 
-Five reports were errors of the check, which was corrected:
+Eight reports were errors of the check, which was corrected. These corrections have had no second reader.
 
 - "The best version is missing or wrong" (seed 21) required the lowest printed loss. Step 935 had
   2.1002 and the best, step 924, had 2.1008. Their paired change was -0.0005 with an error of 0.003, so
@@ -380,8 +380,15 @@ Five reports were errors of the check, which was corrected:
   recovery.md says. That is now allowed if a site lost its state and, with the rebooted ones, four are affected.
 - A closing record had no certificate (seed 9). A recovery had adopted it, which commits it.
 - The wait for a save asked only the first site, which had refused to start on a full disk (seed 5).
-- A backup met a worker that was renaming its copy of the budget (seeds 2 and 8). It now waits until
-  every thread of the site has stopped.
+- A backup met a worker that was renaming its copy of the budget (seeds 2, 8, 32 and 39). Stopping the
+  node's children did not help, because workers come from the fork server. The temporary file is skipped.
+- Two sites waited 28 updates, against a bound of 27 (seed 9). For 2 s they had only each other as
+  neighbors, and the check knew only single isolated sites. On the recorded ledger, the corrected check
+  gives a longest wait of 19, and still reports another site whose updates are reassigned.
+- Updates were saved after every budget was spent (seed 8). They had been charged before, and their
+  acknowledgments lagged under lookahead. The check now counts charges.
+- A held step was answered (seed 34). It had been `unverified` while no site accepted the manifest, and
+  was then measured and published. The first answer came 50 ms after that record, which the check now requires.
 
 Seen and left alone: a kill during the write of the budget's copy leaves a small temporary file in the
 state directory.
@@ -398,7 +405,39 @@ state directory.
 | `ignore_recovery_fence`, `acknowledge_before_commit` | Yes. Same effect, same expected violation |
 | P5 after the order by readiness | Yes. The bound in updates is unchanged, and a yield does not restart a site's wait. The bound in links grows only by the yields that happened |
 | The age of an ancestor | No: the count of overtaking turns was the author's claim, under one combined limit. See the added promises |
-| Records instead of seconds until a first publication | Yes. It is a precondition, the staging still has 12 s, and the publication three records |
+| Records instead of seconds until a first publication | Yes. It is a precondition, the staging still has 12 s, and the publication three records. With the old wait it comes 0.16 s late, after a visit of 2 s |
+| The late restore of a chosen update's voters | No: after `recover` it compared only the record, whose weights could have been dropped. It now requires them |
+| Publication in `tests/simulator/test_versions.py` | Yes. It now needs two evaluators. The best version's lead is larger, because `best` needs 2.5 errors |
 
 An older holder drops unknown fields of the walk state. That is right for fields that describe the
 route, which it changes, so protocol.md now states it.
+
+### Runs
+
+Two at a time on virtual machines with 8 vCPUs, with 9 or 10 episodes each. Twelve earlier runs gave the
+findings above. These twelve have the final engine and no violation. Those with a later commit than
+ae5f140 are repeats after a correction of the check. "Slow" means 1 MB adapters on 20 Mb/s links.
+
+| Commit | Seed | Sites | Privacy | Lookahead | Faults | Recoveries | Saves | Answers | Longest gap / bound |
+|---|---|---|---|---|---|---|---|---|---|
+| ae5f140 | 31 | 10 | on | off | 16 | 1 | 971 | 4,751 | 20 / 28 |
+| f0f1c0e | 34 | 12 | on | off | 18 | 2 | 1,393 | 7,682 | 18 / 28 |
+| ae5f140 | 35 | 7 | on | off | 11 | 3 | 581 | 3,974 | 11 / 23 |
+| 37f5a83 | 39 | 9 | on | 4, slow | 10 | 4 | 663 | 2,312 | 5 / 25 |
+| 37f5a83 | 9 | 10 | on | 16 | 16 | 2 | 2,467 | 6,123 | 19 / 27 |
+| 37f5a83 | 8 | 12 | on | `auto` up to 13, slow | 21 | 2 | 1,184 | 5,591 | 17 / 28 |
+| 37f5a83 | 32 | 10 | on | `auto` up to 18 | 18 | 2 | 2,382 | 6,381 | 21 / 27 |
+| ae5f140 | 33 | 9 | on | `auto` up to 19 | 19 | 2 | 2,653 | 6,781 | 17 / 25 |
+| ae5f140 | 21 | 10 | off | off | 13 | 5 | 765 | 5,920 | 18 / 26 |
+| ae5f140 | 37 | 14 | off | off | 19 | 1 | 816 | 4,245 | 29 / 32 |
+| ae5f140 | 36 | 10 | off | 4, slow | 18 | 0 | 839 | 3,521 | 21 / 27 |
+| ae5f140 | 38 | 9 | off | 8, slow | 12 | 5 | 2,140 | 6,212 | 17 / 25 |
+
+No recovery dropped a save in these, and the highest epsilon by Opacus was 7.27 of 8. The earlier list of
+what is [not checked](#not-checked) stands, and no run began on an earlier release. Weights are replayed only
+without privacy, so never under `auto`. An episode that affects every site does not test P5.
+
+On 24 machines, ae5f140 passed the four [cases](../docs/verification.md#restores-on-separate-machines), and
+37f5a83 passed the blackout again with a lookahead of 4 and 930 saves. Mutation of `protocol/` at ae5f140 left 69
+of 3,148 mutants, of which 25 are in code that `tests/protocol` does not enter. Read independently, none changes
+a safety rule.

@@ -129,7 +129,7 @@ the four rebooted acceptors without that record intersect every quorum. That was
 second place: a rebooted disk counted as a witness. Only continuous acceptors count now, so the walk
 pauses for the weights. The model has no weights, and could not have found it.
 
-On 24 machines, the results are in [verification.md](../docs/verification.md#restores-on-separate-machines).
+On 24 machines, the results of a later repeat are in [verification.md](../docs/verification.md#restores-on-separate-machines).
 The first run of the two restore cases paused correctly, but had nothing at stake. The cut-off sites
 saved nothing, because the route between two of them led over the other side, and the three intact
 sites had followed the newest weights. The second run slowed the links that cross the cut, and kept
