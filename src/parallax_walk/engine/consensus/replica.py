@@ -108,7 +108,7 @@ class Replica:
             self._report_changes(old, ready)
         self._handle_outputs(ready.immediate_outputs)
         if ready.durable_outputs:
-            self.writer.call_when_stored(partial(self._handle_outputs, ready.durable_outputs))
+            self.writer.call_when_stored(partial(self._handle_durable_outputs, ready))
         return ready
 
     def learn_chain(self, chain: Chain) -> bool:
@@ -162,6 +162,18 @@ class Replica:
     def _handle_outputs(self, outputs: Iterable[Output]) -> None:
         for output in outputs:
             self._handlers[type(output)](output)
+
+    def _handle_durable_outputs(self, ready: Ready) -> None:
+        """Drop the votes of an earlier generation, whose acceptor state may never have been stored.
+
+        The writer stores only the newest state, and a recovery resets the acceptor state.
+        """
+        is_same_generation = ready.state.anchor.generation == self.anchor.generation
+        self._handle_outputs(
+            output
+            for output in ready.durable_outputs
+            if is_same_generation or not isinstance(output, SendVotes)
+        )
 
     def _send_votes(self, output: SendVotes) -> None:
         sign, ballot = self._context.host.signer.sign, output.ballot
