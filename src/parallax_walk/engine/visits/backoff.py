@@ -3,10 +3,12 @@
 from collections.abc import Callable
 
 MAX_SUSPENSION_S = 600.0
+# Several hung sites could otherwise pass the token among themselves until each had failed twice.
+LAST_FAILURE_FACTOR = 4
 
 
 class VisitBackoff:
-    """From its second failure in a row, a site stays out for as long as those failures took."""
+    """A site is suspended for as long as its consecutive failures took, and more for the last."""
 
     def __init__(self, get_time: Callable[[], float]) -> None:
         self._get_time = get_time
@@ -18,10 +20,9 @@ class VisitBackoff:
         return self._get_time() < self._suspended_until
 
     def record_failure(self, duration_s: float) -> None:
-        is_repeated = self._lost_s > 0
         self._lost_s += duration_s
-        if is_repeated:
-            self._suspended_until = self._get_time() + min(self._lost_s, MAX_SUSPENSION_S)
+        suspension_s = min(self._lost_s + LAST_FAILURE_FACTOR * duration_s, MAX_SUSPENSION_S)
+        self._suspended_until = self._get_time() + suspension_s
 
     def record_success(self) -> None:
         self._lost_s = 0.0
