@@ -135,6 +135,14 @@ def test_forgotten_vote_ends_only_the_voter_id_that_the_site_was_named_with(vote
     assert state.identity.has_lost_state == is_exposed
 
 
+def test_forgotten_vote_keeps_the_former_ids_that_are_newer_than_the_restore():
+    certificate = Certificate(FIRST_BALLOT, tuple(Signature(site, b"") for site in range(4)))
+    chain = Chain(certificate, create_started_chain(1).entries[1:])
+    identity = Identity(103, (99, 100, 101, 102), has_lost_state=True, boot_ids=(7,))
+    state = learn_chain(replace(create_replica_state(0, 103), identity=identity), chain)
+    assert state.identity == Identity(103, (101, 102), has_lost_state=True)
+
+
 def test_chain_without_entries_is_an_invalid_message():
     with pytest.raises(InvalidMessageError, match="no entries"):
         learn_chain(create_replica_state(0, 100), create_started_chain().get_prefix(0))

@@ -94,6 +94,19 @@ def test_receiver_that_remembers_its_process_counts_as_intact():
     assert judge(reports) == (Rule.BLACKOUT, set())
 
 
+@pytest.mark.parametrize(
+    ("continuity", "expected_rule"),
+    [(Continuity.REBOOTED, Rule.BLACKOUT), (Continuity.RESTORED, None)],
+)
+def test_receiver_remembers_a_process_that_kept_its_voter_id(continuity, expected_rule):
+    reports = create_reports()
+    boot_id = COMMITTED.anchor.next_holder.boot_id
+    identity = renew_identity(Identity(50, has_lost_state=True), Continuity.CONTINUOUS, boot_id)
+    assert identity.voter_id == 50
+    reports[HOLDER] = replace(reports[HOLDER], identity=renew_identity(identity, continuity, 51))
+    assert judge(reports) == (expected_rule, set())
+
+
 def test_after_a_known_restore_only_absent_acceptors_can_be_witnesses():
     reports = create_reports(absent=[4, 5, 6, 15], restored=[0], continuous=[3])
     assert judge(reports) == (Rule.WITNESSES, {4, 5, 6})

@@ -1,5 +1,7 @@
 """Which certificates a site adopts, what it then knows to be committed, and when it stops."""
 
+from itertools import takewhile
+
 from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol.acceptor import learn_commit
 from parallax_walk.protocol.chain import Chain, create_root_chain, get_term_id
@@ -122,7 +124,10 @@ def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
 
 
 def _check_own_vote(ready: Ready, committed: Chain) -> None:
-    """Give up the voter ids of a disk that lacks a vote which `committed` shows."""
+    """Give up the voter id whose vote `committed` shows and the disk lacks, and all older ids.
+
+    Newer ids were taken on a disk that already lacked the vote, so the restore precedes them.
+    """
     state = ready.state
     site, identity = state.holder.site, state.identity
     if not has_forgotten_vote(site, state.acceptor.accepted_position, committed):
@@ -131,11 +136,12 @@ def _check_own_vote(ready: Ready, committed: Chain) -> None:
     if named_ids.isdisjoint((identity.voter_id, *identity.former_ids)):
         return
     voter_id = identity.voter_id
+    newer_ids = [*takewhile(lambda item: item not in named_ids, reversed(identity.former_ids))]
     if voter_id in named_ids:
-        voter_id = state.holder.boot_id
+        voter_id, newer_ids = state.holder.boot_id, []
         ready.immediate_outputs.append(AdvertiseVoter(0))
         ready.durable_outputs.append(AdvertiseVoter(voter_id))
-    ready.update_state(identity=Identity(voter_id, (), has_lost_state=True))
+    ready.update_state(identity=Identity(voter_id, tuple(reversed(newer_ids)), has_lost_state=True))
 
 
 def _find_ancestors(state: ReplicaState, anchor: Record) -> list[Record]:

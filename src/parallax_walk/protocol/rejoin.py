@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable
 from enum import StrEnum
 
 import msgspec
+from msgspec.structs import replace
 
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Holder, Position, Voter
@@ -32,12 +33,14 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     """`former_ids` are the voter ids that this disk had before reboots, oldest first.
 
     `has_lost_state` holds from an empty or restored disk until a quorum of continuous acceptors
-    has confirmed the site's certificate.
+    has confirmed the site's certificate. Until then, `boot_ids` are the processes that started on
+    this disk and kept its voter id, oldest first.
     """
 
     voter_id: int
     former_ids: tuple[int, ...] = ()
     has_lost_state: bool = False
+    boot_ids: tuple[int, ...] = ()
 
 
 def renew_identity(
@@ -48,13 +51,15 @@ def renew_identity(
     `named_ids` are the voter ids in the committees that the disk knows.
     """
     if continuity is Continuity.CONTINUOUS:
-        return stored
+        if not stored.has_lost_state:
+            return stored
+        return replace(stored, boot_ids=(*stored.boot_ids, new_id)[-MAX_FORMER_ID_COUNT:])
     if continuity is Continuity.RESTORED:
         return Identity(new_id, (), has_lost_state=True)
     ids = (*stored.former_ids, stored.voter_id)
     older_ids = [item for item in ids[:-MAX_FORMER_ID_COUNT] if item in named_ids]
     former_ids = (*older_ids, *ids[-MAX_FORMER_ID_COUNT:])
-    return Identity(new_id, former_ids, stored.has_lost_state)
+    return replace(stored, voter_id=new_id, former_ids=former_ids)
 
 
 def has_forgotten_vote(site: int, accepted_position: Position, committed: Chain) -> bool:
@@ -66,7 +71,7 @@ def has_forgotten_vote(site: int, accepted_position: Position, committed: Chain)
 
 def has_forgotten_process(identity: Identity, holder: Holder) -> bool:
     """Return whether the site of `holder` may have lost its state since that process started."""
-    known_ids = (identity.voter_id, *identity.former_ids)
+    known_ids = (identity.voter_id, *identity.former_ids, *identity.boot_ids)
     return identity.has_lost_state and holder.boot_id not in known_ids
 
 

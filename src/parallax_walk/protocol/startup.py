@@ -60,5 +60,5 @@ def finish_rejoin(ready: Ready, arrival_id: int) -> None:
     identity = ready.state.identity
     if is_read_confirmed(ready.state, arrival_id):
         if identity.has_lost_state:
-            identity = replace(identity, has_lost_state=False)
+            identity = replace(identity, has_lost_state=False, boot_ids=())
         ready.update_state(identity=identity, has_rejoined=True)
