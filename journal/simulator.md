@@ -162,3 +162,25 @@ engine with the corrected checks. Likely fixes for the open ones, none of them t
 - A candidate gives up one unobtainable record per attempt, with a growing timeout. The survey for weights
   could rule out all of them at once.
 - A site could advertise that it can write only after its first write.
+
+## The sweep of release 0.4.0
+
+The sweep was to have 300,000 schedules. It was stopped at 101,600, at `ae5f140`, because eight had failed and the
+engine had to change. The 9,000 before it, a few commits earlier, had shown nothing. The seeds replay at that commit.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 24401908, 25402944 | A vote for a record that was not on disk | The vote waited for its write while `recover` reset the acceptor. The writer stores only the newest state, so the next write released it | Fixed: a change of generation drops waiting votes |
+| 24401271, 25200846, 26102612, 26301033 | No update for 60 s, while the status asks for `recover` | Three: a site restarted before it had rejoined, took the token and lost power, and its boot id was never stored, so it counted as restored. One: noticing a forgotten vote also erased voter ids that were taken after the restore | Fixed. By reasoning, a power loss before such a process's first write still causes this needless pause |
+| 24703431 | Sites keep abandoned rows | Restores and corruption destroyed every row of generation 1. Pruning stops at that gap, and a manifest names only the newest recovery, so two abandoned rows of generation 0 spread again | **Open.** The manifest could sign the position of every recovery, for `truncate_ledger` and `_is_expected` |
+| 24901554 | A read returns step 0 after step 11 | A recovery had announced the loss of step 11. The read began before the new generation published the identical version again, and ended 2 ms after. The checker asks whether step 11 is abandoned only at the read's end | **Open.** It looks like a false alarm. Asking at the start too passes, but widens an exemption and has had no review |
+
+Two scripted tests depended on the route that their seed drew, and failed when the route changed:
+
+- Five hung trainers passed the token among themselves for 48 s, against a limit of 45. Each had to fail twice
+  before its suspension, which allows 60 s. A site is now suspended after one failure, and the longest gap is 24.5 s.
+- A row planted on one disk was copied by a neighbor before its site raised the alarm. The test now gives the others the
+  true row. A site does store a neighbor's row that has no certificate and no stored child yet, and notices a wrong
+  one only when the child arrives.
+
+None of 120 drawn schedules had a site too slow to follow the diffs, so the sweep says little about that path.

@@ -143,6 +143,12 @@ two runs served nothing above the limit, and are not in the table of the manual.
 documentation, whose notes fill the window, the loss read 0.05 to 0.08 below that of each note's first
 256 tokens, where the first design read 0.4 to 0.55 above.
 
+Labels without privacy were run again at `ae5f140`, after the change of the weights, with 600 test rows a
+site and 7 healthy minutes. In the three runs of pythia-14m that were scored to the end, all 13 served
+versions were within two errors, and none was more than 0.015 above the best. With 2,000 patients the
+largest miss was 0.05. With 100, `best` was up to 0.27 above the true best, and only 3 versions a run
+were served. A fourth run and four of distilgpt2 were stopped during their scoring, and are not counted.
+
 With 60 private sites, the built-in model and a 16 MB adapter, all six versions of 400 s were published.
 An evaluation took a site 0.6 to 2.1 s, and 3 to 5 s the first time.
 
