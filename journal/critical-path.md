@@ -151,3 +151,44 @@ just woken runs Python three to five times slower than a warm loop, so only cold
   rounding, 3 ms in the sending node and 2 to 3 ms at the receiver, none of it in one large piece.
 - **Streaming layers** out of the last backward pass was not built. A private visit cannot use it,
   since clipping needs the whole gradient. It remains the only large gain for `consortium`.
+
+## Release against release
+
+### 0.3.0 against 0.2.0
+
+Commit `d6d9179` alternated with 0.2.0 on an idle 32 vCPU machine. Shares are of a complete round, except
+for 0.2.0's private runs of 70 s, whose time went mostly to noise drawn on a CPU.
+
+| | 0.2.0 | `d6d9179` |
+|---|---|---|
+| `consortium-private` | 31%, 31%, 33% | 91.4%, 92.0%, 92.0% |
+| `consortium-tiny` | 65.1%, 66.4%, 65.8% | 69.0%, 69.1%, 68.4% |
+| `loopback-1mb`, median handoff | 10.9, 10.3, 9.8 ms | 8.3, 9.0, 7.6 ms |
+| `loopback-16mb`, median handoff | 61, 60, 57 ms | 35, 38, 36 ms |
+
+Single runs at about 55% host CPU gave 88.2% on `consortium-private-faults` (`7e9a77f`) and 86.4% on
+`consortium` (`b2ce2f2`).
+
+### 0.4.0 against 0.3.0
+
+The route now changes region more often, for the sake of learning. The aims were 90% of the ceiling under
+`region_mixing=skewed`, 87% with the faults, and a loss of at most 2 points elsewhere.
+[benchmarks.md](../docs/benchmarks.md) describes the machines and has the other figures.
+
+| scenario and method | 0.3.0 (`a761831`) | 0.4.0 | links per update |
+|---|---|---|---|
+| `consortium-private`, first 75 s, alternating; 0.4.0 with `skewed` | 91.3%, 90.7%, 91.3% | 89.3%, 90.0%, 90.0% | 1.4, 2.7 |
+| `consortium-tiny`, first round, alternating | 69.0%, 68.6%, 68.9% | 66.4%, 67.2%, 66.6% | 1.5, 1.7 |
+| the same runs, all 56 s | 69.6%, 69.3%, 69.9% | 67.5%, 68.2%, 67.8% | |
+| `consortium`, first round, one run each on the same three machines | 84.3% | 84.3% | 1.8, 2.1 |
+
+- **`skewed` did not reach 90% over a complete round:** 86.5% on three machines, where the default route
+  had 90.2%. Its handoffs took 20 ms more, and its visits overran by 10 ms more. The overrun fell in the
+  three minutes with a new version, and was 107 ms a visit in the first of them. 0.3.0's private scenario
+  was not run on these machines, so the part that is due to them is unknown.
+- **The fault runs did not reach 87%:** 79.8% with `skewed`, and 81.8% by default, on an overloaded machine.
+  Their overrun accounts for about 4 points. They do not separate the rest of the load's cost from the code's.
+- **`consortium-tiny` lost 2.2 points** in the median of its first round, and 1.8 over the whole runs. A mean
+  handoff grew from 21.3 to 23.6 ms. The adaptive route starts with runs of 2, which probably explains
+  most of it; a run with `region_mixing=local` would tell, and was not made.
+- **`consortium` lost nothing,** and needs 25.6 MB per update instead of 31.4 MB, and 27 GB of memory instead of 36 GB.
