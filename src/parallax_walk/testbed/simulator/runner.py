@@ -82,10 +82,14 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
 
 
 def run_seeds(seeds: range, site_count: int | None, job_count: int) -> Iterator[SimulationResult]:
-    with ProcessPoolExecutor(
-        job_count, initializer=partial(gc.set_threshold, GC_THRESHOLD)
-    ) as pool:
+    with ProcessPoolExecutor(job_count, initializer=_configure_garbage_collection) as pool:
         yield from pool.map(partial(_run_seed, site_count), seeds)
+
+
+def _configure_garbage_collection() -> None:
+    """Exclude the imported modules from the collection that follows each schedule."""
+    gc.freeze()
+    gc.set_threshold(GC_THRESHOLD)
 
 
 def _run_seed(site_count: int | None, seed: int) -> SimulationResult:
