@@ -143,6 +143,20 @@ def test_forgotten_vote_keeps_the_former_ids_that_are_newer_than_the_restore():
     assert state.identity == Identity(103, (101, 102), has_lost_state=True)
 
 
+@pytest.mark.parametrize(
+    ("voting_id", "next_id", "expected_former_ids"),
+    [(101, 100, (102,)), (0, 101, (102,)), (102, 101, ()), (55, 100, (101, 102))],
+)
+def test_forgotten_vote_ends_the_id_that_cast_it_and_the_ids_that_its_record_names(
+    voting_id, next_id, expected_former_ids
+):
+    closing = append_record(create_started_chain(), next_acceptors=(Voter(0, next_id),))
+    certificate = Certificate(FIRST_BALLOT, tuple(Signature(s, b"", voting_id) for s in range(4)))
+    state = replace(create_replica_state(0, 103), identity=Identity(103, (100, 101, 102)))
+    state = learn_chain(state, Chain(certificate, closing.entries[1:]))
+    assert state.identity == Identity(103, expected_former_ids, has_lost_state=True)
+
+
 def test_chain_without_entries_is_an_invalid_message():
     with pytest.raises(InvalidMessageError, match="no entries"):
         learn_chain(create_replica_state(0, 100), create_started_chain().get_prefix(0))

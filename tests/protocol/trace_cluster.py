@@ -166,7 +166,7 @@ class Cluster:
         """Send votes that the site's state does not justify."""
         hashes = tuple(self.entries[name].record.hash for name in names)
         site.handle_output(
-            SendVotes(*parse_sites(destination), Ballot(int(ballot), 0, 1), hashes), ""
+            SendVotes(*parse_sites(destination), Ballot(int(ballot), 0, 1), hashes, 1), ""
         )
 
     def run_site_forward(self, site, kind, by):

@@ -141,10 +141,10 @@ class Site:
         match output:
             case outputs.Send(destinations, message):
                 self.send(destinations, message, prefix)
-            case outputs.SendVotes(destination, ballot, record_hashes):
+            case outputs.SendVotes(destination, ballot, record_hashes, voter_id):
                 key = self.signing_key
                 signatures = [(item, key + encode_vote(item, ballot)) for item in record_hashes]
-                self.send([destination], Votes(ballot, signatures), prefix)
+                self.send([destination], Votes(ballot, signatures, voter_id), prefix)
             case outputs.AnnounceCommit(committed):
                 self.send(self.cluster.members - {self.index}, Commit(committed), prefix)
             case outputs.AcknowledgeSave(entry):

@@ -187,7 +187,9 @@ def ignore_reported_proposals(monkeypatch):
 
 def ignore_forgotten_votes(monkeypatch):
     for module in (rejoin, learning):
-        monkeypatch.setattr(module, "has_forgotten_vote", lambda *args: False)
+        monkeypatch.setattr(
+            module, "list_intact_ids", lambda site, identity, *args: identity.voter_ids
+        )
 
 
 def ignore_second_history(monkeypatch):

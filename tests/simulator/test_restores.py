@@ -308,3 +308,22 @@ def test_loss_of_the_weights_of_several_uncommitted_records_is_reported_soon(is_
     simulation.loop.run_for(25)
     pauses = list(map(simulation.get_pause, simulation.sites))
     assert all(pause and pause.cause is PauseCause.NO_WEIGHTS for pause in pauses)
+
+
+def test_forgotten_vote_in_a_resumption_exposes_images_from_the_pause_before_it():
+    simulation = ScriptedSimulation(7)
+    *restored, intact = simulation.sites
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(restored)
+    simulation.loop.run_for(5)
+    backups, epoch = simulation.create_backups(), simulation.checker.chosen[-1].epoch
+    simulation.start_site(intact)
+    replica = simulation.hosts[intact].engine.replica
+    assert simulation.loop.run_until(lambda: replica.anchor.epoch > epoch, 30)
+    simulation.set_isolated([intact], True)
+    simulation.wait_for_saves(6)
+    simulation.cut_power(simulation.sites)
+    simulation.set_isolated([intact], False)
+    simulation.restore_sites(restored, backups, "block_and_reboot")
+    simulation.start_sites(simulation.sites)
+    assert simulation.expect_recovery()

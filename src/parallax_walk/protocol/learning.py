@@ -1,7 +1,5 @@
 """Which certificates a site adopts, what it then knows to be committed, and when it stops."""
 
-from itertools import takewhile
-
 from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol.acceptor import learn_commit
 from parallax_walk.protocol.chain import Chain, create_root_chain, get_term_id
@@ -16,7 +14,7 @@ from parallax_walk.protocol.records import (
     LedgerRow,
     Record,
 )
-from parallax_walk.protocol.rejoin import Identity, has_forgotten_vote
+from parallax_walk.protocol.rejoin import Identity, list_intact_ids
 from parallax_walk.protocol.state import PendingSave, ReplicaState
 from parallax_walk.protocol.verification import check_chain, verify_certificate
 
@@ -124,24 +122,17 @@ def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
 
 
 def _check_own_vote(ready: Ready, committed: Chain) -> None:
-    """Give up the voter id whose vote `committed` shows and the disk lacks, and all older ids.
-
-    Newer ids were taken on a disk that already lacked the vote, so the restore precedes them.
-    """
+    """Give up the voter ids that precede a vote which `committed` shows and the disk lacks."""
     state = ready.state
-    site, identity = state.holder.site, state.identity
-    if not has_forgotten_vote(site, state.acceptor.accepted_position, committed):
+    site, position = state.holder.site, state.acceptor.accepted_position
+    ids = list_intact_ids(site, state.identity, position, [committed])
+    if len(ids) == len(state.identity.voter_ids):
         return
-    named_ids = {voter.voter_id for voter in committed.anchor.acceptors if voter.site == site}
-    if named_ids.isdisjoint((identity.voter_id, *identity.former_ids)):
-        return
-    voter_id = identity.voter_id
-    newer_ids = [*takewhile(lambda item: item not in named_ids, reversed(identity.former_ids))]
-    if voter_id in named_ids:
-        voter_id, newer_ids = state.holder.boot_id, []
+    if not ids:
+        ids = [state.holder.boot_id]
         ready.immediate_outputs.append(AdvertiseVoter(0))
-        ready.durable_outputs.append(AdvertiseVoter(voter_id))
-    ready.update_state(identity=Identity(voter_id, tuple(reversed(newer_ids)), has_lost_state=True))
+        ready.durable_outputs.append(AdvertiseVoter(ids[0]))
+    ready.update_state(identity=Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True))
 
 
 def _find_ancestors(state: ReplicaState, anchor: Record) -> list[Record]:

@@ -18,6 +18,7 @@ class Votes(Message, frozen=True, tag=5):
     ballot: Ballot
     # Pairs of record hash and signature, newest record first.
     signatures: list[tuple[bytes, bytes]]
+    voter_id: int
 
 
 class Commit(Message, frozen=True, tag=6):

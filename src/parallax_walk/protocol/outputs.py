@@ -28,6 +28,7 @@ class SendVotes(Output, frozen=True):
     destination: int
     ballot: Ballot
     record_hashes: tuple[bytes, ...]
+    voter_id: int
 
 
 class AnnounceCommit(Output, frozen=True):

@@ -227,8 +227,11 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Signature(NamedTuple):
+    """In a resumption, `voter_id` is not the committee's. It is 0 in votes from before 0.4.0."""
+
     site: int
     value: bytes
+    voter_id: int = 0
 
 
 class Certificate(msgspec.Struct, frozen=True, array_like=True):

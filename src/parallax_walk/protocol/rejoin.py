@@ -7,6 +7,7 @@ sites are restored. The next term names the new id.
 
 from collections.abc import Collection, Iterable
 from enum import StrEnum
+from itertools import takewhile
 
 import msgspec
 from msgspec.structs import replace
@@ -42,6 +43,10 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     has_lost_state: bool = False
     boot_ids: tuple[int, ...] = ()
 
+    @property
+    def voter_ids(self) -> tuple[int, ...]:
+        return *self.former_ids, self.voter_id
+
 
 def renew_identity(
     stored: Identity, continuity: Continuity, new_id: int, named_ids: Collection[int] = ()
@@ -56,22 +61,36 @@ def renew_identity(
         return replace(stored, boot_ids=(*stored.boot_ids, new_id)[-MAX_FORMER_ID_COUNT:])
     if continuity is Continuity.RESTORED:
         return Identity(new_id, (), has_lost_state=True)
-    ids = (*stored.former_ids, stored.voter_id)
+    ids = stored.voter_ids
     older_ids = [item for item in ids[:-MAX_FORMER_ID_COUNT] if item in named_ids]
     former_ids = (*older_ids, *ids[-MAX_FORMER_ID_COUNT:])
     return replace(stored, voter_id=new_id, former_ids=former_ids)
 
 
-def has_forgotten_vote(site: int, accepted_position: Position, committed: Chain) -> bool:
-    """Return whether `committed` has a vote of `site` beyond all that its disk has accepted."""
-    return committed.anchor.position > accepted_position and any(
-        vote.site == site for vote in committed.certificate.votes
-    )
+def list_intact_ids(
+    site: int, identity: Identity, accepted_position: Position, certified: Iterable[Chain]
+) -> list[int]:
+    """Return the ids of `identity`, oldest first, that precede no vote which its disk lacks.
+
+    The id that cast a vote precedes it, and so do the ids that its record names, and all older
+    ones. Any newer id was taken on a disk that already lacked the vote.
+    """
+    ended_ids = set()
+    for chain in certified:
+        record = chain.anchor
+        for vote in chain.certificate.votes:
+            if vote.site == site and record.position > accepted_position:
+                named = (*record.acceptors, *record.child_acceptors)
+                ended_ids |= {
+                    vote.voter_id,
+                    *(item.voter_id for item in named if item.site == site),
+                }
+    return [*takewhile(lambda item: item not in ended_ids, reversed(identity.voter_ids))][::-1]
 
 
 def has_forgotten_process(identity: Identity, holder: Holder) -> bool:
     """Return whether the site of `holder` may have lost its state since that process started."""
-    known_ids = (identity.voter_id, *identity.former_ids, *identity.boot_ids)
+    known_ids = (*identity.voter_ids, *identity.boot_ids)
     return identity.has_lost_state and holder.boot_id not in known_ids
 
 
@@ -79,11 +98,6 @@ def get_continuity(
     voter: Voter, identity: Identity, accepted_position: Position, certified: Iterable[Chain]
 ) -> Continuity:
     """Return the continuity of a site's disk since a committee named it as `voter`."""
-    if any(
-        voter in chain.anchor.acceptors and has_forgotten_vote(voter.site, accepted_position, chain)
-        for chain in certified
-    ):
+    if voter.voter_id not in list_intact_ids(voter.site, identity, accepted_position, certified):
         return Continuity.RESTORED
-    if voter.voter_id == identity.voter_id:
-        return Continuity.CONTINUOUS
-    return Continuity.REBOOTED if voter.voter_id in identity.former_ids else Continuity.RESTORED
+    return Continuity.CONTINUOUS if voter.voter_id == identity.voter_id else Continuity.REBOOTED

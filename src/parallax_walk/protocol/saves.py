@@ -20,7 +20,8 @@ def receive_votes(ready: Ready, environment: Environment, origin: int, votes: Vo
         entry, tally = state.uncommitted.get(record_hash), state.tallies.get(tally_key, ())
         if entry is None or any(vote.site == origin for vote in tally):
             continue
-        vote, data = Signature(origin, value), encode_vote(record_hash, votes.ballot)
+        vote = Signature(origin, value, votes.voter_id)
+        data = encode_vote(record_hash, votes.ballot)
         if not is_valid_vote(entry.record, vote, data, keys, environment.verify_signature):
             continue
         tally = (*tally, vote)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from parallax_walk.protocol.acceptor import AcceptorState, accept_proposal, promise_ballot
+from parallax_walk.protocol.acceptor import accept_proposal, promise_ballot
 from parallax_walk.protocol.chain import Proposal, get_term_id
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.learning import learn_chain
@@ -43,7 +43,7 @@ def receive_proposal(
         return
     ready.immediate_outputs.append(RecordHeartbeat(origin, rebased))
     if is_repeat and environment.can_write and rebased.ballot == state.acceptor.accepted_ballot:
-        ready.durable_outputs += _create_votes(state.acceptor, 0, origin)
+        ready.durable_outputs += _create_votes(state, 0, origin)
 
 
 def accept_latest(ready: Ready, environment: Environment) -> None:
@@ -60,7 +60,7 @@ def accept_latest(ready: Ready, environment: Environment) -> None:
         if acceptor is not None:
             voted_slot = old.chain.tail.slot if old.accepted_ballot == proposal.ballot else 0
             ready.update_state(acceptor=acceptor)
-            ready.durable_outputs += _create_votes(acceptor, voted_slot, None)
+            ready.durable_outputs += _create_votes(ready.state, voted_slot, None)
             return
 
 
@@ -99,12 +99,12 @@ def _send_rejection(ready: Ready, destination: int) -> None:
 
 
 def _create_votes(
-    acceptor: AcceptorState, after_slot: int, destination: int | None
+    state: ReplicaState, after_slot: int, destination: int | None
 ) -> tuple[SendVotes, ...]:
     """Vote for the accepted records after `after_slot`, by default to their receivers."""
-    accepted = acceptor.accepted
+    accepted = state.acceptor.accepted
     hashes_by_site: dict[int, list[bytes]] = {}
-    for entry in acceptor.chain.entries[:0:-1]:
+    for entry in accepted.chain.entries[:0:-1]:
         record = entry.record
         if record.slot > after_slot and accepted.is_votable(record):
             if destination is not None:
@@ -115,5 +115,6 @@ def _create_votes(
                 site = accepted.ballot.site
             hashes_by_site.setdefault(site, []).append(record.hash)
     return tuple(
-        SendVotes(site, accepted.ballot, tuple(hashes)) for site, hashes in hashes_by_site.items()
+        SendVotes(site, accepted.ballot, tuple(hashes), state.identity.voter_id)
+        for site, hashes in hashes_by_site.items()
     )

@@ -178,7 +178,7 @@ class Replica:
     def _send_votes(self, output: SendVotes) -> None:
         sign, ballot = self._context.host.signer.sign, output.ballot
         signatures = [(item, sign(encode_vote(item, ballot))) for item in output.record_hashes]
-        self._context.network.send(output.destination, Votes(ballot, signatures))
+        self._context.network.send(output.destination, Votes(ballot, signatures, output.voter_id))
 
     def _advertise_voter(self, output: AdvertiseVoter) -> None:
         self.advertised_voter_id = output.voter_id

@@ -67,9 +67,9 @@ def _is_vote_missing(simulation: "Simulation", voter: Voter, engines: Sequence[S
     """Return whether one of `engines` has a certificate with a vote that `voter` has forgotten."""
     position = simulation.hosts[voter.site].engine.replica.state.acceptor.accepted_position
     return any(
-        voter in engine.replica.anchor.acceptors
+        voter in (*engine.replica.anchor.acceptors, *engine.replica.anchor.child_acceptors)
         and engine.replica.anchor.position > position
-        and voter.site in dict(engine.replica.committed.certificate.votes)
+        and any(vote.site == voter.site for vote in engine.replica.committed.certificate.votes)
         for engine in engines
     )
 
