@@ -95,7 +95,7 @@ def test_wrong_result_of_a_batch_is_rejected_and_fetched_again(monkeypatch):
 
 def test_staggered_version_reaches_every_site_before_it_is_published(monkeypatch):
     monkeypatch.setattr(archive, "MIN_STAGGERED_SITE_COUNT", 0)
-    simulation, times = start_simulation(lookahead_depth=1, publish_interval_s=8.0), {}
+    simulation, times = start_simulation(lookahead_depth=0, publish_interval_s=8.0), {}
     simulation.listeners.append(
         lambda now, site, event, fields: (
             fields.get("step") and times.setdefault(event, []).append(now)

@@ -29,8 +29,8 @@ from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
 UPDATE_INTERVAL_S = 2.0
 # The files are read back one at a time, to find deleted and corrupt ones before they are needed.
 MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
-# Lookahead keeps the links of a large network busy, so its sites start to download a staged version
-# at random times within a window. See journal/traffic-per-update.md.
+# The sites of a large network start to download a staged version at random times within a window,
+# so that few of the token's links and relays are busy with it. See journal/version-spread.md.
 STAGGER_S_PER_SITE, MIN_STAGGERED_SITE_COUNT, MAX_STAGGER_INTERVAL_SHARE = 0.04, 50, 1 / 5
 
 
@@ -114,8 +114,6 @@ class Archive:
     def get_stagger_s(self) -> float:
         """Return the longest time that a site waits before it downloads a staged version."""
         context = self._context
-        if not context.manifest.training.lookahead_depth:
-            return 0.0
         site_count = len(context.topology.static_view.members)
         return min(
             STAGGER_S_PER_SITE * max(0, site_count - MIN_STAGGERED_SITE_COUNT),
