@@ -125,17 +125,24 @@ def decode_chunk(chunk: Chunk, length: int, dtype: np.dtype) -> IntegerArray:
 
 def _compress_planes(array: NDArray[Any]) -> list[memoryview]:
     """Compress each byte position by itself. The offset keeps small values in the first plane."""
-    planes = (array + 128).view(np.uint8).reshape(-1, array.itemsize).T.copy()
-    return [_compress_bytes(plane) for plane in planes]
+    # Shifts and conversions are vectorized, and several times faster than a transposition.
+    values = array + 128
+    planes = [_compress_bytes(values.astype(np.uint8))]
+    for _ in range(1, array.itemsize):
+        values >>= 8
+        planes.append(_compress_bytes(values.astype(np.uint8)))
+    return planes
 
 
 def _decompress_planes(planes: list[memoryview], length: int, dtype: np.dtype) -> NDArray[Any]:
     if len(planes) != dtype.itemsize:
         raise CorruptDataError(f"expected {dtype.itemsize} byte planes, got {len(planes)}")
-    interleaved = np.empty((length, dtype.itemsize), np.uint8)
-    for index, plane in enumerate(planes):
-        interleaved[:, index] = _decompress_bytes(plane, length)
-    return interleaved.reshape(-1).view(dtype) - 128
+    values = _decompress_bytes(planes[-1], length).astype(dtype)
+    for plane in reversed(planes[:-1]):
+        values *= 256
+        values += _decompress_bytes(plane, length)
+    values -= 128
+    return values
 
 
 def _compress_bytes(array: NDArray[np.uint8]) -> memoryview:
