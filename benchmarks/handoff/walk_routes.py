@@ -61,10 +61,11 @@ TOPOLOGIES = {
 def measure_variant(view, find_path, policy, mixing, diff_bytes, visit_s, visit_count):
     generator, settings = Random(0), TrainingSettings()
     link_share = sweep.estimate_link_cost_s(view, diff_bytes) / visit_s
+    delay_share = sweep.estimate_link_cost_s(view, 0) / visit_s
 
     def plan_walk(function, state, origin, step, *arguments):
         factor = get_schedule_factor(settings, PARAMETER_COUNT, step + len(state.route))
-        limits = compute_run_limits(state.skew, view, mixing, factor, link_share)
+        limits = compute_run_limits(state.skew, view, mixing, factor, link_share, delay_share)
         return function(
             state, view, origin, policy, diff_bytes, b"benchmark", *arguments, run_limits=limits
         )

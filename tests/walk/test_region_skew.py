@@ -134,3 +134,11 @@ def test_runs_are_short_without_proof_only_if_links_are_cheap():
 
     assert [get_limit(32, share) for share in (0.002, 0.036, 0.2)] == pytest.approx([1.1, 3, 6])
     assert [get_limit(38, share) for share in (0.002, 0.07, 0.3)] == pytest.approx([1.1, 2, 6])
+
+
+def test_first_runs_have_two_visits_unless_visits_are_short():
+    limits = [
+        compute_run_limits(SkewEstimate(), VIEW, "adaptive", 1.0, 1.0, delay_share)["r0"]
+        for delay_share in (0.0, 0.02, 0.14, 1.0)
+    ]
+    assert limits == pytest.approx([2, 2, 4, 6])

@@ -22,7 +22,8 @@ MAX_RUN_LENGTH, MAX_UPLINK_RUN_LENGTH = 6, 12
 RUN_RATE_PRODUCT = 0.7
 # Some runs must have two visits, or no comparison could show that a skew has ended.
 MIN_RUN_LENGTH = 1.1
-# The first comparisons are made with runs of 2, which give the most for each visit.
+# The first comparisons are made with runs of 2, which give the most for each visit, unless visits
+# are so short that the delay of one more link for each run exceeds SUSPECT_TIME_SHARE.
 INITIAL_COMPARISON_COUNT = 48
 # A skew can be too weak to prove, so runs shorten without proof while one more link for each run
 # takes this share of the time: always, and while the pooled share of wins exceeds SUSPECT_SHARE.
@@ -100,18 +101,21 @@ def compute_run_limits(
     mixing: RegionMixing,
     rate_factor: float,
     link_share: float = 1.0,
+    delay_share: float = 0.0,
 ) -> RunLimits:
     """Return the mean length of a run by group.
 
     `rate_factor` is the schedule's, at most 1. `link_share` is the time that a diff takes on a mean
-    link, divided by the time between updates.
+    link, divided by the time between updates. `delay_share` is that link's delay, divided by the
+    time of a visit.
     """
     regions, classes = tuple(view.regions), list_uplink_classes(view)
     shortest = min(MAX_RUN_LENGTH, max(MIN_RUN_LENGTH, RUN_RATE_PRODUCT / rate_factor))
     if mixing == "adaptive":
+        shares = link_share, delay_share
         return {
-            **_limit_runs(estimate.regions, regions, shortest, MAX_RUN_LENGTH, link_share),
-            **_limit_runs(estimate.uplinks, classes, shortest, MAX_UPLINK_RUN_LENGTH, link_share),
+            **_limit_runs(estimate.regions, regions, shortest, MAX_RUN_LENGTH, *shares),
+            **_limit_runs(estimate.uplinks, classes, shortest, MAX_UPLINK_RUN_LENGTH, *shares),
         }
     length = {"skewed": shortest, "alternate": 1, "local": MAX_RUN_LENGTH}[mixing]
     limits: RunLimits = dict.fromkeys(_assign_tallies(regions), length)
@@ -135,12 +139,17 @@ def _add_pair(test: _SignTest, pair: _Pair, is_within_other_group: bool) -> _Sig
 
 
 def _limit_runs(
-    test: _SignTest, groups: tuple[Group, ...], shortest: float, longest: float, link_share: float
+    test: _SignTest,
+    groups: tuple[Group, ...],
+    shortest: float,
+    longest: float,
+    link_share: float,
+    delay_share: float,
 ) -> RunLimits:
     pooled_win_count, pooled_count = map(sum, zip((0, 0), *test.tallies, strict=True))
     longest *= min(1.0, link_share / FREE_TIME_SHARE / MAX_RUN_LENGTH)
     if pooled_count < INITIAL_COMPARISON_COUNT:
-        longest = min(longest, 2)
+        longest = min(longest, max(2, delay_share / SUSPECT_TIME_SHARE))
     elif pooled_win_count > SUSPECT_SHARE * pooled_count:
         longest = min(longest, max(2, link_share / SUSPECT_TIME_SHARE))
     longest = max(shortest, longest)

@@ -1,5 +1,6 @@
 """Connects the route planner to the learning rate and to the agreement between updates."""
 
+import math
 from dataclasses import replace
 
 from parallax_walk.adapter.agreement import MAX_DECODED_DELTA_COUNT, compute_agreement
@@ -36,8 +37,9 @@ def plan_run_limits(
         rate_factor = training.get_schedule_factor(step)
     interval_s = max(1, parent.typical_visit_ms) / 1000 / (1 + training.get_lookahead_depth(step))
     link_share = estimate_link_cost_s(view, parent.diff_size) / interval_s
+    delay_share = estimate_link_cost_s(view, 0) / (parent.typical_visit_ms / 1000 or math.inf)
     return compute_run_limits(
-        state.skew, view, manifest.walk.region_mixing, rate_factor, link_share
+        state.skew, view, manifest.walk.region_mixing, rate_factor, link_share, delay_share
     )
 
 
