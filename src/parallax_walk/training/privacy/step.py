@@ -52,7 +52,9 @@ class PrivateSteps:
         self._sequence_length = 0
         self._sample_key: tuple[object, ...] | None = None
         self._batches: list[Batch] = []
+        # The next step's noise, already scaled, and the length and the multiplier that it is for.
         self._noise: torch.Tensor | None = None
+        self._noise_key = (0, 0.0)
 
     def measure_token_s(self, sequence_length: int, max_token_count: float = math.inf) -> float:
         """Time one batch of padding, and return the seconds per token of a step."""
@@ -91,8 +93,11 @@ class PrivateSteps:
             self._batches = [batch.move_to(self._model.device) for batch in batches]
             self._sample_key = key
         weight_count = self._clipper.count_weights(block_indices)
-        if self._noise is None or len(self._noise) != weight_count:
-            self._noise = sample_gaussian_noise(weight_count, self._model.device)
+        noise_key = (weight_count, plan.noise_multiplier)
+        if self._noise is None or noise_key != self._noise_key:
+            noise = sample_gaussian_noise(weight_count, self._model.device)
+            self._noise = noise.mul_(plan.noise_multiplier * CLIPPING_NORM)
+            self._noise_key = noise_key
 
     def compute_noisy_sum(
         self, plan: StepPlan, block_indices: BlockIndices = None, timer: PassTimer | None = None
@@ -117,7 +122,7 @@ class PrivateSteps:
         # Each sum is formed in float64, and then replaces its clipped term.
         noisy_sum = clipped_sum
         for part, noise_part in split_slices(noisy_sum, noise):
-            part.copy_(noise_part.mul_(plan.noise_multiplier * CLIPPING_NORM).add_(part))
+            part.copy_(noise_part.add_(part))
         if min_duration_s:
             self._wait_until(release_time)
         return noisy_sum
