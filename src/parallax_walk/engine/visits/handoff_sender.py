@@ -37,8 +37,11 @@ class HandoffSender:
         return self._plan_trees(self._replica.latest.chain, route).with_diff
 
     def start_push(self, parent: Weights, update: Update, route: Sequence[int]) -> UpdatePush:
-        """Return the transmission of `update`, which the next proposal completes."""
-        self._push = UpdatePush(self._context, parent, update, self.plan_handoff(route))
+        """Return the transmission of `update`, which the next proposal completes.
+
+        Only the receiver's branch is served meanwhile. The others follow the proposal.
+        """
+        self._push = UpdatePush(self._context, parent, update, self.plan_handoff(route)[:1])
         return self._push
 
     def send_proposal(

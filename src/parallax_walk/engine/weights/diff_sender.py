@@ -123,8 +123,7 @@ def send_proposal(
         diff = push.diff
         end = DiffEnd(diff.diff_id, diff.chunk_count, result.diff[diff.size :])
         network.send_on_tree(diff.tree, Propose(proposal, is_repeat=False, diff_end=end), [])
-        # A record that closes a term has acceptors that the push did not know.
-        tree = [] if tree is diff.tree else prune_tree(tree, list_destinations(diff.tree))
+        tree = prune_tree(tree, list_destinations(diff.tree))
     if tree:
         diff_id = get_early_diff_id(proposal.chain.tail) or context.create_id()
         diff = OutgoingDiff(diff_id, result.base_hash, tree)
