@@ -143,6 +143,16 @@ class WeightsBuilder:
             self._pages, self._digests, self._grid_step, self._magnitude_bound, self._changed_count
         )
 
+    def get_partial_result(self) -> Weights | None:
+        """Return the parent with the segments so far, or None if that would mix two grids."""
+        parent = self._parent
+        if parent.grid_step != self._grid_step or not self._changed_count:
+            return None
+        bound = max(self._magnitude_bound, parent.magnitude_bound)
+        return parent.replace_pages(
+            self._pages.copy(), self._digests.copy(), self._grid_step, bound, self._changed_count
+        )
+
     def _change_pages(
         self, first_page: int, deltas: IntegerArray, block_indices: IntegerArray
     ) -> None:
@@ -151,7 +161,7 @@ class WeightsBuilder:
         if not block_indices.size:
             return
         page_offsets, block_offsets = np.divmod(block_indices, BLOCKS_PER_PAGE)
-        is_first = np.diff(page_offsets, prepend=-1) > 0
+        is_first = np.concatenate([[True], page_offsets[1:] > page_offsets[:-1]])
         indices = (page_offsets[is_first] + first_page).tolist()
         values = np.concatenate([self._pages[index] for index in indices], dtype=self.dtype)
         block_offsets += (is_first.cumsum() - 1) * BLOCKS_PER_PAGE

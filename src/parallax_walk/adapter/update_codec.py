@@ -155,6 +155,10 @@ class UpdateDecoder:
             self._decode_frame(pending[_LENGTH.size : end])
             pending = pending[end:]
 
+    def get_partial_result(self) -> Weights | None:
+        """Return unverified weights whose decoded pages are those of the result."""
+        return self._builder.get_partial_result() if self._builder else None
+
     def get_result(self) -> Weights:
         header, builder = self._header, self._builder
         if header is not None and builder is not None and not self._pending:

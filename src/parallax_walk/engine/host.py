@@ -59,7 +59,7 @@ class Trainer(Protocol):
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None: ...
 
     def preload_weights(self, weights: Weights) -> None:
-        """Load the weights whose child the prepared visit will start from."""
+        """Load weights that share pages with those that the prepared visit will start from."""
 
     def start_visit(
         self,

@@ -96,7 +96,7 @@ class TrainerClient:
             loop.run_in_executor(None, runner.connection.buffer.prefault_pages)
 
     def preload_weights(self, weights: Weights) -> None:
-        """Load the parent of a prepared visit's weights, so that only their diff remains."""
+        """Load weights close to a prepared visit's, so that only the other pages remain."""
         if self._runner is not None and self._prepared is not None:
             self._runner.preload_weights(weights)
 

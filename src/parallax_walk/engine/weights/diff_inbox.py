@@ -66,6 +66,8 @@ class DiffInbox:
         self._diffs: dict[DiffKey, IncomingDiff] = {}
         # The weights that this site has received with the token. No batch may skip them.
         self.received_hashes: deque[bytes] = deque(maxlen=MAX_BATCH_SIZE)
+        # The weights that the trainer was given. It gets the pages of their child as they decode.
+        self.preloaded_hash = b""
         self._is_decoding = False
         self._progress_at = -UNUSED_TIMEOUT_S
         context.network.subscribe(DiffChunk, self.receive_chunk)
@@ -271,6 +273,10 @@ class DiffInbox:
             if size >= decoder.missing_size:
                 decoder.feed_bytes(b"".join(chunks[diff.decoded_chunk_count : index + 1]))
                 diff.decoded_chunk_count = index + 1
+                is_preloaded = diff.base_hash == self.preloaded_hash
+                is_last = index + 1 == diff.assembly.count
+                if is_preloaded and not is_last and (weights := decoder.get_partial_result()):
+                    self._context.host.trainer.preload_weights(weights)
                 if index + 1 < len(chunks):
                     self._is_decoding = diff.has_new_input = True
                     self._context.host.clock.call_later(0, self._resume_decoding)

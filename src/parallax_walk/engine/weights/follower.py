@@ -110,7 +110,7 @@ class Follower:
         is_next = tail.hash == self._upcoming_hash and self._distance == 1
         is_next = is_next and not self._context.has_early_visit
         if is_next and entry is not None and tail.hash != self._preloaded_hash:
-            self._preloaded_hash = tail.hash
+            self._preloaded_hash, self._inbox.preloaded_hash = tail.hash, entry.weights_hash
             self._context.host.trainer.preload_weights(entry.weights)
 
     def _record_token(self, record: Record) -> None:
