@@ -1,4 +1,5 @@
 import functools
+from itertools import permutations
 from types import SimpleNamespace
 
 import pytest
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 from parallax_walk.admin import changes
 from parallax_walk.admin.distribution import check_push_safety
 from parallax_walk.admin.doctor import describe_clock_skew
+from parallax_walk.admin.reconciliation import merge_manifests
 from parallax_walk.admin.recovery import (
     RecoveryError,
     RecoveryRequest,
@@ -86,6 +88,21 @@ def test_each_generation_gets_one_fence_and_then_one_plan(authority):
     for request in (second, fence):
         with pytest.raises(ConfigurationError, match="does not follow"):
             sign_request(authority, request)
+
+
+def test_manifest_signs_the_position_of_every_recovery(authority):
+    manifests = [authority.load_manifest()]
+    genesis = manifests[0].genesis
+    for generation, slot in [(1, 5), (2, 9), (3, 12)]:
+        record = genesis.replace_fields(kind=Kind.RECOVER, generation=generation, slot=slot)
+        plan = RecoveryPlan(Entry(record, b""), False, "")
+        sign_request(authority, RecoveryRequest(genesis.hash, generation))
+        sign_request(authority, RecoveryRequest(genesis.hash, generation, plan))
+        manifests.append(authority.load_manifest())
+    expected = ((1, 5), (2, 9), (3, 12))
+    assert [item.recovery_positions for item in manifests] == [expected[:n] for n in range(4)]
+    for pair in permutations([manifests[1], manifests[3]]):
+        assert merge_manifests(*pair).recovery_positions == expected
 
 
 def test_clock_skew_is_a_warning_in_both_directions():

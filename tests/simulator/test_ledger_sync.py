@@ -65,6 +65,40 @@ def test_abandoned_rows_are_removed_after_a_failed_write():
     assert records[: slot + 3] == simulation.checker.chosen[1 : slot + 4]
 
 
+def test_site_that_missed_two_recoveries_drops_what_the_first_abandoned():
+    simulation = ScriptedSimulation(10, retained_version_count=50)
+    backups = simulation.create_backups()
+    simulation.loop.run_for(8)
+    absent = simulation.list_others(simulation.list_acceptors())[0]
+    others = simulation.list_others([absent])
+    simulation.stop_sites(simulation.sites)
+    simulation.restore_sites(others, backups, "file_copy")
+    simulation.start_sites(others)
+    assert simulation.expect_recovery()
+    simulation.wait_for_saves(25)
+    # A later election hides from the absent site that the next recovery is of another history.
+    simulation.stop_sites(others)
+    simulation.start_sites(others)
+    simulation.wait_for_saves(3)
+    simulation.run_recover()
+    simulation.wait_for_saves(3)
+    simulation.stop_sites(others)
+    # No row of generation 1 is left to displace the abandoned ones.
+    for site in others:
+        rows = simulation.machines[site].disk.rows
+        for slot in [slot for slot, row in rows.items() if row.record.generation == 1]:
+            del rows[slot]
+    simulation.start_sites(simulation.sites)
+    lineage = simulation.checker.history.newest
+    archive = simulation.hosts[absent].engine.publisher.archive
+    assert not all(record in lineage for record in list_stored_records(simulation, absent))
+    assert not all(version in lineage.published for version in archive.versions)
+    simulation.loop.run_for(12)
+    assert all(version in lineage.published for version in archive.versions)
+    for site in simulation.sites:
+        assert all(record in lineage for record in list_stored_records(simulation, site))
+
+
 def test_long_abandoned_branch_at_most_sites_is_replaced_within_seconds(monkeypatch):
     monkeypatch.setattr(stored_rows, "MAX_ROW_COUNT", 16)
     simulation = ScriptedSimulation(10, link_offsets=(1, 2))

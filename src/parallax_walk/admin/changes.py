@@ -13,6 +13,7 @@ from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.manifest import Link, Manifest, Rollback, Site, WalkSettings
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import Entry
 from parallax_walk.protocol.versions import Version
 from parallax_walk.training.defaults import change_privacy_mode, create_default_training
 
@@ -53,6 +54,11 @@ def get_member_index(manifest: Manifest, site_id: str) -> int:
     if manifest.sites[index].removed:
         raise ConfigurationError(f"site {site_id} was removed")
     return index
+
+
+def start_generation(manifest: Manifest, recovery: Entry) -> Manifest:
+    positions = manifest.recovery_positions
+    return replace(manifest, recovery=recovery, earlier_recovery_positions=positions)
 
 
 def add_site(manifest: Manifest, site: Site, neighbor_ids: Sequence[str]) -> Manifest:

@@ -30,8 +30,7 @@ def fetch_manifest(client: Client) -> Manifest:
 
 def is_recovery_pending(manifest: Manifest) -> bool:
     """Return True if `manifest` fences a generation and has not started the next one."""
-    started_generation = manifest.recovery.record.generation if manifest.recovery else 0
-    return manifest.generation > started_generation
+    return manifest.generation > manifest.started_generation
 
 
 def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifest:

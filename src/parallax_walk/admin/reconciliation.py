@@ -67,7 +67,7 @@ def merge_manifests(kept: Manifest, incoming: Manifest) -> Manifest:
         for link in (*kept.links, *added_links)
         if not sites[link.a].removed and not sites[link.b].removed
     )
-    recoveries = [item.recovery for item in (kept, incoming) if item.recovery is not None]
+    recovered = max(kept, incoming, key=lambda manifest: manifest.started_generation)
     return replace(
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
@@ -75,7 +75,8 @@ def merge_manifests(kept: Manifest, incoming: Manifest) -> Manifest:
         sites=sites,
         links=links,
         generation=max(kept.generation, incoming.generation),
-        recovery=max(recoveries, key=lambda entry: entry.record.generation, default=None),
+        recovery=recovered.recovery,
+        earlier_recovery_positions=recovered.earlier_recovery_positions,
     )
 
 

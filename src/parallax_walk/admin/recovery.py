@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.admin.authority import Authority
+from parallax_walk.admin.changes import start_generation
 from parallax_walk.admin.distribution import (
     POLL_INTERVAL_S,
     fetch_manifest,
@@ -103,7 +104,7 @@ def sign_request(authority: Authority, request: RecoveryRequest) -> Manifest:
                 f"the plan is not a recovery record of generation {manifest.generation}"
             )
         if is_pending:
-            return authority.sign_successor(replace(manifest, recovery=request.plan.entry))
+            return authority.sign_successor(start_generation(manifest, request.plan.entry))
         if manifest.recovery == request.plan.entry:
             return manifest
     raise ConfigurationError(

@@ -6,7 +6,7 @@ import msgspec
 
 from parallax_walk.config.evaluation import EvaluationSettings
 from parallax_walk.config.model import ModelSpec, TrainingSettings
-from parallax_walk.protocol.records import Entry, Record
+from parallax_walk.protocol.records import Entry, Position, Record
 from parallax_walk.protocol.versions import Version
 
 MANIFEST_FORMAT_VERSION = 1
@@ -105,12 +105,25 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     revoked_public_keys: tuple[bytes, ...] = ()
     # Every earlier manifest, oldest first.
     ancestors: tuple[ManifestIdentifier, ...] = ()
+    # The positions of the recovery records from which `recovery` descends, oldest first.
+    earlier_recovery_positions: tuple[Position, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 
     @property
     def identifier(self) -> ManifestIdentifier:
         return ManifestIdentifier(self.serial, self.digest)
+
+    @property
+    def started_generation(self) -> int:
+        return self.recovery.record.generation if self.recovery else 0
+
+    @property
+    def recovery_positions(self) -> tuple[Position, ...]:
+        """Each of these abandons the records of earlier generations from its slot on."""
+        if self.recovery is None:
+            return ()
+        return *self.earlier_recovery_positions, self.recovery.record.position
 
     def is_revoked(self, certificate_serial: str, public_key: bytes) -> bool:
         return (

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.storage.store import Store
 
@@ -33,12 +34,13 @@ class LedgerScanner:
         # Set if the last scan found another branch: the slots that it may also occupy.
         self.suspect_slots: range | None = None
 
-    def find_gaps(self, last_slot: int, recovery: Record | None) -> list[range]:
+    def find_gaps(self, last_slot: int, manifest: Manifest) -> list[range]:
         self.suspect_slots = None
-        if recovery is not None and recovery != self._recovery:
-            self._store.truncate_ledger(recovery.slot, recovery.generation)
-            self._recovery = self._ancestor = recovery
-            self._forget_slots_from(recovery.slot)
+        if manifest.recovery is not None and manifest.recovery.record != self._recovery:
+            for generation, slot in manifest.recovery_positions:
+                self._store.truncate_ledger(slot, generation)
+                self._forget_slots_from(slot)
+            self._recovery = self._ancestor = manifest.recovery.record
         if self._ancestor is not None:
             self._ancestor = self._prune_rows_before(self._ancestor)
         candidates = [*self._gaps, range(self._next_slot, last_slot + 1)]

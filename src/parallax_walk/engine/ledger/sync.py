@@ -95,15 +95,11 @@ class LedgerSync:
     def _set_ledger_end(self, ledger_end: int) -> None:
         self._replica.writer.ledger_end = ledger_end
 
-    def _get_recovery(self) -> Record | None:
-        entry = self._context.manifest.recovery
-        return entry.record if entry else None
-
     def _scan_ledger(self, preferred_source: int | None) -> None:
-        recovery, last_slot = self._get_recovery(), self._replica.anchor.slot
+        manifest, last_slot = self._context.manifest, self._replica.anchor.slot
         # Rows that were in memory when a recovery arrived must not be written after the pruning.
         if self._is_scanning or (
-            recovery and not self._replica.writer.is_value_stored(MANIFEST_KEY)
+            manifest.recovery and not self._replica.writer.is_value_stored(MANIFEST_KEY)
         ):
             return
 
@@ -117,7 +113,7 @@ class LedgerSync:
 
         self._is_scanning, self._scanned_at = True, self._context.get_time()
         self._context.host.disk.run_io(
-            lambda: (self._scanner.find_gaps(last_slot, recovery), self._store.get_ledger_end()),
+            lambda: (self._scanner.find_gaps(last_slot, manifest), self._store.get_ledger_end()),
             finish_scan,
         )
 
@@ -207,9 +203,10 @@ class LedgerSync:
             self._run_io(lambda: [find_broken_link(self._store, run) for run in runs], store_runs)
 
     def _is_expected(self, record: Record) -> bool:
-        anchor, recovery = self._replica.anchor, self._get_recovery()
-        if recovery and record.generation < recovery.generation and record.slot >= recovery.slot:
-            return False
+        anchor = self._replica.anchor
+        for generation, slot in self._context.manifest.recovery_positions:
+            if record.generation < generation and record.slot >= slot:
+                return False
         return 0 < record.slot <= anchor.slot and record.generation <= anchor.generation
 
     def _resolve_conflict(self, run: list[LedgerRow], link: BrokenLink) -> bool:

@@ -209,8 +209,9 @@ class Archive:
         anchor = records[-1]
         if anchor.generation != self._generation:
             # Later versions belong to a lineage that the recovery abandoned.
+            is_next = anchor.kind is Kind.RECOVER and anchor.generation == self._generation + 1
+            is_same_history = is_next and not self._replica.has_left_fork
             self._generation = anchor.generation
-            is_same_history = anchor.kind is Kind.RECOVER and not self._replica.has_left_fork
             last_step = anchor.published.step if is_same_history else 0
             self._set_versions([item for item in self.versions if item.step <= last_step])
             self._anchor_versions, self._stored_step = None, min(self._stored_step, last_step)

@@ -115,7 +115,7 @@ class SimulatedAuthority:
         self.recovery_counts["loss" if has_loss else statement] += 1
         fields = {"slot": plan.entry.record.slot, "explanation": plan.explanation}
         simulation.record_event(host.site, "recovery_signed", fields)
-        self._sign_manifest(replace(simulation.manifest, recovery=plan.entry))
+        self._sign_manifest(changes.start_generation(simulation.manifest, plan.entry))
         simulation.install_newest_manifest(host.site)
 
     def _wait_until(self, condition: Callable[[], object], timeout_s: float) -> Iterator[float]:

@@ -62,8 +62,7 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
             return 2 * len(trainable) <= (0 if anchor.has_walk_started else len(members))
         case PauseCause.NEEDS_RECOVERY:
             if simulation.manifest.generation > anchor.generation:
-                recovery = simulation.manifest.recovery
-                return not recovery or recovery.record.generation < simulation.manifest.generation
+                return simulation.manifest.started_generation < simulation.manifest.generation
             return len(continuous) < quorum_size and _is_recovery_justified(simulation, site)
     return False
 
