@@ -47,6 +47,15 @@ def test_state_without_a_skew_estimate_opens():
     assert decode_walk_state(data) == WalkState((5, 1), (2, 3), 2, 3)
 
 
+def test_fields_of_a_later_release_survive_a_turn():
+    view, appended = create_view([6, 6]), [7, {"name": [b"value"]}]
+    state = repair_walk(WalkState(), view, 0, "sweep", 0, b"", False)
+    data = msgpack.encode([*msgpack.decode(encode_walk_state(state)), *appended])
+    state = advance_walk(decode_walk_state(data), view, state.route[0], "sweep", 0, b"")
+    state = repair_walk(add_steps(state, 3, 1), view, 0, "sweep", 0, b"", True)
+    assert msgpack.decode(encode_walk_state(state))[-2:] == appended
+
+
 def test_encoding_stays_small_at_600_sites():
     view = create_view([100] * 6)
     state = repair_walk(WalkState(), view, 0, "sweep", 1000, b"", drop_head=False)

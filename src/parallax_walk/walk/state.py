@@ -49,6 +49,8 @@ class WalkState:
     late_sites: tuple[LateSite, ...] = ()
     # Sites that were far behind in their last turn, most recent first.
     slow_sites: tuple[int, ...] = ()
+    # The encoded fields that a later release has appended, which every holder passes on.
+    unknown_fields: tuple[bytes, ...] = ()
 
     @property
     def round(self) -> int:
@@ -70,6 +72,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
+_FIELD_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
 _COMPRESSOR = zstandard.ZstdCompressor(level=1)
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
@@ -99,19 +102,19 @@ def encode_walk_state(state: WalkState) -> bytes:
     # Byte planes compress better than whole integers, and faster.
     planes = positions.take(order).view(np.uint8).reshape(-1, POSITION_SIZE).T
     first_round = state.round
-    return msgspec.msgpack.encode(
-        _EncodedState(
-            first_round,
-            state.route,
-            tuple([route_round - first_round for route_round in state.route_rounds]),
-            planned,
-            state.region_run_length,
-            _COMPRESSOR.compress(planes.tobytes()),
-            state.skew,
-            state.late_sites,
-            state.slow_sites,
-        )
+    encoded = _EncodedState(
+        first_round,
+        state.route,
+        tuple([route_round - first_round for route_round in state.route_rounds]),
+        planned,
+        state.region_run_length,
+        _COMPRESSOR.compress(planes.tobytes()),
+        state.skew,
+        state.late_sites,
+        state.slow_sites,
     )
+    unknown_fields = map(msgspec.Raw, state.unknown_fields)
+    return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
 
 
 @lru_cache(maxsize=4)
@@ -141,6 +144,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.skew,
         encoded.late_sites,
         encoded.slow_sites,
+        tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 
 
