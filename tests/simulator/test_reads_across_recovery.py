@@ -2,6 +2,7 @@
 
 import pytest
 
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.scripted import ScriptedSimulation
 
 MANIFEST_SIZE = 1_000_000
@@ -63,3 +64,32 @@ def test_recovery_that_hears_enough_acceptors_waits_for_no_lease():
     started_at = simulation.loop.now
     assert not simulation.run_recover().may_have_lost_saved_updates
     assert simulation.loop.now - started_at < 10
+
+
+def test_read_is_excused_only_for_the_publications_that_its_generation_has_lost():
+    simulation = ScriptedSimulation(16)
+    checker = simulation.checker
+    simulation.wait_for_saves(10)
+    kept, backups = checker.chosen[-3], simulation.create_backups()
+    simulation.wait_for_saves(10)
+    lost, island = checker.chosen[-1], [15]
+    simulation.stop_sites(island)
+    others = simulation.list_others(island)
+    simulation.restore_sites(others, backups, "file_copy")
+    simulation.start_sites(others)
+    assert simulation.expect_recovery()
+    assert simulation.loop.run_until(
+        lambda: lost.published.step < checker.chosen[-1].published.step, 30
+    )
+    newest, initial = checker.chosen[-1], checker.chosen[0].published
+    assert 0 < kept.published.step < lost.published.step
+    checker.check_read(0, kept.published, None, [kept, lost])
+    for site, version, seen_publications in [
+        (0, initial, [kept, lost]),
+        (0, kept.published, [lost, newest]),
+        # Site 15 is still in generation 0.
+        (15, kept.published, [lost]),
+        (15, lost.published, [newest]),
+    ]:
+        with pytest.raises(ViolationError, match=f"served step {version.step} after"):
+            checker.check_read(site, version, None, seen_publications)

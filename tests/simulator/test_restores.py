@@ -235,7 +235,7 @@ def test_resumption_before_a_recovery_exempts_no_stale_read():
     simulation.run_recover()
     first, last = simulation.checker.chosen[0], simulation.checker.chosen[-1]
     with pytest.raises(ViolationError, match="served step 0 after"):
-        simulation.checker.check_read(0, first.published, last.published)
+        simulation.checker.check_read(0, first.published, None, [last])
 
 
 def test_blackout_and_rolling_reboots_need_no_operator():

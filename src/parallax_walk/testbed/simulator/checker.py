@@ -63,6 +63,8 @@ class Checker:
         # By site, the position of its newest chosen update.
         self.last_update_positions = [(0, 0)] * site_count
         self.saved: dict[bytes, Record] = {}
+        # The records that published the versions which readers have received.
+        self.seen_publications: tuple[Record, ...] = ()
         self.max_gap_updates = 0
         self._is_sweep = manifest.walk.policy == "sweep"
         self.plans: list[RecoveryPlan] = []
@@ -162,26 +164,38 @@ class Checker:
         ):
             raise ViolationError(f"P1: site {site} broke its promise to {old.promised_ballot}")
 
-    def check_read(self, site: int, version: Version, previous: Version | None) -> None:
-        """`previous` is the newest version that the reader may have seen when its read began."""
+    def check_read(
+        self, site: int, version: Version, min_step: int | None, seen_publications: Sequence[Record]
+    ) -> None:
+        """Without `min_step`, the bound is `seen_publications` as of the start of the read."""
         if self.is_exempt:
             return
-        if all(version not in lineage.published for lineage in self.history.lineages.values()):
+        generation = self._simulation.hosts[site].engine.replica.anchor.generation
+        lineages = [self.history.lineages[generation], *self.history.lineages.values()]
+        publication = next(filter(None, (item.published.get(version) for item in lineages)), None)
+        if publication is None:
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
-        if previous is not None and version.step < previous.step:
+        if publication not in self.seen_publications:
+            self.seen_publications += (publication,)
+        if min_step is None:
+            binding = (item for item in seen_publications if not self._is_lost(item, generation))
+            min_step = max((record.published.step for record in binding), default=0)
+        if version.step < min_step:
             # Restores can revive a generation that a recovery had ended.
-            generation = self._simulation.hosts[site].engine.replica.anchor.generation
             recoveries = [plan.entry.record for plan in self.plans]
             with self._catch_exempt_conflicts():
                 raise ViolationError(
-                    f"P3: site {site} served step {version.step} after {previous.step}",
+                    f"P3: site {site} served step {version.step} after {min_step}",
                     *(record for record in recoveries if record.generation > generation),
                 )
 
-    def is_abandoned(self, version: Version) -> bool:
-        """Return whether a recovery that announced a possible loss has dropped `version`."""
-        return version not in self.history.newest.published and any(
-            plan.may_have_lost_saved_updates for plan in self.plans
+    def _is_lost(self, record: Record, generation: int) -> bool:
+        """Return whether a recovery up to `generation` announced a loss and dropped `record`."""
+        return any(
+            record.generation < plan.entry.record.generation <= generation
+            and plan.may_have_lost_saved_updates
+            and record not in self.history.lineages[plan.entry.record.generation]
+            for plan in self.plans
         )
 
     def check_recovery(self, plan: RecoveryPlan) -> bool:

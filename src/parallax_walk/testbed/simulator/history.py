@@ -26,7 +26,8 @@ class Lineage:
     def __init__(self, genesis: Record, weights: dict[bytes, "Weights"]) -> None:
         """`weights` is shared by all lineages, because an order can name an abandoned version."""
         self.records = [genesis]
-        self.published = {genesis.published}
+        # Each published version, with the record that published it.
+        self.published = {genesis.published: genesis}
         # The slots whose weights a later recovery record could not resume from.
         self.discarded_slots: set[int] = set()
         self._weights = weights
@@ -72,7 +73,7 @@ class Lineage:
         self._versions.add((record.step, record.weights_hash))
         if (record.published.step, record.published.weights_hash) not in self._versions:
             raise ViolationError(f"P3: slot {record.slot} publishes weights outside the ledger")
-        self.published.add(record.published)
+        self.published.setdefault(record.published, record)
         self.records.append(record)
 
 

@@ -47,13 +47,12 @@ class Simulation:
         self.links = SimulatedLinks(self.loop, self.static_view, random)
         self.hosts = self.links.hosts
         self.checker = Checker(self)
-        self._reader_versions = [self.manifest.genesis.published] * schedule.scenario.readers.count
-        self._newest_read_version = self.manifest.genesis.published
+        self._reader_steps = [0] * schedule.scenario.readers.count
 
     def start(self) -> None:
         for machine in self.machines:
             self.start_site(machine.site)
-        if self._reader_versions and self.schedule.scenario.readers.requests_per_s:
+        if self._reader_steps and self.schedule.scenario.readers.requests_per_s:
             self._send_random_read()
 
     def get_site_id(self, site: int) -> str:
@@ -139,22 +138,17 @@ class Simulation:
         self, site: int, reader: int | None, on_success: Callable[[], None] | None = None
     ) -> None:
         """Read at `site`. A `reader` sends its `min_step`, and None stands for a stock client."""
-        previous = self._newest_read_version if reader is None else self._reader_versions[reader]
-        min_step = None if reader is None else previous.step
+        min_step = None if reader is None else self._reader_steps[reader]
+        seen_publications = self.checker.seen_publications
 
         def finish_read(result: Version | ReadRefusedError) -> None:
             if isinstance(result, ReadRefusedError):
                 self.record_event(site, "read_refused", {"cause": str(result)})
                 return
             self.record_event(site, "read", {"step": result.step, "min_step": min_step})
-            is_abandoned = self.checker.is_abandoned
-            is_exempt = reader is None and (is_abandoned(previous) or is_abandoned(result))
-            self.checker.check_read(site, result, None if is_exempt else previous)
-            newest = self._newest_read_version
-            if not is_abandoned(result) and (result.step > newest.step or is_abandoned(newest)):
-                self._newest_read_version = result
-            if reader is not None and result.step > self._reader_versions[reader].step:
-                self._reader_versions[reader] = result
+            self.checker.check_read(site, result, min_step, seen_publications)
+            if reader is not None:
+                self._reader_steps[reader] = max(self._reader_steps[reader], result.step)
             if on_success is not None:
                 on_success()
 
