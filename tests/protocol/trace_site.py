@@ -89,7 +89,7 @@ class Site:
         self.disk, self.state = disk, create_state(Holder(self.index, boot_id), *values)
         self.process = Process(boot_id, 0)
         self.read_ids, self.unwritten_rows, self.waiting_outputs = [], [], []
-        self.apply_input(inputs.Start(stored.identity.voter_id))
+        self.apply_input(inputs.Start(stored.identity))
 
     def poll(self):
         """Give the inputs that the engine gives after every message."""

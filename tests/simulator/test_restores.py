@@ -327,3 +327,30 @@ def test_forgotten_vote_in_a_resumption_exposes_images_from_the_pause_before_it(
     simulation.restore_sites(restored, backups, "block_and_reboot")
     simulation.start_sites(simulation.sites)
     assert simulation.expect_recovery()
+
+
+def test_blackout_before_the_first_write_of_a_site_that_has_not_rejoined_is_no_restore():
+    simulation = ScriptedSimulation(16)
+    site = next(
+        item for item in get_route(simulation)[3:] if item not in simulation.list_acceptors()
+    )
+    machine = simulation.machines[site]
+    simulation.stop_sites([site])
+    machine.wipe_disk(simulation.create_disk(), simulation.loop.now)
+    simulation.set_isolated([site], True)
+    simulation.start_site(site)
+    simulation.loop.run_for(0.1)
+    simulation.stop_sites([site])
+    simulation.start_site(site)
+    host = simulation.hosts[site]
+    host.run_io = lambda function, callback: None
+    host.engine._quorum_reads.poll = lambda: None
+    simulation.set_isolated([site], False)
+
+    def is_receiver():
+        return simulation.checker.chosen[-1].next_holder == host.engine.context.holder
+
+    simulation.loop.run_until(is_receiver, 15)
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()

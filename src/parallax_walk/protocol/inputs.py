@@ -11,6 +11,7 @@ from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.messages import ProtocolMessage
 from parallax_walk.protocol.records import Ballot, Entry, Record
+from parallax_walk.protocol.rejoin import Identity
 
 
 class _Input(msgspec.Struct, frozen=True):
@@ -37,9 +38,9 @@ class LearnChain(_Input, frozen=True):
 
 
 class Start(_Input, frozen=True):
-    """The first input of a process. `stored_voter_id` is the one that it found on its disk."""
+    """The first input of a process. `stored_identity` is the one that it found on its disk."""
 
-    stored_voter_id: int
+    stored_identity: Identity
 
 
 class InstallManifest(_Input, frozen=True):

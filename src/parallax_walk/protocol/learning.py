@@ -128,11 +128,13 @@ def _check_own_vote(ready: Ready, committed: Chain) -> None:
     ids = list_intact_ids(site, state.identity, position, [committed])
     if len(ids) == len(state.identity.voter_ids):
         return
+    boot_id = state.holder.boot_id
     if not ids:
-        ids = [state.holder.boot_id]
+        ids = [boot_id]
         ready.immediate_outputs.append(AdvertiseVoter(0))
         ready.durable_outputs.append(AdvertiseVoter(ids[0]))
-    ready.update_state(identity=Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True))
+    identity = Identity(ids[-1], tuple(ids[:-1]), has_lost_state=True, boot_ids=(boot_id,))
+    ready.update_state(identity=identity)
 
 
 def _find_ancestors(state: ReplicaState, anchor: Record) -> list[Record]:

@@ -65,8 +65,8 @@ def apply_input(state: ReplicaState, event: inputs.Input, environment: Environme
             surveys.request_reports(ready, environment, survey_id)
         case inputs.CloseSurvey(survey_id):
             surveys.close_survey(ready, survey_id)
-        case inputs.Start(stored_voter_id):
-            startup.start_process(ready, stored_voter_id)
+        case inputs.Start(stored_identity):
+            startup.start_process(ready, stored_identity)
         case inputs.CheckAncestry(anchors):
             startup.check_ancestry(ready, anchors)
         case inputs.CatchUp():

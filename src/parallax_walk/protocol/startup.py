@@ -16,13 +16,17 @@ from parallax_walk.protocol.messages import AncestryReply
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready, RequestAncestry
 from parallax_walk.protocol.reads import is_read_confirmed
 from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.rejoin import Identity
 
 
-def start_process(ready: Ready, stored_voter_id: int) -> None:
-    """A committee may name only a stored id: after a crash, any other would look like a restore."""
-    voter_id = ready.state.identity.voter_id
-    outputs = ready.immediate_outputs if voter_id == stored_voter_id else ready.durable_outputs
-    outputs.append(AdvertiseVoter(voter_id))
+def start_process(ready: Ready, stored_identity: Identity) -> None:
+    """A record may name only a voter or a holder that the disk would remember after a crash.
+
+    Any other would look like a restore. A site becomes neither before it advertises its voter id.
+    """
+    identity = ready.state.identity
+    outputs = ready.immediate_outputs if identity == stored_identity else ready.durable_outputs
+    outputs.append(AdvertiseVoter(identity.voter_id))
 
 
 def check_ancestry(ready: Ready, anchors: Mapping[int, Record]) -> None:

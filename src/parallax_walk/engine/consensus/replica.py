@@ -43,9 +43,9 @@ class Replica:
 
     def __init__(self, context: Context, weights: WeightStore) -> None:
         self._context = context
-        state, stored_voter_id = _load_state(context)
+        state, stored_identity = _load_state(context)
         self._set_state(state)
-        self._start_input = inputs.Start(stored_voter_id)
+        self._start_input = inputs.Start(stored_identity)
         self.writer = DurableWriter(context, state)
         self.environment = SiteEnvironment(context, self.writer, weights)
         self.advertised_voter_id = 0
@@ -193,8 +193,8 @@ def _describe_record(record: Record) -> str:
     return f"slot {record.slot} with hash {record.hash[:6].hex()}"
 
 
-def _load_state(context: Context) -> tuple[ReplicaState, int]:
-    """Return the state of this process, and the voter id on the disk."""
+def _load_state(context: Context) -> tuple[ReplicaState, Identity]:
+    """Return the state of this process, and the identity on the disk."""
     store = context.host.disk.store
 
     def read_value(key: str, value_type: Any) -> Any:
@@ -218,4 +218,4 @@ def _load_state(context: Context) -> tuple[ReplicaState, int]:
         read_value(layout.FORK_KEY, Fork | None),
         context.manifest.generation,
     )
-    return state, identity.voter_id
+    return state, identity
