@@ -152,9 +152,13 @@ def test_failed_write_is_repeated_whole_before_its_callback(site):
 
 
 def test_new_voter_id_is_advertised_and_the_disk_marked_only_after_the_first_write(site):
-    old_id, old_identity = site.replica.advertised_voter_id, site.disk.values[IDENTITY_KEY]
+    old_id = site.replica.advertised_voter_id
     site.restart()
+    # This site has never rejoined, so it must store its boot id although it keeps its voter id.
+    assert site.replica.environment.get_process(0) == Process(site.host.boot_id, 0)
+    site.finish_write()
     assert site.replica.environment.get_process(0) == Process(site.host.boot_id, old_id)
+    old_identity = site.disk.values[IDENTITY_KEY]
     site.disk.counter.values = None
     site.restart()
     site.finish_write(StorageError("full"))

@@ -226,7 +226,9 @@ def repeat_rollback(monkeypatch):
 def keep_abandoned_rows(monkeypatch):
     find_gaps = LedgerScanner.find_gaps
     monkeypatch.setattr(
-        LedgerScanner, "find_gaps", lambda scanner, slot, _: find_gaps(scanner, slot, None)
+        LedgerScanner,
+        "find_gaps",
+        lambda scanner, slot, manifest: find_gaps(scanner, slot, replace(manifest, recovery=None)),
     )
 
 
