@@ -157,7 +157,7 @@ def test_new_voter_id_is_advertised_and_the_disk_marked_only_after_the_first_wri
     # This site has never rejoined, so it must store its boot id although it keeps its voter id.
     assert site.replica.environment.get_process(0) == Process(site.host.boot_id, 0)
     site.finish_write()
-    assert site.replica.environment.get_process(0) == Process(site.host.boot_id, old_id)
+    assert site.replica.advertised_voter_id == old_id
     old_identity = site.disk.values[IDENTITY_KEY]
     site.disk.counter.values = None
     site.restart()
