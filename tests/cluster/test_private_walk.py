@@ -34,21 +34,24 @@ async def check_budget_after_restart(cluster, site_id, expected):
 
 
 async def lose_every_copy(cluster, site_id):
+    """The other sites know at least the cost of the last committed update."""
+    epsilon = await wait_for_charge(cluster, site_id)
+    await cluster.wait_for_update(site_id)
     await cluster.kill_node(site_id)
     cluster.wipe_state(site_id)
     for pattern in ("privacy-budget.sqlite", "run/budget.*"):
         [path] = cluster.get_site_directory(site_id).glob(pattern)
         path.unlink()
-    await restart_node(cluster, site_id)
-    status = await cluster.wait_for_status(site_id, lambda status: status.trainer_error)
-    assert "declare-budget" in status.trainer_error and status.privacy_budget.error
+    assert not any(event["event"] == "privacy_spending_restored" for event in cluster.events)
+    await cluster.start_node(site_id)
+    assert await wait_for_charge(cluster, site_id) > epsilon
     await cluster.terminate_node(site_id)
-    shares = ("--training-percent", 40, "--held-out-percent", 10)
+    shares = ("--training-percent", 80, "--held-out-percent", 10)
     run_command("site", "declare-budget", cluster.get_config_path(site_id), *shares)
     await cluster.start_node(site_id)
     await wait_for_charge(cluster, site_id)
     status = await cluster.wait_for_status(site_id, lambda status: status.contribution)
-    assert 0.4 < status.privacy_budget.spent_share < 0.5
+    assert 0.8 < status.privacy_budget.spent_share < 0.9
 
 
 def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):

@@ -1,6 +1,7 @@
 """What the node asks of its inference worker."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -46,7 +47,7 @@ class RecordingClient:
         return Measurement(comparison, repetition=request.repetition)
 
 
-def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN):
+def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN, budget_error=None):
     manifest = Simulation(draw_schedule(0, 7)).manifest
     training = replace(manifest.training, privacy=privacy)
     config = NodeConfig("s000", participation=ParticipationConfig(trains=trains))
@@ -54,7 +55,8 @@ def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN):
     async def run_evaluation():
         consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
         result = asyncio.get_running_loop().create_future()
-        WorkerEvaluator(client, Scheduler(), consent).start_evaluation(
+        backup = SimpleNamespace(announce_spending=lambda settings: budget_error)
+        WorkerEvaluator(client, Scheduler(), consent, backup).start_evaluation(
             replace(manifest, training=training),
             EvaluationTask(plan, Weights([1, 2]), None, None, 0),
             result.set_result,
@@ -77,6 +79,12 @@ def test_notes_are_read_only_on_the_terms_that_the_site_agreed_to(options, expec
     client = RecordingClient()
     evaluate_version(client, **options)
     assert client.request.abstention_cause is expected
+
+
+def test_private_report_is_dropped_if_its_cost_cannot_be_announced():
+    error = WorkerError("unreadable")
+    assert evaluate_version(RecordingClient(), PrivacySettings(), budget_error=error) is error
+    assert evaluate_version(RecordingClient(), budget_error=error).comparison
 
 
 def test_repetition_counts_only_beyond_that_of_the_base_model():

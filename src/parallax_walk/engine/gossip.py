@@ -7,6 +7,7 @@ from parallax_walk.engine.manifests import ManifestKeeper
 from parallax_walk.engine.messages import NeighborStatus
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.forks import is_conflict
 from parallax_walk.protocol.inputs import CatchUp
@@ -25,12 +26,14 @@ class Gossip:
         neighbors: Neighbors,
         link_state: LinkState,
         manifests: ManifestKeeper,
+        spendings: SpendingTable,
     ) -> None:
         self._context = context
         self._replica = replica
         self._neighbors = neighbors
         self._link_state = link_state
         self._manifests = manifests
+        self._spendings = spendings
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
@@ -45,6 +48,7 @@ class Gossip:
             replica.writer.ledger_end,
             self._context.topology.digest,
         )
+        self._spendings.send_changes()
         self._context.network.send_to_neighbors(neighbors, status)
 
     def poll(self) -> None:

@@ -9,6 +9,7 @@ from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.leases import Grant
 from parallax_walk.protocol.messages import Message, ProtocolMessage
 from parallax_walk.protocol.records import Ballot, LedgerRow, Position
+from parallax_walk.protocol.spending import Spending
 from parallax_walk.protocol.versions import EvaluationReport, Version
 from parallax_walk.status import PauseCause
 
@@ -154,6 +155,12 @@ class EvaluationReports(Message, frozen=True, tag=51):
     reports: list[EvaluationReport]
 
 
+class Spendings(Message, frozen=True, tag=52):
+    """The privacy spending of some sites, as far as the sender knows it."""
+
+    spendings: dict[int, Spending]
+
+
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ProtocolMessage
     | Advertisements
@@ -172,6 +179,7 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | LedgerRows
     | VersionList
     | EvaluationReports
+    | Spendings
     | PauseNotice
     | LeaseRequest
     | LeaseGrant

@@ -27,6 +27,7 @@ from parallax_walk.engine.manifests import ManifestKeeper, load_newest_manifest
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
@@ -65,8 +66,11 @@ class SiteEngine:
         self.recovery_planner = RecoveryPlanner(
             context, replica, self._surveys, self.publisher.archive
         )
-        self._link_state = LinkState(context, neighbors, replica.anchor.position)
-        self._gossip = Gossip(context, replica, neighbors, self._link_state, self.manifests)
+        self.spendings = spendings = SpendingTable(context, replica.writer, neighbors)
+        self._link_state = link_state = LinkState(
+            context, neighbors, spendings, replica.anchor.position
+        )
+        self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests, spendings)
         self._ledger_sync = LedgerSync(context, replica, neighbors, replica.report_fork)
         self._proposer = proposer = Proposer(context, replica, HandoffSender(context, replica))
         self._watchdog = watchdog = Watchdog(context, replica, weights)
@@ -119,6 +123,7 @@ class SiteEngine:
             self.neighbors.statuses.pop(neighbor, None)
         self._link_state.advertise(neighbors=tuple(self.neighbors.list_live()))
         if is_up:
+            self.spendings.send_table(neighbor)
             self._link_state.send_database(neighbor)
             self._gossip.send_status([neighbor])
             self.publisher.send_state_to_neighbor(neighbor)

@@ -1,7 +1,5 @@
 """Reads the spent privacy budget for the status, whether or not a worker is running."""
 
-from pathlib import Path
-
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import StorageError
 from parallax_walk.training.contribution import BudgetStatus
@@ -19,18 +17,10 @@ class BudgetMonitor:
     def get_status(self, settings: PrivacySettings) -> BudgetStatus | None:
         if not settings.enabled:
             return None
-        key = (settings, *map(_get_revision, (self._budget.path, *self._budget.copy_paths)))
+        key = (settings, self._budget.files.get_revisions())
         if key != self._key:
             try:
                 self._status, self._key = self._budget.read_status(settings), key
             except StorageError as error:
                 return BudgetStatus(None, None, None, settings.epsilon, str(error))
         return self._status
-
-
-def _get_revision(path: Path) -> tuple[int, int, int] | None:
-    try:
-        status = path.stat()
-    except OSError:
-        return None
-    return status.st_ino, status.st_ctime_ns, status.st_size

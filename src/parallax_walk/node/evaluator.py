@@ -11,6 +11,7 @@ from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
 from parallax_walk.evaluation.repetition import SAMPLE_COUNT, SAMPLE_TOKEN_COUNT, measure_repetition
 from parallax_walk.evaluation.types import EvaluationTask, MeasurementRequest
 from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
 from parallax_walk.notes.note import decode_note
@@ -25,7 +26,10 @@ CLIENT_ID = -1
 
 
 class WorkerEvaluator:
-    def __init__(self, client: InferenceClient, scheduler: Scheduler, consent: Consent) -> None:
+    def __init__(
+        self, client: InferenceClient, scheduler: Scheduler, consent: Consent, backup: BudgetBackup
+    ) -> None:
+        self._backup = backup
         self._consent = consent
         self._client = client
         self._scheduler = scheduler
@@ -70,6 +74,10 @@ class WorkerEvaluator:
         measurement = await self._client.measure_version(weights, request)
         # Weights whose logits overflow cannot be sampled, and their loss is the evidence.
         comparison = measurement.comparison
+        privacy = manifest.training.privacy
+        is_charged = comparison and privacy.enabled and not request.pinned_texts
+        if is_charged and (budget_error := self._backup.announce_spending(privacy)):
+            raise budget_error
         if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error
         return measurement

@@ -15,6 +15,7 @@ from parallax_walk.engine import events
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.asyncio_host import AsyncioHost
 from parallax_walk.node.backend import SiteBackend
+from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent, record_enrolment
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.logs import configure_logging
@@ -61,9 +62,12 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
-        host.trainer = WorkerTrainer(
-            trainer_client, host.clock, consent, manifest, open_budget(config.notes)
+        budget = open_budget(config.notes)
+        backup = BudgetBackup(
+            budget, site.spendings, host.boot_id, lambda: site.replica.is_caught_up
         )
+        backup.on_restore = trainer_client.clear_refusal
+        host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest, budget, backup)
         host.links = LinkLayer(
             config,
             manifest,
@@ -72,7 +76,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             partial(host.clock.invoke_callback, site.set_link_state),
         )
         api = ApiServer(config, SiteBackend(site, host, config))
-        host.evaluator = WorkerEvaluator(api.inference, host.clock, consent)
+        host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
         site.start()
         for service in (host.trainer, host.links, api.inference, api):
             stack.push_async_callback(service.close)

@@ -3,21 +3,56 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
 
+from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
+from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.budget_monitor import BudgetMonitor
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.training.contribution import BudgetStatus, Contribution
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
-from parallax_walk.workers.trainer_client import TrainerClient
+from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
+
+# A step is charged while its passes run, so announcing the charge need not delay the handoff.
+CHARGE_POLL_INTERVAL_S = 0.1
+
+
+class PrivateVisit:
+    """Passes on no part of a visit's update before its cost has been announced."""
+
+    def __init__(
+        self,
+        backup: BudgetBackup,
+        settings: PrivacySettings,
+        callback: VisitCallback,
+        report_deltas: DeltasCallback | None,
+    ) -> None:
+        self._announce_spending = partial(backup.announce_spending, settings)
+        self._callback = callback
+        self._report_deltas = report_deltas
+        self._error: ParallaxError | None = None
+        self.is_running = True
+
+    def check_spending(self) -> None:
+        self._error = self._error or self._announce_spending()
+
+    def report_deltas(self, update: Update, ready_count: int) -> None:
+        self.check_spending()
+        if self._error is None and self._report_deltas is not None:
+            self._report_deltas(update, ready_count)
+
+    def finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
+        self.is_running = False
+        self.check_spending()
+        self._callback(self._error or result)
 
 
 class WorkerTrainer:
@@ -30,6 +65,7 @@ class WorkerTrainer:
         consent: Consent,
         manifest: Manifest,
         budget: PrivacyBudget,
+        backup: BudgetBackup,
     ) -> None:
         self.consent = consent
         self._manifest = manifest
@@ -37,6 +73,8 @@ class WorkerTrainer:
         self._scheduler = scheduler
         self._budget = budget
         self._budget_monitor = BudgetMonitor(budget)
+        self._backup = backup
+        self._private_visit: PrivateVisit | None = None
 
     async def start(self) -> None:
         if self.consent.has_notes:
@@ -83,24 +121,35 @@ class WorkerTrainer:
         weights: Weights,
         step: int,
         data_position: int,
-        callback: Callable[[TrainedUpdate | ParallaxError], None],
+        callback: VisitCallback,
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
     ) -> None:
-        finish_visit = partial(self._scheduler.invoke_callback, callback)
+        self._private_visit = None
         if objection := self.consent.get_privacy_objection(manifest):
             self._client.cancel_visit()
             self._scheduler.call_later(0, partial(callback, WorkerError(objection)))
             return
+        settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
+        if settings.privacy.enabled:
+            visit = PrivateVisit(self._backup, settings.privacy, callback, report_deltas)
+            self._private_visit, callback = visit, visit.finish_visit
+            report_deltas = visit.report_deltas if report_deltas else None
+            self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))
+        finish_visit = partial(self._scheduler.invoke_callback, callback)
         if report_deltas is not None:
             report_deltas = partial(self._scheduler.invoke_callback, report_deltas)
-        settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
         self._client.start_visit(
             weights, settings, step, data_position, deadline_s, finish_visit, report_deltas, age
         )
         if not settings.privacy.enabled:
             end_position = data_position + settings.get_planned_step_count(sys.maxsize)
             asyncio.get_running_loop().run_in_executor(None, self._record_plain_steps, end_position)
+
+    def _poll_charge(self, visit: PrivateVisit) -> None:
+        if visit is self._private_visit and visit.is_running:
+            visit.check_spending()
+            self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))
 
     def _record_plain_steps(self, end_position: int) -> None:
         # A visit without privacy needs no budget file. The next one tries again.

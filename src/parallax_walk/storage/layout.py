@@ -23,6 +23,10 @@ def get_manifest_key(serial: int, digest: bytes) -> str:
     return f"{MANIFEST_HISTORY_PREFIX}{serial:012d}-{digest.hex()}"
 
 
+def get_spending_key(site: int) -> str:
+    return f"spending/{site}"
+
+
 def decode_stored(value: bytes, value_type: type[T]) -> T:
     """Decode a `value` that contains records, also if state format 1 stored them as flat arrays."""
     try:

@@ -79,7 +79,11 @@ class TrainerClient:
         """Call with each new manifest. Other privacy settings can make a spent budget usable."""
         self._privacy = settings.privacy
         if self._privacy != self._visit_privacy:
-            self._set_refusal(None)
+            self.clear_refusal()
+
+    def clear_refusal(self) -> None:
+        """Take visits again. If the cause of a refusal remains, the next visit finds it."""
+        self._set_refusal(None)
 
     def prepare(
         self, settings: TrainingSettings, data_position: int, deadline_s: float = math.inf

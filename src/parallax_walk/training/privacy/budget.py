@@ -29,16 +29,16 @@ class PrivacyBudget:
     def __init__(self, path: Path, copy_paths: Sequence[Path] = ()) -> None:
         self.path = path
         self.copy_paths = copy_paths
-        self._files = HistoryFiles(path, copy_paths)
+        self.files = HistoryFiles(path, copy_paths)
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
         """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""
-        with self._files.edit_history() as history:
+        with self.files.edit_history() as history:
             return history.compute_cost(split, create_filter(settings.epsilon, settings.delta))
 
     def read_status(self, settings: PrivacySettings) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
-        history = self._files.read_history()
+        history = self.files.read_history()
         if error := self._describe_missing_steps(history):
             # The files' shares are too low, and an operator might declare them.
             return BudgetStatus(None, None, None, settings.epsilon, error)
@@ -59,7 +59,7 @@ class PrivacyBudget:
         `end_position` is the site's data position once this release is committed.
         """
         accountant = create_filter(settings.epsilon, settings.delta)
-        with self._files.edit_history() as history:
+        with self.files.edit_history() as history:
             self._check_complete(history)
             history.charges[mechanism] = history.charges.get(mechanism, 0) + 1
             spent = history.compute_cost(mechanism.split, accountant)
@@ -77,19 +77,18 @@ class PrivacyBudget:
 
         Their settings and the releases that were never committed are then unknown too.
         """
-        with self._files.edit_history() as history:
+        with self.files.edit_history() as history:
             history.token_position = max(history.token_position, data_position)
         self._check_complete(history)
 
     def declare_spending(self, shares: Mapping[Split, float], settings: PrivacySettings) -> None:
         """Raise each split's spent share to that in `shares`, which accounts for missing steps."""
         accountant = create_filter(settings.epsilon, settings.delta)
-        with self._files.edit_history() as history:
+        with self.files.edit_history() as history:
             for split, share in shares.items():
                 cost = share * accountant.limit - history.compute_cost(split, accountant)
                 if cost > 0:
-                    key = (split, accountant.order)
-                    history.declarations[key] = history.declarations.get(key, 0.0) + cost
+                    history.declare_cost(split, accountant.order, cost)
             if history.missing_step_count:
                 history.data_position = history.token_position
             else:
@@ -98,7 +97,7 @@ class PrivacyBudget:
 
     def record_plain_steps(self, end_position: int) -> None:
         """Steps without privacy advance the data position, and no budget covers them."""
-        with self._files.edit_history() as history:
+        with self.files.edit_history() as history:
             if not history.missing_step_count:
                 history.data_position = max(history.data_position, end_position)
 

@@ -49,7 +49,7 @@ class History(msgspec.Struct):
 
     # The number of releases. Mechanisms, unlike costs, serve any later (epsilon, delta).
     charges: dict[Mechanism, int] = {}
-    # The cost of lost releases that an operator declared, by split and Renyi order.
+    # The cost of lost releases, from other sites or an operator, by split and Renyi order.
     declarations: dict[tuple[Split, int], float] = {}
     # The data position after the last recorded step, and the highest one seen in the token.
     data_position: int = 0
@@ -80,6 +80,9 @@ class History(msgspec.Struct):
         ]
         return math.fsum(costs)
 
+    def declare_cost(self, split: Split, order: int, cost: float) -> None:
+        self.declarations[split, order] = self.declarations.get((split, order), 0.0) + cost
+
     def merge_copy(self, other: "History") -> None:
         for name, value in msgspec.structs.asdict(other).items():
             own = getattr(self, name)
@@ -95,6 +98,10 @@ class HistoryFiles:
     def __init__(self, path: Path, copy_paths: Sequence[Path]) -> None:
         self._path = path
         self._copy_paths = copy_paths
+
+    def get_revisions(self) -> list[tuple[int, int, int] | None]:
+        """Return a value that changes with any of the files."""
+        return [_get_revision(path) for path in (self._path, *self._copy_paths)]
 
     def read_history(self) -> History:
         """Create no file and wait for no lock."""
@@ -150,6 +157,14 @@ class HistoryFiles:
             raise StorageError(
                 f"cannot use notes.privacy_budget_file {self._path} or its copies: {error}"
             ) from None
+
+
+def _get_revision(path: Path) -> tuple[int, int, int] | None:
+    try:
+        status = path.stat()
+    except OSError:
+        return None
+    return status.st_ino, status.st_ctime_ns, status.st_size
 
 
 def _read_copy(path: Path) -> History:
