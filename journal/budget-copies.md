@@ -21,17 +21,45 @@ All but the last two were rejected on paper.
 | **Stop, and let the operator declare a share** | Chosen for the loss of every copy |
 
 The copy in the state directory covers a deleted file. The one in memory covers a restore of both by
-file copy. Only a copy on another machine covers a disk image with a reboot, so that is a setting.
+file copy. A disk image with a reboot needs a copy on another machine, or the other sites.
 
 A declared share is stored with its Rényi order. Storing it as an equivalent Gaussian release was the
 first idea, and is wrong: a sampled step with little noise that costs 17% at epsilon 8 costs 961% at
 epsilon 4, far more than that Gaussian would.
 
-## What remains
+## A restore of the whole machine
 
-If every copy goes back together, and the site has committed no step since the backup, nothing at the
-site or in the token shows the reports in between. Counting each site's reports in the token would
-narrow that to uncommitted ones. Until then the manual asks for a declaration after every such restore.
+If every copy went back together, and the site had committed no step since the backup, nothing showed
+the reports and uncommitted updates in between. The manual asked for a declaration after every such
+restore, so the defaults leaked. A disk image with a reboot is indistinguishable from a power loss on
+the machine itself, so the evidence must come from other sites.
+
+| Option | Assessment |
+|---|---|
+| Charge every reboot the most that one report and one step can cost | A report costs up to a sixth of what is left, and a second restore refunds the charge too |
+| Count reports in the token | It misses reports that reached members but no verdict, and uncommitted updates |
+| Reserve budget ahead at other sites | A restore to a backup within one reservation looks like a reboot, so each release needs its own evidence anyway |
+| Copy the file to the neighbors, with read and write quorums | A site with two links would stop whenever one is down. Restoring a site with its neighbors loses it |
+| Put the cost into the link-state advertisement | Each visit would flood at once and invalidate every site's routes, and advertisements are not stored |
+| **Every site stores every site's total** | Chosen |
+
+A release leaves only over a link, and links keep the order of control messages. So sending the total
+first means that whoever sees a release has been sent its cost, with no acknowledgement on the
+handoff's path. The node polls the budget file during a visit, so the total usually leaves while the
+passes still run. Other sites pass changes on just before a status or an advertisement. That batches
+them, and makes "caught up" imply "has the table", so a start waits for nothing new.
+
+A single total per site, merged by its maximum, was the first design. A restored site that spends
+again before it hears of an older release would then absorb that release. Each process therefore has
+its own counter, and the total is their sum. The table grows by about 50 bytes for each process that
+made a release.
+
+The totals are stored per Rényi order. Declaring each order's missing cost by itself counted a site
+twice after `epsilon` was raised, because a higher order's declaration also holds at lower ones.
+
+The stop for missing steps stays, for files that were lost before anything was announced. What remains
+is the loss of the newest state at the site and at every member that heard of a release, and a site
+that spends its last share before the only member that knows has returned.
 
 ## Mistakes
 

@@ -71,7 +71,8 @@ cost exceeds the overflow's largest log likelihood ratio takes about 1 ms for a 
   conversation teaches one answer at a time; its effect on learning was not measured.
 - An evaluation of a mixture-of-experts model is not extended to a fixed time.
 - Only committed steps expose a lost or restored budget file. A site that has only evaluated since
-  the backup regains that part of its held-out budget.
+  the backup regains that part of its held-out budget. This was
+  [closed later](budget-copies.md#a-restore-of-the-whole-machine).
 - A result that was computed before a removal is still delivered.
 
 ## The second audit
