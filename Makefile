@@ -32,6 +32,7 @@ test-lower-bounds: $(LOWER)/installed
 		tests/adapter tests/cli tests/config tests/inference/test_generation.py tests/model \
 		tests/notes tests/admin/test_consortium_commands.py tests/cluster/test_private_walk.py \
 		tests/overlay/test_dialing.py tests/training/test_sensitivity.py \
+		tests/training/test_clipping.py \
 		tests/serving/test_access.py tests/serving/test_completions.py
 
 lint: install

@@ -90,7 +90,12 @@ def test_gradients_are_clipped_per_note(tmp_path, monkeypatch, architecture):
     assert clipper.is_vectorized == (architecture not in EXPERT_ARCHITECTURES)
     assert clipper.backpropagator.is_closed_form == (architecture != "granite")
     assert_matches_peft(clipper, model)
-    assert clipper.isolates_notes == (architecture not in STATEFUL_ARCHITECTURES)
+    # OPT's attention ignores restarting positions in transformers 5.0, and heeds them later.
+    if architecture == "opt" and not clipper.isolates_notes:
+        with pytest.raises(AssertionError, match="not close"):
+            assert_packed_row_matches_peft(clipper, model)
+    else:
+        assert clipper.isolates_notes == (architecture not in STATEFUL_ARCHITECTURES)
     if clipper.isolates_notes:
         assert_packed_row_matches_peft(clipper, model)
     monkeypatch.setattr(memory, "get_free_size", lambda _: 0)
