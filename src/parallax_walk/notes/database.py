@@ -17,6 +17,10 @@ WITHDRAWAL_COLUMNS = """(
     kind TEXT, value BLOB, is_withdrawn INTEGER NOT NULL, changed_ms INTEGER NOT NULL,
     PRIMARY KEY (kind, value)) WITHOUT ROWID"""
 
+NUMBER_INDICES = {
+    "notes_by_unit": "CREATE INDEX notes_by_unit ON notes (unit_id, ordinal)",
+    "notes_by_number": "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
+}
 SCHEMA = (
     "CREATE TABLE IF NOT EXISTS digest_key (fingerprint BLOB NOT NULL)",
     "CREATE TABLE settings (name TEXT PRIMARY KEY, value) WITHOUT ROWID",
@@ -38,8 +42,7 @@ SCHEMA = (
         id_digest BLOB, version REAL, is_held_out INTEGER, number INTEGER, ordinal INTEGER)""",
     "CREATE INDEX notes_by_text ON notes (text_digest, unit_id, id_digest)",
     "CREATE INDEX notes_by_id ON notes (id_digest) WHERE id_digest IS NOT NULL",
-    "CREATE INDEX notes_by_unit ON notes (unit_id, ordinal)",
-    "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
+    *NUMBER_INDICES.values(),
     # Rows are only appended or overwritten with zeros, so SQLite leaves no copy of one in a page.
     # A BLOB, because the sqlite3 module quotes a corrupt TEXT value in its exception.
     "CREATE TABLE IF NOT EXISTS texts (note_id INTEGER PRIMARY KEY, text BLOB NOT NULL)",

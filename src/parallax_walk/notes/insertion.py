@@ -12,6 +12,12 @@ from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 # An amendment keeps at least this share of the words of the shorter text.
 _MIN_SHARED_WORD_SHARE = 0.5
+_ANY_MATCH = """
+SELECT 1 FROM notes WHERE id_digest = ?1
+UNION ALL SELECT 1 FROM notes WHERE text_digest = ?2
+UNION ALL SELECT 1 FROM units WHERE digest = ?2
+UNION ALL SELECT 1 FROM retractions WHERE digest = ?3
+UNION ALL SELECT 1 FROM retractions WHERE digest = ?4 LIMIT 1"""
 
 
 @dataclass
@@ -77,6 +83,13 @@ class NoteImporter:
         tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
+        if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
+            if self._is_withdrawn(record, text_hash, None):
+                counts.withdrawn_count += 1
+            else:
+                patient = self._patients.register_patient(record.patient_id)
+                self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
+            return
         stored = self._find_by_id(record, id_digest)
         if stored and _is_newer(stored.version, record.version):
             counts.outdated_count += 1
@@ -96,6 +109,14 @@ class NoteImporter:
             counts.outdated_count += 1
         else:
             self._store_note(record, stored, id_digest, text_hash, text_digest)
+
+    def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
+        """Most records match nothing, and one statement shows that faster than four."""
+        if self._tables.last_folded_note_id:
+            return False
+        retractions = self._list_retractions(record, id_digest, text_digest)
+        matches = self._tables.execute(_ANY_MATCH, (id_digest, text_digest, *retractions))
+        return matches.fetchone() is None
 
     def _find_by_id(self, record: NoteRecord, id_digest: bytes | None) -> StoredNote | None:
         tables = self._tables
@@ -135,14 +156,7 @@ class NoteImporter:
         if stored is None and holder is not None:
             stored = self._find_by_text(patient, text_unit, id_digest, text_digest)
         if stored is None:
-            unit = patient or text_unit or patients.add_text_unit(text_hash, text_digest)
-            if patient is not None:
-                patients.compare_text(record, patient, holder, text_hash)
-            split = text_unit and text_unit.is_held_out
-            tables.add_note(
-                unit.unit_id, record.text, text_digest, id_digest, record.version, split
-            )
-            self._counts.added_count += 1
+            self._add_note(record, patient, text_unit, holder, id_digest, text_hash, text_digest)
             return
         unit_id, is_amended = stored.unit_id, stored.text_digest != text_digest
         if is_amended:
@@ -170,6 +184,25 @@ class NoteImporter:
             query = "UPDATE notes SET id_digest = ?, version = ? WHERE note_id = ?"
             tables.execute(query, (*identity, stored.note_id))
         self._counts.duplicate_count += 1
+
+    def _add_note(
+        self,
+        record: NoteRecord,
+        patient: Unit | None,
+        text_unit: Unit | None,
+        holder: StoredNote | None,
+        id_digest: bytes | None,
+        text_hash: bytes,
+        text_digest: bytes,
+    ) -> None:
+        unit = patient or text_unit or self._patients.add_text_unit(text_hash, text_digest)
+        if patient is not None:
+            self._patients.compare_text(record, patient, holder, text_hash)
+        split = text_unit and text_unit.is_held_out
+        self._tables.add_note(
+            unit.unit_id, record.text, text_digest, id_digest, record.version, split
+        )
+        self._counts.added_count += 1
 
     def _find_by_text(
         self, patient: Unit | None, text_unit: Unit | None, id_digest: bytes | None, digest: bytes

@@ -1,5 +1,6 @@
 """Decides which identifiers are one patient, from the notes that move between them in an import."""
 
+import functools
 from collections.abc import Iterator
 
 from parallax_walk.notes.answers import Answers, SameText, UncertainSourcesError
@@ -13,9 +14,10 @@ MIN_HELD_OUT_UNIT_COUNT = 32
 # The held-out share may grow by this factor to reach MIN_HELD_OUT_UNIT_COUNT.
 _MAX_HELD_OUT_FRACTION_FACTOR = 2.5
 _WITHDRAWN_UNIT_ID = 0
+_CACHED_PATIENT_COUNT = 1 << 16
 
 _TEMPORARY_TABLES = (
-    # The patients that this import names.
+    # The patients of earlier imports that this one names.
     "named (unit_id INTEGER PRIMARY KEY)",
     # What suggests that patient `source` is now `target`: a note that has moved, a text that only
     # `source` had, or a note identifier that has both another text and another patient.
@@ -53,6 +55,8 @@ class PatientTracker:
         self._last_old_note_id = self._tables.last_note_id
         for table in _TEMPORARY_TABLES:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
+        # An identifier keeps its unit until `resolve_patients`.
+        self.register_patient = functools.lru_cache(_CACHED_PATIENT_COUNT)(self._register_patient)
 
     def find_patient(self, patient_id: str | None) -> Unit | None:
         """Return the unit that now has the patient's notes."""
@@ -67,7 +71,7 @@ class PatientTracker:
             unit = tables.find_unit("digest = ?", digest)
         return unit and tables.get_survivor(unit)
 
-    def register_patient(self, patient_id: str | None) -> Unit | None:
+    def _register_patient(self, patient_id: str | None) -> Unit | None:
         if patient_id is None:
             return None
         tables, unit = self._tables, self.find_patient(patient_id)
@@ -84,7 +88,8 @@ class PatientTracker:
                 if self._withdrawals.is_withdrawn((kind, digest)):
                     is_held_out = split
             unit = tables.add_unit(digest, True, is_held_out, folded_digest)
-        tables.execute("INSERT OR IGNORE INTO named VALUES (?)", (unit.unit_id,))
+        elif unit.unit_id <= self._last_old_unit_id:
+            tables.execute("INSERT OR IGNORE INTO named VALUES (?)", (unit.unit_id,))
         return unit
 
     def add_text_unit(self, text_hash: bytes, text_digest: bytes) -> Unit:
@@ -274,6 +279,7 @@ class PatientTracker:
         Those with notes in both are held out until the split has its share of the patients.
         """
         execute = self._tables.execute
+        self._tables.mark_added_notes()
         execute(_NEW_PATIENT_SPLITS, (self._last_old_unit_id,))
         execute("CREATE INDEX splits_by_unit ON splits (unit_id)")
         execute(
@@ -325,7 +331,8 @@ class PatientTracker:
         return any(map(self._withdrawals.is_withdrawn, entries))
 
     def _is_named(self, unit_id: int) -> bool:
-        return bool(self._read_integer("SELECT 1 FROM named WHERE unit_id = ?", unit_id))
+        query = "SELECT 1 FROM named WHERE unit_id = ?"
+        return unit_id > self._last_old_unit_id or bool(self._read_integer(query, unit_id))
 
     def _get_survivor_id(self, unit_id: int) -> int:
         return self._tables.get_unit(unit_id).successor_id or unit_id

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from parallax_walk.notes.database import NUMBER_INDICES
 from parallax_walk.notes.digests import DigestKey
 from parallax_walk.notes.writer import StoreWriter
 
@@ -45,6 +46,7 @@ class NoteTables:
         self.last_note_id = max(
             self.last_folded_note_id, writer.read_integer("SELECT max(note_id) FROM texts")
         )
+        self._last_marked_note_id = self.last_note_id
         self.deleted_count = 0
         self.execute("CREATE TEMPORARY TABLE pending (note_id INTEGER PRIMARY KEY)")
 
@@ -92,7 +94,12 @@ class NoteTables:
             (note_id, unit_id, text_digest, id_digest, version, is_held_out),
         )
         self.execute("INSERT INTO texts VALUES (?, ?)", (note_id, text))
-        self.execute("INSERT INTO pending VALUES (?)", (note_id,))
+
+    def mark_added_notes(self) -> None:
+        """Put the notes that were added since the last call into the table `pending`."""
+        query = "INSERT OR IGNORE INTO pending SELECT note_id FROM notes WHERE note_id > ?"
+        self.execute(query, (self._last_marked_note_id,))
+        self._last_marked_note_id = self.last_note_id
 
     def move_note(self, note: StoredNote, unit_id: int) -> None:
         """The note keeps its split. `note` must be the current row, as for `delete_note`."""
@@ -111,6 +118,7 @@ class NoteTables:
 
     def publish_changes(self) -> int:
         """Number the pending notes, in the order of their units. Return how many are withheld."""
+        self.mark_added_notes()
         self.execute(
             """CREATE TEMPORARY TABLE ordered AS
             SELECT unit_id, note_id, coalesce(notes.is_held_out, units.is_held_out) AS is_held_out
@@ -120,6 +128,11 @@ class NoteTables:
         note_counts, unit_counts = (
             [self._count_rows(table, split) for split in (0, 1)] for table in ("notes", "units")
         )
+        # If most notes are new, building these indices again is faster than updating them.
+        is_bulk = self.writer.read_integer("SELECT max(rowid) FROM ordered") > sum(note_counts)
+        rebuilt_indices = NUMBER_INDICES if is_bulk else {}
+        for name in rebuilt_indices:
+            self.execute(f"DROP INDEX {name}")
         withheld_count = 0
         rows = self.execute("SELECT * FROM ordered ORDER BY rowid")
         for unit_id, notes in itertools.groupby(rows, key=lambda row: row[0]):
@@ -142,7 +155,8 @@ class NoteTables:
                 "UPDATE units SET number = ?, note_count = ? WHERE unit_id = ?",
                 (unit_number, note_count, unit_id),
             )
-        self.execute("DROP TABLE ordered")
+        for statement in ("DROP TABLE ordered", *rebuilt_indices.values()):
+            self.execute(statement)
         self.execute("DELETE FROM pending")
         if self.deleted_count:
             total = self.writer.read_setting("deleted_count") + self.deleted_count
