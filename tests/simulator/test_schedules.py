@@ -2,12 +2,14 @@ import json
 import os
 import subprocess
 import sys
+from itertools import count
 
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.testbed.simulator.runner import run_schedule
-from parallax_walk.testbed.simulator.schedule import FAULT_KINDS, draw_schedule
+from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH
+from parallax_walk.testbed.simulator.runner import run_schedule, summarize_results
+from parallax_walk.testbed.simulator.schedule import FAULT_KINDS, LARGE_MANIFEST_SIZE, draw_schedule
 
 
 def run_simulate_command(*arguments, hash_seed="0"):
@@ -43,6 +45,24 @@ def test_walk_without_faults_never_regenerates(site_count):
     assert (result.violation, result.pause_causes, result.regeneration_count) == (None, [], 0)
     assert result.update_count >= site_count
     assert result.read_count > 0
+
+
+def test_schedules_start_with_every_lookahead_depth():
+    depths = {draw_schedule(seed, 5).lookahead_depth for seed in range(1500)}
+    assert depths == {*range(MAX_LOOKAHEAD_DEPTH + 1), "auto"}
+
+
+def test_summary_counts_depths_large_manifests_and_sites_without_diffs():
+    schedules = (draw_schedule(seed, 16) for seed in count())
+    slow = next(
+        s for s in schedules if sum(1 < x.uplink_mbit_s < 10 for x in s.scenario.sites) == 4
+    )
+    slow = replace(slow, faults=(), manifest_size=LARGE_MANIFEST_SIZE, lookahead_changes=())
+    sequential = replace(slow, lookahead_depth=0, lookahead_changes=((1.0, 0),))
+    summary = summarize_results(map(run_schedule, [slow, sequential]))
+    assert summary["lookahead_depths"] == {"0": 1, str(slow.lookahead_depth): 1}
+    assert (summary["slow_link_schedules"], summary["large_manifest_schedules"]) == (1, 1)
+    assert summary["violations"] == []
 
 
 def test_trace_is_the_same_in_every_process():

@@ -60,7 +60,7 @@ def run_simulate_command(
     else:
         counts = {"faults": sum(summary["faults"].values()), "violations": len(violations)}
         for name, value in (summary | counts).items():
-            print(f"{name:20}{value}")
+            print(f"{name:26}{value}")
         for item in violations:
             print(f"seed {item['seed']}: {item['violation']}")
     raise typer.Exit(1 if violations else 0)

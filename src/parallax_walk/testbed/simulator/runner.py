@@ -11,10 +11,11 @@ from typing import Any
 
 import msgspec
 
+from parallax_walk.testbed.simulator.coverage import Coverage
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.interventions import check_fork_alarm, resolve_pauses
-from parallax_walk.testbed.simulator.schedule import Schedule, draw_schedule
+from parallax_walk.testbed.simulator.schedule import LARGE_MANIFEST_SIZE, Schedule, draw_schedule
 from parallax_walk.testbed.simulator.simulation import EventListener, Simulation
 
 # Every site's advertisement reaches every other site first, so the faults wait for it.
@@ -39,6 +40,12 @@ class SimulationResult(msgspec.Struct, frozen=True):
     regeneration_count: int
     read_count: int
     fault_counts: dict[str, int]
+    # The values of `lookahead_depth` under which an update was proposed.
+    lookahead_depths: list[str]
+    # Whether a manifest of at least `LARGE_MANIFEST_SIZE` was installed during the run.
+    has_large_manifest: bool
+    # Whether a site whose link is too slow for the diffs proposed an update.
+    has_update_without_diffs: bool
     simulated_s: float
     cpu_s: float
 
@@ -48,7 +55,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
     simulation = Simulation(schedule)
     if listener is not None:
         simulation.listeners.append(listener)
-    injector = FaultInjector(simulation)
+    injector, coverage = FaultInjector(simulation), Coverage(simulation)
     violation, pause_causes = None, list[str]()
     try:
         simulation.start()
@@ -76,6 +83,10 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         regeneration_count=head.epoch,
         read_count=simulation.event_counts["read"],
         fault_counts=dict(injector.fired_counts),
+        lookahead_depths=sorted(map(str, coverage.lookahead_depths)),
+        has_large_manifest=schedule.manifest_size >= LARGE_MANIFEST_SIZE
+        and simulation.event_counts["manifest_installed"] > 0,
+        has_update_without_diffs=coverage.has_update_without_diffs,
         simulated_s=simulation.loop.now,
         cpu_s=time.process_time() - started_at,
     )
@@ -102,7 +113,7 @@ def _run_seed(site_count: int | None, seed: int) -> SimulationResult:
 def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
     totals: Counter[str] = Counter()
     counts: dict[str, Counter[str]] = {
-        name: Counter() for name in ("faults", "pauses", "recoveries")
+        name: Counter() for name in ("faults", "pauses", "recoveries", "lookahead_depths")
     }
     violations = []
     for result in results:
@@ -110,6 +121,8 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
             schedules=1,
             paused_schedules=int(bool(result.pause_causes)),
             exempt_schedules=int(result.is_exempt),
+            large_manifest_schedules=int(result.has_large_manifest),
+            slow_link_schedules=int(result.has_update_without_diffs),
             updates=result.update_count,
             regenerations=result.regeneration_count,
             reads=result.read_count,
@@ -119,6 +132,7 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
         counts["faults"].update(result.fault_counts)
         counts["pauses"].update(result.pause_causes)
         counts["recoveries"].update(result.recovery_counts)
+        counts["lookahead_depths"].update(result.lookahead_depths)
         if result.violation is not None:
             violations.append({"seed": result.seed, "violation": result.violation})
     sorted_counts = {name: dict(sorted(items.items())) for name, items in counts.items()}

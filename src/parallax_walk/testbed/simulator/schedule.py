@@ -4,9 +4,10 @@ from random import Random
 from typing import Literal, get_args
 
 import msgspec
+from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Placement, Policy, WalkSettings
-from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, LookaheadDepth
+from parallax_walk.config.model import MAX_LOOKAHEAD_DEPTH, LookaheadDepth, TrainingSettings
 from parallax_walk.testbed.scenario import Readers, Scenario, ScenarioLink, ScenarioSite
 
 # Small networks are drawn more often: their committees overlap every fault, and they cost less.
@@ -17,7 +18,13 @@ LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(MAX_LOOKAHEAD_DEPTH + 1),
 # With the default rate and steps, "auto" starts at a depth of 1, 5 or 13.
 DELAY_TOLERANCES = (0.008, 0.024, 0.056)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
-MANIFEST_SIZES = (0, 0, 30_000, 300_000, 1_000_000)
+LARGE_MANIFEST_SIZE = 300_000
+MANIFEST_SIZES = (0, 0, 30_000, LARGE_MANIFEST_SIZE, 1_000_000)
+# A large adapter makes diffs of several chunks, which a fault can interrupt.
+LARGE_PARAMETER_COUNT, LARGE_DIFF_MBIT = 60_000, 0.1
+# Acceptors get every diff, so only larger networks have sites that do without.
+SLOW_LINK_SITE_COUNTS = range(9, 21)
+MIN_SLOW_UPLINK_MBIT_S = 1.0
 
 FaultKind = Literal[
     "kill",
@@ -126,6 +133,12 @@ class Schedule(msgspec.Struct, frozen=True):
     lookahead_changes: tuple[tuple[float, LookaheadDepth], ...] = ()
 
     @property
+    def training(self) -> TrainingSettings:
+        return TrainingSettings(
+            lookahead_depth=self.lookahead_depth, delay_tolerance=self.delay_tolerance
+        )
+
+    @property
     def spare_site_count(self) -> int:
         """The number of the scenario's last sites that only "add_site" faults enrol."""
         addition_count = sum(fault.kind == "add_site" for fault in self.faults)
@@ -165,19 +178,18 @@ def draw_schedule(
         visit_deadline_s=random.choice([2.0, 6.0]),
         max_slots_in_flight=random.choice([1, 4, 16, 16]),
     )
-    # Large adapters make diffs of several chunks, which a fault can interrupt.
     is_large = site_count < LARGE_SITE_COUNT and random.random() < 0.04
     drift = random.choice([0.0, 0.0, 0.01, 0.3])
     has_short_retention = Random(f"retention {seed}").random() < 0.3
     lookahead = Random(f"lookahead {seed}")
     has_lookahead = lookahead.random() < 0.25
-    return Schedule(
+    schedule = Schedule(
         seed,
         scenario,
         walk,
         # A generator of their own keeps the network of a seed stable when the faults change.
         _draw_faults(Random(f"faults {seed}"), kinds, duration_s),
-        parameter_count=60_000 if is_large else 16,
+        parameter_count=LARGE_PARAMETER_COUNT if is_large else 16,
         max_clock_drift=drift,
         ledger_retention_slots=random.choice([8, 40]) if has_short_retention else None,
         retained_version_count=1 if has_short_retention else 4,
@@ -189,6 +201,25 @@ def draw_schedule(
             for _ in range(lookahead.randrange(3) if has_lookahead else 0)
         ),
     )
+    if (
+        schedule.lookahead_depth
+        and site_count in SLOW_LINK_SITE_COUNTS
+        and lookahead.random() < 0.2
+    ):
+        return _add_slow_links(lookahead, schedule)
+    return schedule
+
+
+def _add_slow_links(random: Random, schedule: Schedule) -> Schedule:
+    """Make the uplinks of two to four sites too slow for the diffs that lookahead produces."""
+    scenario = schedule.scenario
+    period_s = scenario.train_ms / 1000 / (schedule.training.get_lookahead_depth(0) + 1)
+    sites = list(scenario.sites)
+    for index in random.sample(range(len(sites)), random.randint(2, 4)):
+        rate = max(LARGE_DIFF_MBIT / period_s / random.uniform(1.1, 3), MIN_SLOW_UPLINK_MBIT_S)
+        sites[index] = replace(sites[index], uplink_mbit_s=rate)
+    scenario = replace(scenario, sites=tuple(sites))
+    return replace(schedule, scenario=scenario, parameter_count=LARGE_PARAMETER_COUNT)
 
 
 def _draw_topology(

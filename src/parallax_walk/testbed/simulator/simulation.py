@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Link, Manifest, Site
-from parallax_walk.config.model import ModelSpec, TensorSpec, TrainingSettings
+from parallax_walk.config.model import ModelSpec, TensorSpec
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.protocol.records import Version, Voter, create_genesis_record
 from parallax_walk.testbed.scenario import Scenario
@@ -175,10 +175,7 @@ class Simulation:
             sites=self.all_sites[:site_count],
             links=tuple(link for link in self.all_links if max(link.a, link.b) < site_count),
             model=ModelSpec("simulation", 1, (TensorSpec("w", (self.schedule.parameter_count,)),)),
-            training=TrainingSettings(
-                lookahead_depth=self.schedule.lookahead_depth,
-                delay_tolerance=self.schedule.delay_tolerance,
-            ),
+            training=self.schedule.training,
             walk=self.schedule.walk,
         )
         acceptors = tuple(
