@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.engine.ledger import stored_rows
+from parallax_walk.engine.ledger.sync import NEIGHBOR_TIMEOUT_S
 from parallax_walk.protocol.records import Kind, LedgerRow
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.scripted import ScriptedSimulation
@@ -29,6 +30,24 @@ def test_row_that_no_running_site_holds_delays_no_other_and_spreads_when_it_retu
 
     simulation.machines[0].disk.rows[3] = LedgerRow(simulation.checker.chosen[3], None)
     assert simulation.loop.run_until(lambda: all(3 in m.disk.rows for m in simulation.machines), 20)
+
+
+@pytest.mark.parametrize("is_child_lost", [False, True])
+def test_row_without_a_certificate_or_a_child_is_copied_only_as_a_last_resort(is_child_lost):
+    simulation = ScriptedSimulation(10, link_offsets=(1,))
+    simulation.loop.run_for(8)
+    simulation.stop_sites(simulation.sites)
+    disks, record = [machine.disk for machine in simulation.machines], simulation.checker.chosen[4]
+    # Only site 0 has slot 4. The child is at most at site 5, which is no neighbor of site 1.
+    for site, disk in enumerate(disks):
+        disk.delete_rows([4] if site == 5 and not is_child_lost else [4, 5])
+        disk.sync()
+    disks[0].rows[4] = LedgerRow(record, None)
+    simulation.start_sites(simulation.sites)
+    started_at = simulation.loop.now
+    assert simulation.loop.run_until(lambda: 4 in disks[1].rows, 30)
+    assert 5 in disks[1].rows or simulation.loop.now - started_at > NEIGHBOR_TIMEOUT_S
+    assert simulation.loop.run_until(lambda: all(4 in disk.rows for disk in disks), 30)
 
 
 def test_abandoned_rows_are_removed_after_a_failed_write():

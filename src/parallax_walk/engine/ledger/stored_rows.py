@@ -126,13 +126,19 @@ class BrokenLink(NamedTuple):
     is_confirmed: bool
 
 
-def find_broken_link(store: Store, run: Sequence[LedgerRow]) -> BrokenLink | None:
+class RunLinks(NamedTuple):
+    conflict: BrokenLink | None
+    has_stored_child: bool
+
+
+def check_links(store: Store, run: Sequence[LedgerRow]) -> RunLinks:
     """Compare `run`, which has consecutive slots, with the stored rows after and before it."""
     first, last = run[0].record, run[-1].record
     successors = read_slots(store, range(last.slot + 1, last.slot + 2))
     if successors and successors[0].record.parent_hash != last.hash:
-        return BrokenLink(successors[0], run[-1], is_confirmed=False)
+        return RunLinks(BrokenLink(successors[0], run[-1], is_confirmed=False), False)
+    has_child = bool(successors)
     for stored in read_slots(store, range(first.slot - 1, first.slot)):
         if stored.record.hash != first.parent_hash:
-            return BrokenLink(stored, run[0], is_confirmed=bool(successors))
-    return None
+            return RunLinks(BrokenLink(stored, run[0], is_confirmed=has_child), has_child)
+    return RunLinks(None, has_child)

@@ -6,6 +6,7 @@ A slot that no reachable site holds delays no other, and is asked for until rete
 
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import dropwhile
 from typing import TypeVar
 
 from parallax_walk.engine import events
@@ -14,7 +15,8 @@ from parallax_walk.engine.ledger.stored_rows import (
     MAX_ROW_COUNT,
     BrokenLink,
     LedgerScanner,
-    find_broken_link,
+    RunLinks,
+    check_links,
     read_requested_rows,
 )
 from parallax_walk.engine.messages import LedgerRequest, LedgerRows
@@ -135,7 +137,7 @@ class LedgerSync:
         distant_sites = sorted(context.topology.get_view().durable - {context.site, *ranks})
         if preferred_source in distant_sites:
             self._sources.append(preferred_source)
-        elif distant_sites and now - self._oldest_gap[1] > NEIGHBOR_TIMEOUT_S:
+        elif distant_sites and self._is_gap_overdue():
             # Neighbors with full disks pass no rows on.
             self._sources.insert(0, context.random.choice(distant_sites))
         self._ask_next_source()
@@ -176,15 +178,15 @@ class LedgerSync:
         expected_rows = [row for row in message.rows if self._is_expected(row.record)]
         runs = _split_into_runs(expected_rows, self._replica.anchor.generation)
 
-        def store_runs(conflicts: list[BrokenLink | None]) -> None:
+        def store_runs(links: list[RunLinks]) -> None:
             rows = [
                 row
-                for run, conflict in zip(runs, conflicts, strict=True)
+                for run, (conflict, has_child) in zip(runs, links, strict=True)
                 if conflict is None or self._resolve_conflict(run, conflict)
-                for row in run
+                for row in (run if has_child else self._drop_unverified_rows(run))
                 if self._is_expected(row.record)
             ]
-            self._store_rows(origin, rows)
+            self._store_rows(origin, rows, is_truncated=len(message.rows) == MAX_ROW_COUNT)
 
         def replace_rows(is_ancestry: bool) -> None:
             if is_ancestry:
@@ -200,7 +202,7 @@ class LedgerSync:
         elif self._is_replacing:
             self._run_io(lambda: self._scanner.remove_displaced_rows(runs[-1]), replace_rows)
         else:
-            self._run_io(lambda: [find_broken_link(self._store, run) for run in runs], store_runs)
+            self._run_io(lambda: [check_links(self._store, run) for run in runs], store_runs)
 
     def _is_expected(self, record: Record) -> bool:
         anchor = self._replica.anchor
@@ -222,6 +224,19 @@ class LedgerSync:
             stored.record.generation < self._replica.anchor.generation
         )
 
+    def _drop_unverified_rows(self, run: list[LedgerRow]) -> list[LedgerRow]:
+        """Return `run`, which has no stored child, up to its last row with a valid certificate.
+
+        If the child is lost everywhere, the later rows are the only copy of that part of the
+        history. So they are accepted once the neighbors have failed to close the oldest gap.
+        """
+        if self._is_gap_overdue():
+            return run
+        return [*dropwhile(lambda row: not self._is_certified(row), reversed(run))][::-1]
+
+    def _is_gap_overdue(self) -> bool:
+        return self._context.get_time() - self._oldest_gap[1] > NEIGHBOR_TIMEOUT_S
+
     def _is_certified(self, row: LedgerRow) -> bool:
         if row.certificate is not None:
             with suppress(InvalidMessageError):
@@ -229,10 +244,10 @@ class LedgerSync:
                 return True
         return False
 
-    def _store_rows(self, origin: int, rows: list[LedgerRow]) -> None:
+    def _store_rows(self, origin: int, rows: list[LedgerRow], is_truncated: bool) -> None:
         replica = self._replica
         replica.writer.add_rows(rows)
-        if len(rows) == MAX_ROW_COUNT:
+        if rows and is_truncated:
             self._record_progress()
             replica.writer.call_when_stored(lambda: self._scan_ledger(origin))
             return
