@@ -18,6 +18,7 @@ class QuorumReads:
         self._round_started_at = float("-inf")
         self._round_committee: object = None
         self._is_round_scheduled = False
+        self._checked_state: object = None
         self._rejoin_read = self.open_read(timeouts.REJOIN_RETRY_INTERVAL_S)
 
     def open_read(self, retry_interval_s: float) -> QuorumRead:
@@ -33,8 +34,12 @@ class QuorumReads:
         replica = self._replica
         if not self._reads or not replica.is_active:
             return
-        # A reply that counts for a read counts for all earlier ones.
-        while self._reads and is_read_confirmed(replica.state, self._reads[0].arrival_id):
+        # Only a new state can confirm a read, and a reply that counts for one counts for all
+        # earlier ones.
+        is_new, self._checked_state = replica.state is not self._checked_state, replica.state
+        while (
+            is_new and self._reads and is_read_confirmed(replica.state, self._reads[0].arrival_id)
+        ):
             read = self._reads.pop(0)
             read.confirmed_step = replica.anchor.published.step
             if read is self._rejoin_read:

@@ -68,10 +68,6 @@ class Replica:
         return is_active(self.state, self.environment)
 
     @property
-    def is_acceptor_site(self) -> bool:
-        return self.state.is_acceptor_site
-
-    @property
     def alarm(self) -> str | None:
         """Why this site answers no read: it was removed, or it has seen two histories."""
         if self._context.manifest.sites[self._context.site].removed:
@@ -135,6 +131,7 @@ class Replica:
         self.state, self.anchor, self.fork = state, state.anchor, state.fork
         self.committed, self.latest = state.committed, state.latest
         self.is_caught_up, self.has_rejoined = state.is_caught_up, state.has_rejoined
+        self.is_acceptor_site = state.is_acceptor_site
         self._context.voter = state.voter
 
     def _report_changes(self, old: ReplicaState, ready: Ready) -> None:
