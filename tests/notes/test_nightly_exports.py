@@ -246,8 +246,55 @@ def test_unexplained_column_is_asked_about_once(tmp_path, column, suffix):
     assert prepare_record(record, *options, "--ignore-other-columns") is None
     assert prepare_record(record | {"body": "b"}) is None
     assert prepare_record({"body": "c", column: 1}) is None
-    assert "column 2, 4 is not known" in prepare_record(record | {"deleted": "Y"}, *options)
+    assert "column 4 is not known" in prepare_record(record | {"deleted": "Y"})
     assert list_units(tmp_path) == [["a", "b", "c"]]
+
+
+EXPORT_HEADER = ("PAT", "CSN", "STATE", "EDITED", "BODY")
+EXPORT_ANSWERS = (
+    *("--patient-column=PAT", "--note-id-column=CSN", "--text-column=BODY"),
+    *("--status-column=STATE", "--draft-status=unsigned"),
+    *("--version-column=EDITED", "--version-format=%d/%m/%Y"),
+)
+
+
+@pytest.fixture
+def prepare_night(tmp_path):
+    def prepare_export(*rows, header=EXPORT_HEADER, options=()):
+        return prepare_rows(tmp_path, *rows, header=header, options=options)
+
+    assert not prepare_export((1, 7, "final", "02/01/2026", "a"), options=EXPORT_ANSWERS)["error"]
+    return prepare_export
+
+
+def test_changed_table_keeps_the_roles_of_its_columns(tmp_path, prepare_night):
+    rows = [(1, 7, "entered-in-error", "03/01/2026", "a", "x"), (1, 8, "final", "", "b", "x")]
+    options = ["--text-column=BODY", "--ignore-other-columns"]
+    assert not prepare_night(*rows, header=(*EXPORT_HEADER, "AUTHOR"), options=options)["error"]
+    header = [name.lower() for name in reversed(EXPORT_HEADER)]
+    assert not prepare_night(("c", "", "final", 9, 1), header=header)["error"]
+    header, row = ("PATIENT_KEY", *EXPORT_HEADER[1:]), (1, 10, "final", "", "d")
+    assert "had the column 'pat'" in prepare_night(row, header=header, options=options)["error"]
+    assert not prepare_night(row, header=header, options=["--patient-column=PATIENT_KEY"])["error"]
+    prepare_night((1, 10, "final", "", "e"), header=header)
+    assert list_units(tmp_path) == [["b", "c", "e"]]
+
+
+def test_draft_is_skipped_until_it_is_final_and_an_empty_night_is_no_error(tmp_path, prepare_night):
+    drafts = [(1, 7, "Unsigned", "", "x"), (1, 8, "Unsigned", "", "b")]
+    report = prepare_night(*drafts)
+    assert (report["draft_count"], report["error"], prepare_night()["error"]) == (2, None, None)
+    assert "no valid note" in prepare_night((1, 9, "final", "", ""))["error"]
+    prepare_night((1, 8, "final", "", "b"))
+    assert read_all_notes(tmp_path) == ["a", "b"]
+    (tmp_path / "drafts.csv").write_bytes(encode_rows(EXPORT_HEADER, drafts[1]))
+    assert run_remove(tmp_path, "--notes", tmp_path / "drafts.csv")["removed_count"] == 1
+
+
+def test_version_format_orders_times_that_are_not_iso_8601(tmp_path, prepare_night):
+    prepare_night((1, 7, "final", "01/02/2026", "b"), (1, 7, "final", "31/01/2026", "c"))
+    assert read_all_notes(tmp_path) == ["b"]
+    assert "--version-format" in prepare_night((1, 7, "final", "12/31/2026", "d"))["error"]
 
 
 def test_cause_of_a_failed_import_is_printed_once(tmp_path):

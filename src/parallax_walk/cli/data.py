@@ -67,7 +67,9 @@ def prepare_data(
     status_column: options.StatusColumn = None,
     current_statuses: options.CurrentStatuses = None,
     retracted_statuses: options.RetractedStatuses = None,
+    draft_statuses: options.DraftStatuses = None,
     version_column: options.VersionColumn = None,
+    version_format: options.VersionFormat = None,
     ignores_other_columns: options.IgnoresOtherColumns = False,
     trusts_note_ids: options.TrustsNoteIds = False,
     same_text: options.SameTextOption = None,
@@ -172,6 +174,9 @@ def remove_data(
         raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
     with contextlib.closing(NotesDatabase(directory)) as database:
         read_options.answers.inherit_answers(database.read_setting("answers", b"{}"))
+    # A note that is exported as a draft may have been stored before.
+    statuses = read_options.answers.statuses
+    statuses.update({name: False for name, meaning in statuses.items() if meaning is None})
     reader = SourceReader(sources or (), directory, read_options)
     records = reader.read_records() if sources else ()
     note_ids = [note_id_prefix + note_id for note_id in note_ids or ()]

@@ -55,6 +55,12 @@ CurrentStatuses = Annotated[
 RetractedStatuses = Annotated[
     list[str] | None, _create_option("--retracted-status", "A status of the notes to remove.")
 ]
+DraftStatuses = Annotated[
+    list[str] | None, _create_option("--draft-status", "A status of notes that are not final yet.")
+]
+VersionFormat = Annotated[
+    str | None, _create_option("--version-format", "The times' format, such as '%d.%m.%Y %H:%M'.")
+]
 VersionColumn = Annotated[
     str | None, _create_option("--version-column", "A number or time that grows with each change.")
 ]
@@ -102,8 +108,8 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
         values["separator"] = "\t"
     statuses = {
         status.strip().casefold(): is_retracted
-        for name, is_retracted in (("current_statuses", False), ("retracted_statuses", True))
-        for status in parameters.get(name) or ()
+        for kind, is_retracted in (("current", False), ("draft", None), ("retracted", True))
+        for status in parameters.get(f"{kind}_statuses") or ()
     }
     answers = {name: parameters[name] for name in Answers.__struct_fields__ if name in parameters}
     return ReadOptions(**values, answers=Answers(statuses=statuses, **answers))

@@ -56,6 +56,7 @@ def format_import(
         "Amended": counts.amended_count,
         "Rows that are retracted, superseded or restricted": report.retraction_count,
         "Stored notes that these rows removed": counts.retracted_count,
+        "Drafts that were skipped": report.draft_count,
         "Skipped, because a later version or a retraction is stored": counts.outdated_count,
         "Stored notes that moved to another patient identifier": counts.moved_count,
         "Links between patient identifiers": report.patient_link_count,

@@ -33,6 +33,8 @@ class NoteStatus(Enum):
     CURRENT = auto()
     # Current, with a security label that an option admits. It undoes the label's retraction.
     ADMITTED = auto()
+    # Not final yet. It is skipped, and changes no stored note.
+    DRAFT = auto()
     RETRACTED = auto()
     # Only this text is retracted. Another version may have the same identifier.
     SUPERSEDED = auto()

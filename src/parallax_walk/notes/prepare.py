@@ -62,7 +62,8 @@ def prepare_notes(
             f"--held-out-fraction must be from 0 to {MAX_HELD_OUT_FRACTION}, "
             f"got {options.held_out_fraction}"
         )
-    reader = SourceReader(sources, output_directory, read_options, report_progress)
+    has_store = has_notes_store(output_directory)
+    reader = SourceReader(sources, output_directory, read_options, report_progress, has_store)
     report, answers = PrepareReport(reader.report), read_options.answers
     site = find_site(output_directory, options.config_file)
     previous_directory = _select_previous_directory(output_directory, site, options, reader.report)

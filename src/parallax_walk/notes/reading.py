@@ -43,6 +43,7 @@ class ReadReport:
     supervised_count: int = 0
     without_patient_count: int = 0
     joined_row_count: int = 0
+    draft_count: int = 0
     bad_row_count: int = 0
     uncertain_row_count: int = 0
     failed_file_count: int = 0
@@ -61,9 +62,12 @@ class SourceReader:
         notes_directory: Path,
         options: ReadOptions,
         report_progress: Callable[[int, int], None] = lambda read_bytes, total_bytes: None,
+        allows_empty: bool = False,
     ) -> None:
         self.report = ReadReport(str(notes_directory / PROBLEMS_FILE_NAME))
         self._paths = list(find_source_files(sources, notes_directory))
+        # A night may have no changes, but a first import without notes is a mistake.
+        self._allows_empty = allows_empty and bool(self._paths)
         self._options = options
         self._report_progress = report_progress
         self._window_characters = options.sequence_length * CHARACTERS_PER_TOKEN
@@ -91,7 +95,8 @@ class SourceReader:
             report.window_coverage = round(covered_characters / self._long_note_characters, 3)
         if self._first_cause is not None:
             raise UncertainSourcesError(*self._first_cause)
-        if report.note_count + report.retraction_count + report.patient_link_count == 0:
+        record_count = report.note_count + report.retraction_count + report.patient_link_count
+        if record_count == 0 and not (self._allows_empty and not report.bad_row_count):
             raise UncertainSourcesError(None, "the sources contain no valid note")
 
     def _read_file(
@@ -123,6 +128,9 @@ class SourceReader:
 
     def _convert_row(self, path: Path, row: SourceNote | BadRow) -> NoteRecord | None:
         report = self.report
+        if isinstance(row, SourceNote) and row.status == NoteStatus.DRAFT:
+            report.draft_count += 1
+            return None
         if isinstance(row, SourceNote):
             is_retraction = row.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED)
             text = clean_note(row, self._options.allows_markup or is_retraction)

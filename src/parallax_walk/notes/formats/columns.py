@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from parallax_walk.notes.answers import TableAnswer, fold_names
 from parallax_walk.notes.formats.rows import ReadOptions, SourceFileError
 
 # In lower case, without punctuation or spaces. The meaning of any other column is asked for.
@@ -74,10 +75,12 @@ def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
             "a line column suggests that notes span rows, but no column identifies the note; "
             "pass --note-id-column NAME, or --line-column '' if each row is a note"
         )
-    if options.answers.find_table(names) is None and not options.ignores_other_columns:
-        _check_explained(names, layout)
+    table = options.answers.find_table(names)
+    if not options.ignores_other_columns:
+        _check_explained(names, layout, table)
+    if table is not None:
+        _check_roles_kept(table, indices, columns)
     if columns or options.ignores_other_columns:
-        # A later table that lacks one of these columns is another table, and is asked about.
         present = {role: "" for role, name in columns.items() if not name} | {
             role: names[index]
             for role, index in indices.items()
@@ -90,13 +93,14 @@ def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
     return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
 
 
-def _check_explained(names: Sequence[str], layout: Layout) -> None:
+def _check_explained(names: Sequence[str], layout: Layout, table: TableAnswer | None) -> None:
     """Columns are named by number: in a file without a header, their names are a patient's data."""
+    known_names = fold_names(table.names if table and table.has_roles_in(fold_names(names)) else ())
     numbers = [
         str(index + 1)
         for index, name in enumerate(names)
         if index not in layout
-        and name.strip().lower() not in _CONTENT_ROLES
+        and name.strip().casefold() not in (*known_names, *_CONTENT_ROLES)
         and not any(_match_role([name], role, None) for role in _DEFAULT_NAMES)
     ]
     if numbers:
@@ -109,17 +113,40 @@ def _check_explained(names: Sequence[str], layout: Layout) -> None:
         )
 
 
+def _check_roles_kept(
+    table: TableAnswer, indices: dict[str, int | None], columns: dict[str, str]
+) -> None:
+    """Without this, `--ignore-other-columns` would ignore a patient column that was renamed."""
+    for role, name in table.columns.items():
+        is_lost = name and indices[role] is None and role not in (*columns, *_CONTENT_ROLES)
+        if is_lost and not _match_role([name], role, None):
+            option = _format_option(role)
+            raise SourceFileError(
+                f"earlier tables like this one had the column {name!r}; pass {option} NAME with "
+                f"its new name, or {option} '' if this table has none"
+            )
+
+
+def _format_option(role: str) -> str:
+    return f"--{role.replace('_', '-')}-column"
+
+
 def _get_named_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:
     """Return the names given in this run, and for the other roles those remembered for `names`."""
     table = options.answers.find_table(names)
     given = {role: getattr(options, f"{role}_column") for role in _ROLES}
-    return (table.columns if table else {}) | {
-        role: name for role, name in given.items() if name is not None
+    # That a role has no column is known only for the columns that were explained.
+    is_known = table is not None and fold_names(names) <= fold_names(table.names)
+    remembered = {
+        role: name
+        for role, name in (table.columns.items() if table else ())
+        if (_match_name(names, name) if name else is_known)
     }
+    return remembered | {role: name for role, name in given.items() if name is not None}
 
 
 def _find_column(names: Sequence[str], role: str, name: str | None) -> int | None:
-    indices, option = _match_role(names, role, name), f"--{role.replace('_', '-')}-column"
+    indices, option = _match_role(names, role, name), _format_option(role)
     if name and not indices and role not in _CONTENT_ROLES:
         raise SourceFileError(f"no column is named {name!r}; check {option}")
     if len(indices) > 1:

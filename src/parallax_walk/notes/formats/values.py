@@ -21,7 +21,8 @@ from parallax_walk.notes.note import Note, NoteStatus
 
 # Whether each code of FHIR retracts a note.
 _DEFAULT_STATUSES = {"current": False, "final": False, "amended": False, "entered-in-error": True}
-_VERSION_NUMBER = re.compile(r"\d{1,20}(\.0)?")
+_STATUS_MEANINGS = {False: NoteStatus.CURRENT, True: NoteStatus.RETRACTED, None: NoteStatus.DRAFT}
+_VERSION_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
@@ -33,6 +34,8 @@ def read_values(
     row = SourceNote(position, "")
     if layout.status is not None:
         row.status = _read_status(position, values[layout.status], options)
+        if row.status == NoteStatus.DRAFT:
+            return row
     if layout.note_id is not None:
         row.note_id = _read_identifier(values[layout.note_id])
     # Its identifier suffices to retract a note, so the other cells of such a row may be empty.
@@ -54,9 +57,12 @@ def read_values(
         return BadRow(position, reason, is_uncertain=True)
     if layout.version is not None:
         try:
-            row.version = read_version(values[layout.version])
-        except ValueError:
-            reason = "the version is neither a number nor an ISO 8601 time; check --version-column"
+            row.version = read_version(values[layout.version], options.answers.version_format)
+        except (ValueError, re.error):
+            reason = (
+                "the version is neither a number nor an ISO 8601 time; check --version-column, or "
+                "pass its format, as in --version-format '%m/%d/%Y %H:%M'"
+            )
             return BadRow(position, reason, is_uncertain=True)
     if layout.line is not None and isinstance(row.note, str) and not is_retracted_by_id:
         match = _LINE_NUMBER.fullmatch(_read_identifier(values[layout.line]) or "")
@@ -67,27 +73,31 @@ def read_values(
     return row
 
 
-def read_version(value: object) -> float | None:
+def read_version(value: object, time_format: str | None = None) -> float | None:
     """A time without a zone is in UTC. Raise ValueError for any other text."""
     text = "" if value is None else str(value).strip()
     if is_missing(text):
         return None
     if _VERSION_NUMBER.fullmatch(text):
         return float(text)
-    time = datetime.fromisoformat(text)
+    try:
+        time = datetime.fromisoformat(text)
+    except ValueError:
+        time = datetime.strptime(text, time_format or "")
     return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
 
 
 def _read_status(position: str, value: object, options: ReadOptions) -> NoteStatus:
     name = "" if value is None else str(value).strip().casefold()
-    is_retracted = options.answers.statuses.get(name, _DEFAULT_STATUSES.get(name))
-    if is_retracted is None:
+    statuses = options.answers.statuses if name in options.answers.statuses else _DEFAULT_STATUSES
+    if name not in statuses:
         raise SourceFileError(
-            "the meaning of this row's status is not known; pass --current-status VALUE or "
-            "--retracted-status VALUE for each value. The notes directory remembers the answer",
+            "the meaning of this row's status is not known; pass --current-status VALUE, "
+            "--retracted-status VALUE or --draft-status VALUE for each value, with '' for an empty "
+            "one. The notes directory remembers the answer",
             position,
         )
-    return NoteStatus.RETRACTED if is_retracted else NoteStatus.CURRENT
+    return _STATUS_MEANINGS[statuses[name]]
 
 
 def _read_identifier(value: object) -> str | None:
