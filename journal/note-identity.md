@@ -28,6 +28,34 @@ A rebuilt directory first inherited only the splits of patients. A test with new
 showed notes crossing, so it now inherits the split of each unique text. The second attempt let
 withheld notes decide their patient's split, which moved trained patients to the held-out split.
 
+### Notes that a merge leaves unused
+
+A clean export would use them, so using them was considered again. Every way breaks another promise.
+
+| Option | What it breaks |
+|---|---|
+| Move them to the patient's split | Their text spends from both budgets, and the model may be scored on what it was trained on |
+| Move them only towards the split that has spent more | The bound would hold at the current Rényi order. But the import would need the budget and the manifest, a later change of `epsilon` could reverse the comparison, and notes would cross the split |
+| Keep them as a second unit in their own split | One patient is then two units, and spends from both budgets for good |
+| Give the patient the split that has more of the notes | Nothing, but it only lessens the loss, and adds a way for a patient to change splits |
+
+So they stay stored and unused. The share follows the number of merges: 0.1% and 0.7% in the simulated
+years below, and 1% to 4% in a test with 35 merges among 2,500 notes.
+
+## A changed export
+
+A test as a hospital's operator, with an export whose columns all have local names, found four faults.
+
+| Export | Result | Change |
+|---|---|---|
+| One more column, or another case of a name | It counted as another table, and the error asked for `--text-column`. With that and `--ignore-other-columns`, notes were stored without their patient or status, with exit status 0 | A table with most of the remembered columns keeps their roles. A named column that is gone is asked about |
+| The status `unsigned` | The only answer that kept a draft out was "retracted", which also kept the signed note out | `--draft-status` |
+| Times such as `03/10/2026 08:15` | No option could read them | `--version-format` |
+| A night without rows | Exit status 1 | No error, except in the first import |
+
+Of 112 variants of that export in CSV and JSON Lines, two were stored differently without a message:
+those with decomposed accents. Texts are not normalized, because that would change the digests of stored notes.
+
 ## Numbering
 
 Readers need numbers without gaps. Rebuilding them took time in proportion to the store. Now a deleted
