@@ -1,6 +1,8 @@
 """Passes visits and their weights to one training worker. This module does not import torch."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -8,12 +10,15 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.training.update import DeltasCallback
 from parallax_walk.workers.connection import WorkerConnection
+from parallax_walk.workers.cpu_affinity import leave_current_cpu
 from parallax_walk.workers.messages import Cancel, Load, Rounded, Train
 from parallax_walk.workers.weight_buffer import SharedWeights
 
 # A copy of this many pages blocks the event loop for a few milliseconds at most.
 _MAX_INLINE_PAGE_COUNT = 1024
 _PAGE_BATCH_SIZE = 48
+# The parts of one update arrive at shorter intervals than this.
+_MAX_PART_INTERVAL_S = 0.1
 
 
 @dataclass(slots=True)
@@ -36,8 +41,10 @@ class VisitRunner:
         self.is_memory_busy = False
         self.connection = connection
         self._preloaded: Weights | None = None
+        self._part_time = -math.inf
 
     def preload_weights(self, weights: Weights) -> None:
+        self._leave_producer_cpu()
         self._preloaded = weights
         self._send_next()
 
@@ -53,12 +60,19 @@ class VisitRunner:
     def report_deltas(self, message: Rounded) -> None:
         visit = self.visit
         if visit is not None and visit.is_sent and visit.report_deltas is not None:
+            self._leave_producer_cpu()
             update = self.connection.buffer.get_update(message.update)
             visit.report_deltas(update, message.ready_count)
 
     def release_memory(self) -> None:
         self.is_memory_busy = False
         self._send_next()
+
+    def _leave_producer_cpu(self) -> None:
+        """The first part of an update woke this thread on the CPU that produces the others."""
+        previous_time, self._part_time = self._part_time, time.monotonic()
+        if self._part_time - previous_time > _MAX_PART_INTERVAL_S:
+            leave_current_cpu()
 
     def _send_next(self) -> None:
         if self.is_memory_busy:
@@ -76,7 +90,7 @@ class VisitRunner:
             # The worker loads each batch while the next one is written.
             while indices.size > _PAGE_BATCH_SIZE:
                 batch, indices = indices[:_PAGE_BATCH_SIZE], indices[_PAGE_BATCH_SIZE:]
-                self.connection.send(Load(buffer.write_pages(weights, batch)))
+                self.connection.send_to_other_cpu(Load(buffer.write_pages(weights, batch)))
             send(buffer.write_pages(weights, indices))
         elif len(weights.pages) <= _MAX_INLINE_PAGE_COUNT:
             send(buffer.write_weights(weights))
@@ -86,7 +100,7 @@ class VisitRunner:
 
     def _send_load(self, shared: SharedWeights) -> None:
         """The worker may read during the next write, because a message will list that write."""
-        self.connection.send(Load(shared))
+        self.connection.send_to_other_cpu(Load(shared))
         self.release_memory()
 
     def _send_visit(self, visit: PendingVisit, shared: SharedWeights) -> None:
@@ -94,7 +108,7 @@ class VisitRunner:
             self._send_load(shared)
             return
         visit.is_sent = True
-        self.connection.send(
+        self.connection.send_to_other_cpu(
             Train(
                 shared, visit.settings, visit.step, visit.data_position, visit.deadline, visit.age
             )
