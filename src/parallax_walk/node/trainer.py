@@ -147,9 +147,14 @@ class WorkerTrainer:
             asyncio.get_running_loop().run_in_executor(None, self._record_plain_steps, end_position)
 
     def _poll_charge(self, visit: PrivateVisit) -> None:
-        if visit is self._private_visit and visit.is_running:
+        if visit is not self._private_visit:
+            return
+        if visit.is_running:
             visit.check_spending()
             self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))
+        else:
+            # Its callbacks would keep the parent's and the child's weights until the next visit.
+            self._private_visit = None
 
     def _record_plain_steps(self, end_position: int) -> None:
         # A visit without privacy needs no budget file. The next one tries again.
