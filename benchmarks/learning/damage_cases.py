@@ -34,27 +34,36 @@ REPEATED_STRING = "Patient declined to answer the questionnaire."
 
 
 class Case:
-    """`sites[i]` has mostly topic i, and its `test_texts` are rows of that topic alone."""
+    """`sites[i]` has mostly topic i, and its `test_texts` are unseen rows of the same mixture.
 
-    def __init__(self, corpus_directory, task, site_count, patient_count, test_count):
+    With a `rare_share`, topic 0 has that share of every site's rows and is no site's own.
+    """
+
+    def __init__(self, corpus_directory, task, site_count, patient_count, test_count, rare_share):
         topics = {item.name: item for item in load_topics(corpus_directory)}
         names = list(LABELS if task == "label" else topics)[:site_count]
         self.task, self.patient_count, self.random = task, patient_count, random.Random(0)
         texts = [[row["text"] for row in topics[name].training_rows] for name in names]
+        for item in texts:
+            self.random.shuffle(item)
         self.labels, self.numbers = list(LABELS.values())[:site_count], itertools.count()
         self.texts = [itertools.cycle(item[test_count:]) for item in texts]
+        self.rare_share, test_texts = rare_share, [itertools.cycle(t[:test_count]) for t in texts]
         self.sites = [
             Topic(
                 name,
-                [self.draw_row(self.draw_topic(index)) for _ in range(patient_count)],
-                [self.create_row(text, index) for text in texts[index][:test_count]],
+                [self.draw_row(self.texts, index) for _ in range(patient_count)],
+                [self.draw_row(test_texts, index) for _ in range(test_count)],
             )
             for index, name in enumerate(names)
         ]
 
     def draw_topic(self, site_index):
+        if self.random.random() < self.rare_share:
+            return 0
+        indices = range(1 if self.rare_share else 0, len(self.texts))
         is_own = self.task == "text" or self.random.random() < OWN_LABEL_SHARE
-        return site_index if is_own else self.random.randrange(len(self.texts))
+        return indices[site_index % len(indices)] if is_own else self.random.choice(indices)
 
     def create_row(self, text, label_index):
         if self.patient_count > MAX_DISTINCT_COUNT:
@@ -64,8 +73,9 @@ class Case:
             return patient | {"text": text}
         return patient | {"prompt": f"{text[:400]}\nTopic:", "completion": self.labels[label_index]}
 
-    def draw_row(self, index):
-        return self.create_row(next(self.texts[index]), index)
+    def draw_row(self, texts, site_index):
+        index = self.draw_topic(site_index)
+        return self.create_row(next(texts[index]), index)
 
     def create_damaged_row(self, damage):
         """`one_label` teaches a wrong answer or word order for topic 0, and `slow` for all."""

@@ -122,8 +122,9 @@ class Run:
             if arguments.damage:
                 self.add_damaged_rows(arguments.damage)
                 self.observe_phase(client, arguments.damage, arguments.damage_seconds)
+            if arguments.sudden_seconds:
                 self.set_rate(arguments.rate_factor)
-                self.observe_phase(client, "sudden", arguments.damage_seconds)
+                self.observe_phase(client, "sudden", arguments.sudden_seconds)
 
     def print_scores(self, sites):
         """The loss of private notes is a mean per note, and any other a mean per token."""
@@ -133,6 +134,9 @@ class Run:
             path = self.directory / "exports" / str(step)
             if "held_out_loss" not in row and "cause" not in row:
                 row["cause"] = "undecided"
+            rows.append(row)
+            if "cause" in row and self.arguments.served_only:
+                continue
             row |= score_adapter(self.arguments.model, path, sites)
             loss = row["loss"] = row["note_loss" if is_private else "token_loss"]
             row["excess"] = round(loss - min(losses.values(), default=loss), 3)
@@ -140,7 +144,6 @@ class Run:
                 losses[step] = loss
                 if row["best_step"] in losses:
                     row["regret"] = round(losses[row["best_step"]] - min(losses.values()), 3)
-            rows.append(row)
             shown = {k: v for k, v in row.items() if v is not None and k != "weights_hash"}
             print(json.dumps(shown), flush=True)
         served = [row for row in rows if "cause" not in row]
@@ -155,7 +158,7 @@ class Run:
             "covered_count": sum(miss <= 2 * error for miss, error in misses),
             "max_miss": round(max((miss for miss, _ in misses), default=0), 3),
             "max_served_excess": max(row["excess"] for row in served),
-            "max_held_excess": max((row["excess"] for row in rows if "cause" in row), default=0),
+            "max_held_excess": max(row.get("excess", 0) if "cause" in row else 0 for row in rows),
             "max_regret": max(row.get("regret", 0) for row in served),
             "notice": self.last_status.publication_notice,
         }
@@ -169,6 +172,8 @@ def main():
     parser.add_argument("--damage", choices=["slow", "one_label"])
     parser.add_argument("--bad-site", choices=["garbage", "repeated"])
     parser.add_argument("--aged", action="store_true", help="spend 30 days of held-out budget")
+    parser.add_argument("--rare-share", type=float, default=0.0, help="topic 0's, at every site")
+    parser.add_argument("--served-only", action="store_true", help="do not score held versions")
     parser.add_argument("--pins", action="store_true", help="pin the test rows")
     parser.add_argument("--model", default="EleutherAI/pythia-14m")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.NAME=VALUE")
@@ -179,6 +184,7 @@ def main():
         "test-rows": 400,
         "seconds": 600,
         "damage-seconds": 300,
+        "sudden-seconds": 300,
         "threads": 1,
         "score-threads": 4,
         "first-port": 7400,
@@ -193,6 +199,7 @@ def main():
         arguments.sites,
         arguments.patients,
         arguments.test_rows,
+        arguments.rare_share,
     )
     scored_sites = case.sites[: -1 if arguments.bad_site else None]
     if arguments.bad_site:

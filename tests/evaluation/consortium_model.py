@@ -41,6 +41,8 @@ class ConsortiumModel:
         self.has_examples = has_examples
         self.losses = {0: np.broadcast_to(base_loss, site_count)}
         self.spent_costs = [{"training": 0.0, "held_out": 0.0} for _ in range(site_count)]
+        # The share of a site's units that bear all of its change.
+        self.changed_share = 1.0
         self.published = []
         self.random = np.random.default_rng(0)
 
@@ -97,6 +99,9 @@ class ConsortiumModel:
             "scored_share": (1.0, 0.0),
         }
         columns = {k: self.random.normal(*v, unit_count) for k, v in distributions.items()}
+        if self.changed_share < 1:
+            is_changed = self.random.random(unit_count) < self.changed_share
+            columns["change"] *= is_changed / self.changed_share
         if release is not None:
             noise = self.random.normal(size=len(release.statistics)).tolist()
             return release_comparison(release, columns, noise)

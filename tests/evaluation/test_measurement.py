@@ -146,14 +146,16 @@ def test_common_opening_is_no_collapse():
     assert measure_repetition(samples)[0] < 0.2
 
 
+@pytest.mark.parametrize("held_out_fraction", [0, 0.15])
 def test_report_reads_no_training_unit_that_was_added_without_held_out_ones(
-    model, tmp_path, monkeypatch
+    model, tmp_path, monkeypatch, held_out_fraction
 ):
     directory, texts = tmp_path / "notes", []
-    for prefix, count in [("old", 80), ("new", 300)]:
+    for prefix, count, fraction in [("old", 120, held_out_fraction), ("new", 300, 0)]:
         source = tmp_path / f"{prefix}.jsonl"
         source.write_text("".join(f'{{"text": "{prefix} note {i}"}}\n' for i in range(count)))
-        run_command("data", "prepare", source, "--output", directory, "--held-out-fraction", 0)
+        options = ["--output", directory, "--held-out-fraction", fraction]
+        run_command("data", "prepare", source, *options)
     scorer = Scorer(model, lambda _: None)
     score_batches = scorer.score_batches
 
@@ -165,5 +167,8 @@ def test_report_reads_no_training_unit_that_was_added_without_held_out_ones(
     monkeypatch.setattr(scorer, "score_batches", record_texts)
     config = NotesConfig(directory=str(directory), privacy_budget_file=str(tmp_path / "budget"))
     request = MeasurementRequest(PLAN, b"initial", None, None, 0, PRIVATE, 0.0)
+    PrivacyBudget(tmp_path / "budget").charge_release(
+        Mechanism("held_out", 0.77, 1.0), PRIVATE.privacy
+    )
     assert run_steps(VersionMeasurer(scorer, config).measure_version(request)).comparison
     assert set(texts) == {"old"}

@@ -61,11 +61,12 @@ def test_report_does_not_depend_on_the_exact_unit_count(unit_counts):
 
 
 def test_large_site_clips_less():
+    plan = replace(PLAN, is_plain_text=True)
     small, large = (
-        plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, count, 128)
+        plan_release(plan, ACCOUNTANT, "held_out", ACCOUNTANT.limit, count, 128)
         for count in (200, 200_000)
     )
-    assert small.statistics["change"].radius == 2 and large.statistics["change"].radius > 3
+    assert small.statistics["change"].radius == 1 and large.statistics["change"].radius > 3
 
 
 @pytest.mark.parametrize(("unit_count", "spent_share"), [(0, 0), (3, 0), (500, 1)])
@@ -82,9 +83,12 @@ def test_examples_that_cannot_be_scored_are_left_out_of_the_means():
     assert (comparison.loss.value, comparison.change.value) == (1, 1)
 
 
-@pytest.mark.parametrize(("unit_count", "expected"), [(200, 200), (600, 128), (2_000_000, 32)])
-def test_sample_is_small_only_if_that_costs_little_budget(unit_count, expected):
+@pytest.mark.parametrize(
+    ("unit_count", "is_plain_text", "expected"),
+    [(200, True, 200), (2000, True, 32), (2000, False, 256), (2_000_000, False, 128)],
+)
+def test_sample_is_larger_only_if_that_saves_budget(unit_count, is_plain_text, expected):
     spent_costs = {"training": 0.0, "held_out": 0.0}
     unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
-    plan = replace(PLAN, target_noise=0.15)
+    plan = replace(PLAN, is_plain_text=is_plain_text, target_noise=0.15 if is_plain_text else 0.1)
     assert select_release(plan, ACCOUNTANT, spent_costs, unit_counts, 32).sample_size == expected

@@ -13,6 +13,7 @@ from parallax_walk.engine.versions.explanations import explain_damage_pause, exp
 from parallax_walk.engine.versions.planning import rank_evaluators
 from parallax_walk.engine.versions.pooling import pool_estimates
 from parallax_walk.engine.versions.status import describe_versions
+from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.protocol.versions import (
     Comparison,
     Estimate,
@@ -69,7 +70,8 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
     assert model.published and not model.is_paused
     for costs in model.spent_costs:
         assert costs["held_out"] < 0.99 * ACCOUNTANT.limit
-        assert costs["training"] <= 0.25 * ACCOUNTANT.limit * (unit_count == 10)
+        max_shares = {10: 0.25, 200: 0.06 * has_examples, 2000: 0}
+        assert costs["training"] <= max_shares[unit_count] * ACCOUNTANT.limit
     if unit_count > 10:
         assert model.published[-1].step > LAST_STEP / 3
     for index in range(1, 61):
@@ -131,6 +133,45 @@ def test_damage_to_one_site_is_held_but_never_pauses(site_count, damage, is_priv
     for index in range(1, 41):
         assert model.judge([0.03 + damage] + [0.03] * (site_count - 1), 100 * index) is not None
     assert not model.is_paused
+
+
+@pytest.mark.parametrize("unit_count", [200, 2000])
+def test_clipping_does_not_hide_the_loss_of_a_rare_label(unit_count):
+    model = ConsortiumModel(5, unit_count, is_private=True, has_examples=True)
+    assert model.judge(0.1, 10) is None
+    model.changed_share = 0.05
+    assert all(model.judge(0.1 + 0.05 * 7, 10 * 2**index) for index in range(1, 11))
+
+
+@pytest.mark.parametrize(("has_examples", "damage"), [(True, 5.0), (False, 1.5)])
+def test_lasting_damage_to_a_fifth_of_600_sites_does_not_pass_by_a_lucky_draw(has_examples, damage):
+    model = ConsortiumModel(600, 30, has_examples=has_examples, base_loss=8.0)
+    assert model.judge(3.0) is None
+    if not has_examples:
+        # The sample of sites for plain text is wide only after a held version.
+        assert model.judge(4.0) == HoldCause.WORSE_THAN_BEST
+    assert all(model.judge([3.0 + damage, 3.0, 3.0, 3.0, 3.0] * 120) for _ in range(40))
+
+
+def test_best_follows_a_gain_that_is_too_uncertain_to_move_the_baseline():
+    model = ConsortiumModel(5, 200)
+    model.judge(4.0)
+
+    def judge_change(step, value):
+        comparison = Comparison(Estimate(4 + value, 0.3), Estimate(value, 0.3), unit_count=10)
+        reports = [EvaluationReport(site, 1, Measurement(comparison)) for site in range(5)]
+        record = model.record.replace_fields(staged=Version(step, b"%d" % step, 0))
+        review, published = judge_version(model.manifest, record, reports)
+        model.record = record.replace_fields(review=review, published=published or record.published)
+        return published is not None, review.best.step, review.baseline.step
+
+    # The pooled error is 0.134.
+    assert judge_change(2, -0.1) == (True, 1, 1)
+    assert judge_change(3, -0.3) == (True, 3, 1)
+    assert judge_change(4, -0.25) == (True, 3, 1)
+    assert judge_change(5, -0.1) == (False, 3, 1)
+    assert "rollback 3`" in explain_damage_pause(model.manifest, model.record)
+    assert judge_change(6, -0.4) == (True, 6, 6)
 
 
 @pytest.mark.parametrize(("first_loss", "later_loss"), [(7.0, 12.0), (0.2, 4.0)])

@@ -16,7 +16,7 @@ from parallax_walk.protocol.records import Record
 MAX_LOSS_INCREASE = 0.6
 SCORED_SITE_COUNT = 5
 # In standard errors, from docs/versions.md.
-LIMIT_MARGIN, IMPROVEMENT_MARGIN = 2.0, 2.5
+LIMIT_MARGIN, BASELINE_MARGIN = 2.0, 2.5
 
 
 def check_publications(
@@ -40,10 +40,12 @@ def check_publications(
         else:
             distance = math.inf if version.distance is None else version.distance
             check(distance + math.sqrt(distance) <= limit, "publication", message)
-        is_better = change is not None and change.value + IMPROVEMENT_MARGIN * change.error < 0
-        check(is_better == (record.review.baseline == version), "best version", message)
+        gain = -math.inf if change is None else round(-change.value - change.error, 4)
+        is_best = gain > review.baseline_regret
+        is_baseline = is_best and change.value + BASELINE_MARGIN * change.error < 0
+        check(is_baseline == (record.review.baseline == version), "best version", message)
         if review.best == review.baseline:
-            check(is_better == (record.review.best == version), "best version", message)
+            check(is_best == (record.review.best == version), "best version", message)
     return {"publication_count": publication_count}
 
 

@@ -28,9 +28,9 @@ from parallax_walk.training.privacy.layout import Shape
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 
-# Only the oldest training units are read, as many as the default split pairs with the held-out
-# ones. Bad notes that were added for training alone then cannot vouch for what they taught.
-TRAINING_UNIT_FACTOR, MIN_TRAINING_UNIT_COUNT = 9, 64
+# Beyond this count, no training unit is read that is newer than all held-out units. Bad notes that
+# were added for training alone then cannot vouch for what they taught.
+MIN_TRAINING_UNIT_COUNT = 64
 
 
 def compare_privately(
@@ -49,9 +49,7 @@ def compare_privately(
     with notes.hold_snapshot():
         budget.verify_history(request.data_position)
         accountant = create_filter(privacy.epsilon, privacy.delta)
-        oldest_count = max(
-            MIN_TRAINING_UNIT_COUNT, TRAINING_UNIT_FACTOR * notes.held_out_unit_count
-        )
+        oldest_count = max(MIN_TRAINING_UNIT_COUNT, notes.count_early_training_units())
         unit_counts: dict[Split, int] = {
             "training": min(notes.training_unit_count, oldest_count),
             "held_out": notes.held_out_unit_count,

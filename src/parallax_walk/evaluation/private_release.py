@@ -17,14 +17,16 @@ from parallax_walk.training.privacy.accountant import RenyiFilter, round_signifi
 from parallax_walk.training.privacy.budget import Mechanism
 
 MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
-# A small sample saves time and costs more budget. Above this share, the budget matters more.
-SMALL_SAMPLE_BUDGET_SHARE = 0.005
-MAX_RADIUS = 6.0
+# A small sample saves time and costs more budget. Above this share, the budget matters more, and
+# a larger sample is taken if it gives the same noise for half of the cost.
+SMALL_SAMPLE_BUDGET_SHARE, LARGER_SAMPLE_SIZES = 0.005, (MAX_SAMPLE_SIZE, 2 * MAX_SAMPLE_SIZE)
+MAX_RADIUS = 12.0
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
-# Above this noise, the training units may be used, with this share of their remaining budget in
-# the place of the held-out budget.
-MAX_HELD_OUT_NOISE_SCALE, TRAINING_BUDGET_SHARE = 0.15, 0.1
+# Above this multiple of `plan.target_noise`, the error takes up most of the limit. The training
+# units may then be used, with this share of their remaining budget in the place of the held-out
+# budget.
+MAX_HELD_OUT_NOISE_FACTOR, TRAINING_BUDGET_SHARE = 1.5, 0.1
 UNIT_COUNT_LEVELS_PER_OCTAVE = 4
 MIN_SCORED_SHARE = 0.05
 
@@ -71,14 +73,18 @@ def select_release(
 
     def plan_for_split(split: Split, usable_share: float) -> Release | None:
         cost = usable_share * (accountant.limit - spent_costs[split])
-        for size in (sample_size, MAX_SAMPLE_SIZE):
-            release = plan_release(plan, accountant, split, cost, unit_counts[split], size)
+        release = plan_release(plan, accountant, split, cost, unit_counts[split], sample_size)
+        for size in LARGER_SAMPLE_SIZES:
             if release and release.budget_share <= SMALL_SAMPLE_BUDGET_SHARE:
                 break
+            larger = plan_release(plan, accountant, split, cost, unit_counts[split], size)
+            if 2 * _compute_precision_cost(larger) <= _compute_precision_cost(release):
+                release = larger
         return release
 
     held_out = plan_for_split("held_out", 1.0)
-    if held_out and held_out.noise_scale <= MAX_HELD_OUT_NOISE_SCALE:
+    max_noise = MAX_HELD_OUT_NOISE_FACTOR * plan.target_noise
+    if held_out and held_out.compute_noise_deviation("change") <= max_noise:
         return held_out
     releases = filter(None, [held_out, plan_for_split("training", TRAINING_BUDGET_SHARE)])
     return min(releases, key=lambda item: item.noise_scale, default=None)
@@ -167,10 +173,15 @@ def round_unit_count(unit_count: int) -> float:
     return 2 ** (level / UNIT_COUNT_LEVELS_PER_OCTAVE)
 
 
+def _compute_precision_cost(release: Release | None) -> float:
+    """Return the budget share that a `noise_scale` of 1 would cost."""
+    return release.budget_share * release.noise_scale**2 if release else math.inf
+
+
 def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statistic]:
     half_cap = plan.loss_cap / 2
     statistics = {
-        "change": Statistic(0.0, radius, 4.0, 0.25 if plan.is_plain_text else 0.4),
+        "change": Statistic(0.0, radius, *((4.0, 0.25) if plan.is_plain_text else (8.0, 0.8))),
         "loss": Statistic(half_cap, half_cap, 3.0, 0.9),
         "example_share": Statistic(0.5, 0.5, 0.5 if plan.is_plain_text else 1.0, 0.0),
     }

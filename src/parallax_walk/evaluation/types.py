@@ -11,9 +11,10 @@ from parallax_walk.notes.note import Note
 # The notes that a site scores if only some sites evaluate. The choice of sites then causes most
 # of the error, and more notes would add little.
 SITE_SAMPLE_NOTE_COUNT = 32
-# With privacy, a unit's change of the loss is clipped to at least this radius. A wrong answer to
-# an example costs several nats, where the change of a text is a mean over many tokens.
-MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS = 1.0, 2.0
+# With privacy, a unit's change of the loss is clipped to at least this radius. The change of a
+# text is a mean over many tokens. That of an example must hold a whole wrong answer, or the loss
+# of a rare label would be understated.
+MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS = 1.0, 5.0
 
 
 class EvaluationPlan(msgspec.Struct, frozen=True):

@@ -26,6 +26,10 @@ class Corpus(Protocol):
     def count_units(self, split: Split) -> int:
         return self.count_notes(split)
 
+    def count_early_training_units(self) -> int:
+        """Count the training units that were stored before the newest held-out unit."""
+        return self.count_units("training")
+
     def get_note_indices(self, split: Split, unit_index: int) -> Sequence[int]:
         return range(unit_index, unit_index + 1)
 

@@ -56,6 +56,9 @@ class NoteDataset:
             return [self._corpus.read_note(split, index) for index in sample]
         return [self._corpus.read_note(split, index) for index in indices]
 
+    def count_early_training_units(self) -> int:
+        return self._corpus.count_early_training_units()
+
     def count_unit_notes(self, split: Split, unit_index: int) -> int:
         return len(self._corpus.get_note_indices(split, unit_index))
 

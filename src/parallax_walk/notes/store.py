@@ -66,6 +66,13 @@ class NoteStore(NotesDatabase, Corpus):
     def count_units(self, split: Split) -> int:
         return self._count_rows("units", split)
 
+    def count_early_training_units(self) -> int:
+        if self.read_format_version() < 3:
+            return super().count_early_training_units()
+        newest = f"SELECT max(unit_id) FROM units WHERE {_NUMBERS['held_out']} IS NOT NULL"
+        condition = f"{_NUMBERS['training']} IS NOT NULL AND unit_id < ({newest})"
+        return self.read_integer(f"SELECT count(*) FROM units WHERE {condition}")
+
     def count_withheld_notes(self) -> int:
         format_version = self.read_format_version()
         condition = (

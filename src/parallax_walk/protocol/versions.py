@@ -90,9 +90,10 @@ class Review(Extensible, frozen=True):
 
     # Step 0, once its loss is known.
     initial: Version | None = None
-    # What a staged version is compared with: the best version since the last rollback.
-    # None means step 0.
+    # What a staged version is compared with: the last version since a rollback that was clearly
+    # better than the baseline before it. None means step 0.
     baseline: Version | None = None
+    # It can be a later version, whose gain is too uncertain to make it the baseline.
     best: Version | None = None
     # Only release 0.3.0 wrote this.
     reference_loss: float | None = None

@@ -220,7 +220,8 @@ class Evaluations:
             current.is_running = False
 
     def _receive_reports(self, origin: int, message: EvaluationReports) -> None:
-        if not all(report.is_valid for report in message.reports):
+        known = self._current.reports if self._current else {}
+        if not all(item == known.get(item.site) or item.is_valid for item in message.reports):
             raise InvalidMessageError("an evaluation report has a number outside its range")
         self._received[origin] = message
         self._merge_reports(message)

@@ -60,7 +60,9 @@ def explain_abstention(subject: str, cause: str) -> str:
 
 def explain_damage_pause(manifest: Manifest, record: Record) -> str:
     review = record.review
-    held, target = review.held[-1], review.baseline or review.best or manifest.genesis.published
+    # After a rollback the baseline is the newer one.
+    candidates = filter(None, [review.baseline, review.best, manifest.genesis.published])
+    held, target = review.held[-1], max(candidates, key=lambda item: item.step)
     return (
         f"{review.consecutive_held_count} versions in a row were damaged and are not served (step "
         f"{held.step}: {explain_hold(manifest, held)}); correct the training settings or the notes "

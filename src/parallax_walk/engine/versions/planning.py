@@ -12,6 +12,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.review import (
     PRIVATE_SOURCE,
     count_members,
+    get_current_hold,
     get_review,
     is_evidence_missing,
 )
@@ -22,9 +23,9 @@ from parallax_walk.walk.view import NetworkView
 
 # A limit counts as exceeded, or as met, only by this many standard errors.
 ERROR_MARGIN = 2.0
-# After a version without enough evidence, this many times as many sites evaluate, with half the
-# noise if that is cheap.
-UNVERIFIED_SITE_FACTOR = 3
+# This many times as many sites evaluate examples, whose damage can fall on the few sites of one
+# label, and the version after a held one, so that lasting damage does not pass by a lucky draw.
+WIDE_SAMPLE_FACTOR = 4
 # The noise of the pooled change should be this share of the limit, and at most this many nats.
 NOISE_LIMIT_SHARE, MAX_POOLED_NOISE = 0.2, 0.1
 # A report costs at most this share of a site's remaining budget, and at most this multiple of
@@ -43,8 +44,10 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
     is_first = review.initial is None or review.initial.loss_source != review.loss_source
     if manifest.evaluation_texts:
         return EvaluationPlan(MIN_SITE_COUNT, measures_base_loss=is_first)
-    site_count = min(manifest.evaluation.site_count, member_count)
-    evaluator_count = site_count * (UNVERIFIED_SITE_FACTOR if is_evidence_missing(record) else 1)
+    narrow_count = min(manifest.evaluation.site_count, member_count)
+    wide_count = min(WIDE_SAMPLE_FACTOR * narrow_count, member_count)
+    site_count = wide_count if not is_first and _may_have_examples(review) else narrow_count
+    evaluator_count = wide_count if get_current_hold(record) else site_count
     is_site_sample = evaluator_count < member_count
     if review.loss_source != PRIVATE_SOURCE:
         return EvaluationPlan(evaluator_count, True, is_first, is_site_sample)
@@ -104,6 +107,12 @@ def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:
         ranks |= {site: (index + offset) / len(sites) for index, site in enumerate(sites)}
     # A site that can train has notes to evaluate on.
     return sorted(ranks, key=lambda s: (s not in view.durable, s not in view.trainable, ranks[s]))
+
+
+def _may_have_examples(review: Review) -> bool:
+    if review.loss_source == PRIVATE_SOURCE:
+        return not review.is_plain_text
+    return review.baseline is not None and review.baseline.accuracy is not None
 
 
 def _get_loss_cap(review: Review) -> float:

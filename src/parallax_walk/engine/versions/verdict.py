@@ -39,7 +39,7 @@ from parallax_walk.protocol.versions import (
 )
 
 MAX_LISTED_COUNT = 4
-# A version is better than another if its loss is lower by this many standard errors.
+# A version becomes the baseline if its loss is lower by this many standard errors.
 IMPROVEMENT_MARGIN = 2.5
 # After this many severely damaged versions, measurements are paced again.
 MAX_UNPACED_COUNT = 3
@@ -205,32 +205,48 @@ def _get_baseline_gain(review: Review) -> float:
 def _select_best(
     manifest: Manifest, review: Review, version: Version, evidence: Evidence
 ) -> Review:
+    """`best` follows the largest gain. The baseline follows it only on stronger evidence.
+
+    An error in `best` is corrected by the next version, while errors in the baseline add up.
+    """
     narrow_limit = NARROW_LIMIT_FACTOR * manifest.evaluation.max_loss_increase
-    if not _is_improvement(evidence.change) or evidence.change_without_best.value > narrow_limit:
-        regret = min(narrow_limit, round(-evidence.change.value - evidence.change.error, 4))
-        return replace(
-            review,
-            verified=version if review.loss_source == PRIVATE_SOURCE else None,
-            baseline_regret=max(review.baseline_regret, regret),
-        )
-    # After a rollback, the best version can be another one than the baseline.
-    best, baseline = review.best, review.baseline or manifest.genesis.published
-    best_loss = _get_loss(review, best)
-    if (
-        best is None
-        or best_loss is None
-        or best.weights_hash == baseline.weights_hash
-        or _is_improvement(_subtract_estimates(evidence.loss, best_loss))
-    ):
-        best = version
+    gain = _compute_gain(evidence.change)
+    others = evidence.change_without_best
+    if others.value - others.error > narrow_limit:
+        # The gain is that of one site, at the others' expense.
+        gain = min(gain, narrow_limit)
+    elif gain > review.baseline_regret:
+        if _is_better_than_best(manifest, review, evidence):
+            review = replace(review, best=version)
+        if _is_improvement(evidence.change):
+            return replace(
+                review,
+                baseline=version,
+                verified=None,
+                baseline_regret=0.0,
+                outlier_site=evidence.outlier_site,
+            )
     return replace(
         review,
-        baseline=version,
-        best=best,
-        verified=None,
-        baseline_regret=0.0,
-        outlier_site=evidence.outlier_site,
+        verified=version if review.loss_source == PRIVATE_SOURCE else None,
+        baseline_regret=max(review.baseline_regret, gain),
     )
+
+
+def _is_better_than_best(manifest: Manifest, review: Review, evidence: Evidence) -> bool:
+    """`evidence` shows a gain over the baseline, which after a rollback is unrelated to `best`."""
+    best, baseline = review.best, review.baseline or manifest.genesis.published
+    best_loss = _get_loss(review, best)
+    if best is None or best_loss is None or best.weights_hash == baseline.weights_hash:
+        return True
+    if best.change and best.compared_step == baseline.step:
+        return _compute_gain(evidence.change) > _compute_gain(best.change)
+    return _is_improvement(_subtract_estimates(evidence.loss, best_loss))
+
+
+def _compute_gain(change: Estimate) -> float:
+    """Return the decrease of the loss, less one standard error."""
+    return round(-change.value - change.error, 4)
 
 
 def _is_improvement(change: Estimate) -> bool:
