@@ -79,6 +79,34 @@ The first version of the test passed when the rows were sorted again: small rand
 in every shape here. It now adds a perturbation that depends on the shape and the row index, and 13 of
 its 14 cases fail under that mutation.
 
+## A bound on each read
+
+The reserve covered one note of the greatest size, so the data alone could overrun it, and the doubled
+time then showed which sample had been drawn.
+
+| Option | Assessment |
+|---|---|
+| Reserve for the largest stored note in every row | That size is private, and 33 MB notes would add 15 s to a step |
+| Stop reading at the deadline | One unit then removes others from the sum |
+| Read a window at a random offset | SQLite walks the chain of pages up to the offset |
+| **Read only the first 64 KiB** | Chosen. That is about 64 windows of the default length. An example cannot be cut, so a larger one is left out, and `doctor` counts it |
+
+CPU seconds to read and tokenize 256 notes of one kind, with the tokenizer of SmolLM2-135M-Instruct and a
+window of 256. Three runs each on a loaded machine, in which the reserve was 1.25 to 2.65 s.
+
+| Notes | Before | After |
+|---|---|---|
+| Text of 8 MB | 0.91 to 1.08 | 0.12 to 0.13 |
+| Random Chinese characters, 1 MB | 0.68 to 1.05 | 0.40 to 0.41 |
+| 20,000 short messages | 2.18 to 2.64, all overruns | 0.01, left out |
+| 256 messages, 50 kB | 0.51 to 0.53 | 0.52 to 0.82 |
+| A prompt of 60 kB | 0.47 to 0.57 | 0.40 to 0.47 |
+
+A limit on bytes alone would still admit 2,000 messages, hence the second limit.
+
+The evaluation of a mixture-of-experts model now waits as its step does. It pads the worker's own time
+over all rows, not each pass: a margin per pass would be overrun by ordinary jitter.
+
 ## Mistakes
 
 - The first overflow rule counted spare rows after every micro-batch, also between two of the same

@@ -69,7 +69,8 @@ cost exceeds the overflow's largest log likelihood ratio takes about 1 ms for a 
   the character limit that the reserve is calibrated on. In three runs the long exchange took 0.39 to
   0.50 s and the 16 messages 0.23 to 0.35 s, of 0.62 to 0.84 s reserved. The cost is that a sampled
   conversation teaches one answer at a time; its effect on learning was not measured.
-- An evaluation of a mixture-of-experts model is not extended to a fixed time.
+- An evaluation of a mixture-of-experts model was not extended to a fixed time. It is now, and
+  [reads are bounded](fixed-shapes.md#a-bound-on-each-read).
 - Only committed steps expose a lost or restored budget file. A site that has only evaluated since
   the backup regains that part of its held-out budget. This was
   [closed later](budget-copies.md#a-restore-of-the-whole-machine).

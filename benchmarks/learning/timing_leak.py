@@ -35,8 +35,8 @@ class RecordingStore(NoteStore):
         super().__init__(directory)
         self.read_lengths = []
 
-    def read_note(self, split, index):
-        note = super().read_note(split, index)
+    def read_note_start(self, split, index, max_size):
+        note = super().read_note_start(split, index, max_size)
         self.read_lengths.append(len(note))
         return note
 

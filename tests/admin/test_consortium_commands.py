@@ -125,7 +125,8 @@ def test_doctor_counts_the_answers_that_cannot_be_trained(enrolled_site):
         (enrolled_site / "notes.csv").write_text(f"prompt,completion\n{rows}")
         run_command("data", "prepare", "a/notes.csv", "-o", "a/notes", "--held-out-fraction=0")
 
-    add_examples(3, "Code", "a" * 300)
+    add_examples(2, "Code", "a" * 300)
+    add_examples(1, "p" * 70_000, "J45")
     assert get_problems(enrolled_site, 1)["examples"]["status"] == "failed"
     add_examples(2, "p" * 300, "J45")
     add_examples(4, "Code", "J45")

@@ -92,6 +92,7 @@ def test_notes_keep_their_splits_and_budgets_their_charges(expected, tmp_path):
             for split, texts in site["notes"].items():
                 indexes = range(notes.count_notes(split))
                 assert sorted(notes.read_note(split, index) for index in indexes) == sorted(texts)
+                assert {notes.read_note_start(split, i, 1 << 16) for i in indexes} == set(texts)
                 # The releases reported the epsilon of the best order, and the filter fixes one.
                 epsilons = [get_spent_epsilon(budget, split, limit) for limit in limits]
                 assert min(epsilons) == pytest.approx(site["epsilon"][split], rel=0.01)

@@ -10,9 +10,11 @@ import torch
 from opacus.accountants.analysis import rdp
 
 from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, StorageError
+from parallax_walk.model.tokenizer import ByteTokenizer
+from parallax_walk.notes import store
 from parallax_walk.notes.corpus import Corpus
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.note import decode_note_start, get_note_text
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.training.batches import create_batch
 from parallax_walk.training.privacy import sampling, step, survey
@@ -30,6 +32,7 @@ from parallax_walk.training.privacy.layout import (
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise, sample_poisson_indices
 from parallax_walk.training.privacy.step import PrivateSteps
 from tests.model.checkpoints import LONG_ROPE_THRESHOLD
+from tests.notes.note_files import encode_json_lines, open_prepared, run_prepare
 from tests.training.test_clipping import create_model, create_spec
 
 # Secret randomness cannot be seeded, so each statistical check fails with at most this probability.
@@ -149,6 +152,28 @@ def test_shapes_and_release_time_are_the_same_for_every_sample(clock):
         long_note_reads.add(0 in corpus.read_indices)
     assert long_note_reads == {False, True}
     assert len(observations) == 1
+
+
+def test_no_sample_of_large_notes_overruns_the_reserved_time(clock, tmp_path, monkeypatch):
+    exchange = [{"role": role, "content": "a"} for role in ("user", "assistant")]
+    records = [{"text": f"{index} {LONG_NOTE}"} for index in range(4)]
+    records += [{"prompt": LONG_NOTE, "completion": "a"}, {"messages": exchange * 129}]
+    records += [{"messages": exchange * 128}]
+    run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
+
+    def decode_slowly(data, max_size):
+        clock.time += 2e-9 * len(data)
+        return decode_note_start(data, max_size)
+
+    monkeypatch.setattr(store, "decode_note_start", decode_slowly)
+    monkeypatch.setattr(NoteStore, "max_read_s", 0.0)
+    monkeypatch.setattr(sampling, "_SAMPLE_READ_S", 0.0)
+    notes = open_prepared(tmp_path)
+    sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+    with notes.hold_snapshot(), sampler.reserve_time(7):
+        rows = sampler.read_rows(list(range(7)))
+    assert [bool(row.labels) for row in rows] == [True] * 4 + [False, False, True]
+    assert clock.time == pytest.approx(7 * (1e-4 + NoteStore.large_note_read_s))
 
 
 def test_slow_store_doubles_the_reserved_time(clock):

@@ -7,6 +7,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.model.tokenizer import ByteTokenizer, Tokenizer
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.notes.note import Note, decode_note_start, encode_note, get_max_read_size
 from parallax_walk.training.supervised import (
     MAX_CHARACTERS_PER_TOKEN,
     PRIVATE_CHARACTERS_PER_TOKEN,
@@ -22,21 +23,30 @@ _MAX_ANSWER_COUNT = 10_000
 
 def count_outcomes(config: NodeConfig, manifest: Manifest) -> Counter[Outcome]:
     """Encode each answer of the sample as training does. The result is empty without examples."""
-    notes = open_notes(config.notes)
+    notes, length = open_notes(config.notes), manifest.training.sequence_length
+    is_private = manifest.training.privacy.enabled
+
+    def is_read(example: Note) -> bool:
+        max_size = get_max_read_size(length)
+        return not is_private or decode_note_start(encode_note(example), max_size) is not None
+
     with notes.hold_snapshot():
         positions = range(min(notes.training_note_count, _MAX_NOTE_COUNT))
         sample = map(notes.get_training_note, positions)
-        dialogues = (create_dialogue(note) for note in sample if not isinstance(note, str))
-        all_answers = ((item, index) for item in dialogues for index in item.answer_indices)
+        dialogues = (
+            (create_dialogue(note), is_read(note)) for note in sample if not isinstance(note, str)
+        )
+        all_answers = ((*item, index) for item in dialogues for index in item[0].answer_indices)
         answers = list(itertools.islice(all_answers, _MAX_ANSWER_COUNT))
     if not answers:
         return Counter()
-    tokenizer, length = _load_tokenizer(config, manifest), manifest.training.sequence_length
-    is_private = manifest.training.privacy.enabled
+    tokenizer = _load_tokenizer(config, manifest)
     ratio = PRIVATE_CHARACTERS_PER_TOKEN if is_private else MAX_CHARACTERS_PER_TOKEN
     return Counter(
         encode_answer(tokenizer, dialogue, index, length + 1, length * ratio).outcome
-        for dialogue, index in answers
+        if is_readable
+        else Outcome.TOO_LONG
+        for dialogue, is_readable, index in answers
     )
 
 

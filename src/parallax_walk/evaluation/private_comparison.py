@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.evaluation.fixed_time import score_in_fixed_time
 from parallax_walk.evaluation.private_release import (
     MAX_SAMPLE_SIZE,
     MIN_SAMPLE_SIZE,
@@ -44,7 +45,8 @@ def compare_privately(
     privacy, length = request.settings.privacy, request.settings.sequence_length
     max_size = SITE_SAMPLE_NOTE_COUNT if request.plan.is_site_sample else MAX_SAMPLE_SIZE
     sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, max_size))
-    batch_size = 1 if has_routed_experts(scorer.model) else scorer.get_batch_size(length)
+    is_routed = has_routed_experts(scorer.model)
+    batch_size = 1 if is_routed else scorer.get_batch_size(length)
     budget = open_budget(notes_config)
     with notes.hold_snapshot():
         budget.verify_history(request.data_position)
@@ -70,7 +72,11 @@ def compare_privately(
     losses = {}
     hashes = [request.version_hash, request.baseline_hash]
     for weights_hash in dict.fromkeys(hashes + [None] * request.plan.measures_base_loss):
-        losses[weights_hash] = (yield from scorer.score_batches(weights_hash, batches)).losses
+        steps = scorer.score_batches(weights_hash, batches)
+        if is_routed:
+            padding = sampler.create_padded_batch([], Shape(1, length))
+            steps = score_in_fixed_time(scorer, weights_hash, batches, padding)
+        losses[weights_hash] = (yield from steps).losses
     columns = {
         "loss": losses[request.version_hash],
         "change": losses[request.version_hash] - losses[request.baseline_hash],

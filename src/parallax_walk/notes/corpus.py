@@ -16,12 +16,17 @@ class Corpus(Protocol):
     The default methods describe an immutable corpus in which each note is a unit.
     """
 
-    # The seconds that reading the longest allowed note may take. A private step reserves them.
+    # The seconds that a private step reserves for waiting on the disk, and for each large note.
     max_read_s: float = 0.0
+    large_note_read_s: float = 0.0
 
     def count_notes(self, split: Split) -> int: ...
 
     def read_note(self, split: Split, index: int) -> Note: ...
+
+    def read_note_start(self, split: Split, index: int, max_size: int) -> Note | None:
+        """Return as `decode_note_start` does, in a time that no note's size can exceed."""
+        return self.read_note(split, index)
 
     def count_units(self, split: Split) -> int:
         return self.count_notes(split)

@@ -24,7 +24,7 @@ class NoteDataset:
 
     def __init__(self, corpus: Corpus) -> None:
         self._corpus = corpus
-        self.max_read_s = corpus.max_read_s
+        self.max_read_s, self.large_note_read_s = corpus.max_read_s, corpus.large_note_read_s
         self.refresh_counts()
 
     @contextlib.contextmanager
@@ -63,12 +63,20 @@ class NoteDataset:
         return len(self._corpus.get_note_indices(split, unit_index))
 
     def iterate_unit_notes(
-        self, split: Split, unit_index: int, max_note_count: int, generator: random.Random
-    ) -> Iterator[Note]:
-        """Read up to `max_note_count` of the unit's notes on demand, in random order."""
+        self,
+        split: Split,
+        unit_index: int,
+        max_note_count: int,
+        max_size: int,
+        generator: random.Random,
+    ) -> Iterator[Note | None]:
+        """Read up to `max_note_count` of the unit's notes on demand, in random order.
+
+        A text is cut to `max_size` bytes, and a larger example is None.
+        """
         indices = self._corpus.get_note_indices(split, unit_index)
         for index in generator.sample(indices, min(len(indices), max_note_count)):
-            yield self._corpus.read_note(split, index)
+            yield self._corpus.read_note_start(split, index, max_size)
 
     def get_training_note(self, position: int) -> Note:
         return self._read_shuffled_note("training", position, self.training_note_count)

@@ -67,6 +67,8 @@ class PatientLink(msgspec.Struct, gc=False):
 # A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.
 _EXAMPLE_PREFIX = b"\0"
 _EXAMPLE_DECODER = msgspec.json.Decoder(SupervisedExample)
+# The limits of a read under privacy, whose time must be bounded whatever the note is.
+_MIN_READ_SIZE, _READ_SIZE_PER_TOKEN, _MAX_READ_MESSAGE_COUNT = 64 * 1024, 32, 256
 
 
 def encode_note(note: Note) -> bytes:
@@ -81,6 +83,22 @@ def decode_note(data: bytes) -> Note:
         return _EXAMPLE_DECODER.decode(data.removeprefix(_EXAMPLE_PREFIX))
     except (msgspec.DecodeError, UnicodeError):
         raise CorruptDataError("a stored supervised example does not decode") from None
+
+
+def get_max_read_size(sequence_length: int) -> int:
+    return max(_MIN_READ_SIZE, _READ_SIZE_PER_TOKEN * sequence_length)
+
+
+def decode_note_start(data: bytes, max_size: int) -> Note | None:
+    """Return the first `max_size` bytes of a text, or None for an example beyond the limits.
+
+    `data` may lack everything after the first `max_size` + 1 bytes of the note.
+    """
+    if not data.startswith(_EXAMPLE_PREFIX):
+        return data[:max_size].decode(errors="ignore")
+    # Within a JSON string, the quotes would be escaped.
+    is_too_large = len(data) > max_size or data.count(b'{"role":') > _MAX_READ_MESSAGE_COUNT
+    return None if is_too_large else decode_note(data)
 
 
 def get_note_text(note: Note) -> str:

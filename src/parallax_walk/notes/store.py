@@ -8,7 +8,7 @@ from typing import Any
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.corpus import SPLITS, Corpus, Split
 from parallax_walk.notes.database import NotesDatabase
-from parallax_walk.notes.note import Note, decode_note
+from parallax_walk.notes.note import Note, decode_note, decode_note_start
 from parallax_walk.notes.withdrawal_list import is_synchronized, synchronize_directory
 
 # The start of a condition on the number of a note or a unit within each split.
@@ -37,7 +37,7 @@ class NoteStore(NotesDatabase, Corpus):
     With a `withdrawals_path`, a snapshot has no note that this list withdraws.
     """
 
-    max_read_s = 0.25
+    max_read_s, large_note_read_s = 0.25, 2e-4
 
     def __init__(self, directory: Path, withdrawals_path: Path | None = None) -> None:
         super().__init__(directory)
@@ -99,14 +99,27 @@ class NoteStore(NotesDatabase, Corpus):
         return UnitNoteIndices(note_count, lambda ordinal: self._read_row(query, split, ordinal)[0])
 
     def read_note(self, split: Split, index: int) -> Note:
+        _, source = self._get_text_source(split)
+        return decode_note(self._read_row(f"SELECT text FROM {source}", split, index)[0])
+
+    def read_note_start(self, split: Split, index: int, max_size: int) -> Note | None:
+        """Call it within a snapshot. It reads no page of the text beyond `max_size`."""
+        table, source = self._get_text_source(split)
+        [row_id] = self._read_row(f"SELECT {table}.rowid FROM {source}", split, index)
+        with (
+            self._translate_errors(),
+            self._connection.blobopen(table, "text", row_id, readonly=True) as blob,
+        ):
+            return decode_note_start(blob.read(max_size + 1), max_size)
+
+    def _get_text_source(self, split: Split) -> tuple[str, str]:
+        """Return the table of the texts, and the end of a query for the text of one index."""
         match self.read_format_version():
             case 0 | 1:
-                source = f"{split} WHERE note_index = ?"
+                return split, f"{split} WHERE note_index = ?"
             case 2:
-                source = f"{split}_notes JOIN texts USING (note_id) WHERE number = ? + 1"
-            case _:
-                source = f"notes JOIN texts USING (note_id) WHERE {_NUMBERS[split]} = ?"
-        return decode_note(self._read_row(f"SELECT text FROM {source}", split, index)[0])
+                return "texts", f"{split}_notes JOIN texts USING (note_id) WHERE number = ? + 1"
+        return "texts", f"notes JOIN texts USING (note_id) WHERE {_NUMBERS[split]} = ?"
 
     def _count_rows(self, table: str, split: Split) -> int:
         match self.read_format_version():

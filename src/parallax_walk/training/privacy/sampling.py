@@ -13,7 +13,13 @@ import numpy as np
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.notes.note import Conversation, Note, PromptCompletion, get_note_text
+from parallax_walk.notes.note import (
+    Conversation,
+    Note,
+    PromptCompletion,
+    get_max_read_size,
+    get_note_text,
+)
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
 from parallax_walk.training.privacy.layout import MAX_ROW_NOTE_COUNT, Layout, Shape, UnitSize
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
@@ -22,7 +28,7 @@ from parallax_walk.training.supervised import PRIVATE_CHARACTERS_PER_TOKEN, list
 
 # The margin on the measured time of tokenizing.
 _ENCODING_TIME_MARGIN = 1.25
-# The time that is reserved per note and per sample, besides tokenizing and the longest reads.
+# The time that is reserved per note and per sample, besides tokenizing and waiting for a disk.
 _NOTE_READ_S = 1e-4
 _SAMPLE_READ_S = 0.02
 # Time is reserved for a sample that is this many standard deviations above its mean size.
@@ -51,12 +57,13 @@ class UnitSampler:
         self._wait_until = wait_until
         # No note tokenizes more than this much text.
         self._max_character_count = sequence_length * PRIVATE_CHARACTERS_PER_TOKEN
-        self._long_note_s = self._measure_note_s(
+        self._max_read_size = get_max_read_size(sequence_length)
+        self._long_note_s = notes.large_note_read_s + self._measure_note_s(
             lambda: list_slowest_examples(_create_random_text(self._max_character_count))
         )
         self._short_note_s = self._measure_note_s(lambda: [PromptCompletion("a", "a")])
-        padding_text = _create_random_text(self._max_character_count)
-        self._padding_tokens = np.array(tokenizer.encode_text(padding_text), np.int64)
+        self._window_text = _create_random_text(self._max_character_count)
+        self._padding_tokens = np.array(tokenizer.encode_text(self._window_text), np.int64)
         self._time_factor = 1
 
     def create_padded_batch(self, rows: list[Row], shape: Shape) -> Batch:
@@ -152,9 +159,14 @@ class UnitSampler:
         # An error would reveal that the unit was sampled. The survey reports a broken store.
         with contextlib.suppress(Exception):
             for note in self._notes.iterate_unit_notes(
-                self._split, unit_index, max_note_count, SECRET_RANDOM
+                self._split, unit_index, max_note_count, self._max_read_size, SECRET_RANDOM
             ):
-                yield note, self._encode_note(note)
+                # An example that is too large counts as a whole window of text.
+                yield (
+                    (self._window_text, Row([], []))
+                    if note is None
+                    else (note, self._encode_note(note))
+                )
         yield "", Row([], [])
 
     def _encode_note(self, note: Note) -> Row:
