@@ -78,6 +78,18 @@ def test_slow_site_is_overtaken_and_still_trains_once_a_round():
     assert counts["early_visit_dropped"] == 0
 
 
+def test_site_known_to_be_slow_starts_early_instead_of_yielding():
+    simulation = create_simulation_with_slow_site(2.0, depth=6)
+    simulation.wait_for_saves(72)
+    first_slot = len(simulation.checker.chosen)
+    simulation.wait_for_saves(96)
+    records = [record for record in simulation.checker.chosen[first_slot:] if record.author == 0]
+    ages = [record.visit.ancestor.max_age for record in records if record.visit]
+    assert len(ages) >= 4 and min(ages) > 9
+    # The others may start one update earlier while its visit runs.
+    assert sum(record.kind == "yield" for record in records) <= 1
+
+
 def test_visit_that_starts_with_the_token_survives_a_yield_to_a_late_site():
     simulation = create_simulation_with_slow_site(3.5, depth=1)
     counts = count_events(simulation)

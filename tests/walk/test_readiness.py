@@ -1,7 +1,6 @@
 """The order by readiness, under an adversary that decides which sites are ready."""
 
 from collections import Counter
-from dataclasses import replace
 from random import Random
 
 import pytest
@@ -10,6 +9,7 @@ from parallax_walk.walk.bounds import get_max_gap_updates
 from parallax_walk.walk.policies import advance_walk, repair_walk
 from parallax_walk.walk.readiness import get_overtaken_count, select_receiver, yield_turn
 from parallax_walk.walk.state import LateSite, WalkState, decode_walk_state, encode_walk_state
+from parallax_walk.walk.visit_times import get_slowdown, record_visit_time
 from tests.walk.views import create_view
 
 LIMIT = 6
@@ -79,8 +79,17 @@ def test_slow_site_is_not_planned_near_the_end_of_a_round():
     for index in range(30 * 120):
         if state.route[0] == slow_site:
             turn_indices.append(index % 120)
-            state = replace(state, late_sites=(LateSite(slow_site, 3 * depth),))
+        state = record_visit_time(state, state.route[0], 2 if state.route[0] == slow_site else 0.5)
         state = advance_walk(state, view, state.route[0], "sweep", 1000, random.randbytes(8), depth)
-    assert state.slow_sites == (slow_site,)
     assert len(turn_indices) == 30
     assert max(turn_indices[2:]) < 120 - len(state.route)
+
+
+def test_slowdown_is_relative_to_the_median_of_the_known_sites():
+    state = WalkState()
+    assert get_slowdown(state, 3) == 1
+    for site, train_s in {0: 0.5, 2: 0.5, 3: 1.0, 4: 0.0, 5: 0.5, 9: 1e12}.items():
+        state = record_visit_time(state, site, train_s)
+    state = decode_walk_state(encode_walk_state(state))
+    assert [get_slowdown(state, site) for site in (0, 1, 3, 4, 10)] == [1, 1, 2, 1, 1]
+    assert get_slowdown(state, 9) > 1e6

@@ -91,7 +91,7 @@ class SharedTree:
         self._branch_costs_s = {source: self._penalty_s}
 
     def add_path(self, path: Path) -> None:
-        """Add `path`, which starts at the source and has no site of the tree after leaving it."""
+        """Add `path`, which starts at the source. Sites of the tree keep their own paths."""
         view, size, parent = self._view, self._size, self._source
         for index, site in enumerate(path):
             if site not in self._paths:

@@ -4,7 +4,7 @@ from parallax_walk.protocol.records import Record, Visit
 
 # Visits start one update later for each such sum of ages beyond the depth.
 EXCESS_AGE_PER_UPDATE = 150
-MAX_DELAY_SHARE = 1 / 3
+MAX_DELAY_SHARE = 1 / 2
 
 
 def get_start_age(tail: Record, depth: int) -> int:

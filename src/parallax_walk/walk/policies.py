@@ -5,11 +5,11 @@ from dataclasses import replace
 from random import Random
 
 from parallax_walk.config.manifest import Policy
-from parallax_walk.walk.readiness import record_speed, select_candidates
 from parallax_walk.walk.region_skew import RunLimits
 from parallax_walk.walk.state import MAX_ROUTE_LENGTH, ROUTE_LENGTH, WalkState
 from parallax_walk.walk.sweep import choose_sweep_site, create_site_mask
 from parallax_walk.walk.view import NetworkView
+from parallax_walk.walk.visit_times import select_candidates
 
 
 def advance_walk(
@@ -28,7 +28,6 @@ def advance_walk(
     """
     # A route shorter than the member count leaves the bound of P5 as it is.
     length = min(ROUTE_LENGTH + 4 * lookahead_depth, MAX_ROUTE_LENGTH, len(view.trainable) - 1)
-    state = record_speed(state, lookahead_depth)
     return repair_walk(state, view, origin, policy, diff_bytes, seed, True, length, run_limits)
 
 

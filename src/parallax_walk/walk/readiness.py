@@ -7,33 +7,11 @@ of the route, and the others overtake them until they are ready. No site leaves 
 from collections.abc import Container
 from dataclasses import replace
 
-from parallax_walk.walk.state import MAX_SLOW_SITE_COUNT, LateSite, WalkState
-
-# A site is slow if this many times the depth of turns have overtaken it.
-SLOW_OVERTAKEN_RATIO = 2
-# Slow sites are planned before the last visits of a round: this many, in lengths of the route.
-ROUND_END_ROUTE_COUNT = 1.5
+from parallax_walk.walk.state import LateSite, WalkState
 
 
 def get_overtaken_count(state: WalkState, site: int) -> int:
     return dict(state.late_sites).get(site, 0)
-
-
-def record_speed(state: WalkState, depth: int) -> WalkState:
-    """Return `state` with its holder, whose turn ends, in `slow_sites` or out of it."""
-    holder = state.route[0]
-    is_slow = get_overtaken_count(state, holder) > SLOW_OVERTAKEN_RATIO * depth
-    if not is_slow and holder not in state.slow_sites:
-        return state
-    others = [site for site in state.slow_sites if site != holder]
-    return replace(state, slow_sites=tuple([holder] * is_slow + others)[:MAX_SLOW_SITE_COUNT])
-
-
-def select_candidates(state: WalkState, pending: int, route_length: int) -> int:
-    """Return the mask of the sites to plan next. No site could overtake the last of a round."""
-    if pending.bit_count() > ROUND_END_ROUTE_COUNT * route_length:
-        return pending
-    return pending & sum(1 << site for site in state.slow_sites) or pending
 
 
 def select_receiver(state: WalkState, ready: Container[int], max_overtaken_count: int) -> WalkState:

@@ -14,7 +14,6 @@ from parallax_walk.walk.region_skew import SkewEstimate
 ROUTE_LENGTH = 16
 # Lookahead lengthens the route up to this.
 MAX_ROUTE_LENGTH = 96
-MAX_SLOW_SITE_COUNT = 48
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
 
@@ -47,8 +46,8 @@ class WalkState:
     data_positions: bytes = b""
     skew: SkewEstimate = field(default_factory=SkewEstimate)
     late_sites: tuple[LateSite, ...] = ()
-    # Sites that were far behind in their last turn, most recent first.
-    slow_sites: tuple[int, ...] = ()
+    # See walk/visit_times.py. Only lookahead fills it.
+    visit_times: bytes = b""
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -68,7 +67,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     # Absent before release 0.4.0.
     skew: SkewEstimate = SkewEstimate()
     late_sites: Annotated[tuple[LateSite, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)] = ()
-    slow_sites: Annotated[tuple[_SiteIndex, ...], msgspec.Meta(max_length=MAX_SLOW_SITE_COUNT)] = ()
+    compressed_visit_times: bytes = b""
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -111,7 +110,7 @@ def encode_walk_state(state: WalkState) -> bytes:
         _COMPRESSOR.compress(planes.tobytes()),
         state.skew,
         state.late_sites,
-        state.slow_sites,
+        state.visit_times and _COMPRESSOR.compress(state.visit_times),
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
     return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
@@ -126,10 +125,8 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded = _DECODER.decode(data)
         if len(encoded.round_offsets) != len(encoded.route):
             raise ValueError("route and round_offsets differ in length")
-        size = zstandard.frame_content_size(encoded.compressed_positions)
-        if not 0 <= size <= MAX_SITE_COUNT * POSITION_SIZE:
-            raise ValueError(f"data positions declare a size of {size} bytes")
-        planes = np.frombuffer(_DECOMPRESSOR.decompress(encoded.compressed_positions), np.uint8)
+        planes = np.frombuffer(_decompress(encoded.compressed_positions, POSITION_SIZE), np.uint8)
+        times = encoded.compressed_visit_times and _decompress(encoded.compressed_visit_times, 1)
         ordered = np.frombuffer(planes.reshape(POSITION_SIZE, -1).T.tobytes(), "<u8")
     except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
         raise CorruptDataError(f"walk state does not decode: {error}") from error
@@ -143,9 +140,16 @@ def decode_walk_state(data: bytes) -> WalkState:
         positions.tobytes(),
         encoded.skew,
         encoded.late_sites,
-        encoded.slow_sites,
+        times,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
+
+
+def _decompress(data: bytes, size_per_site: int) -> bytes:
+    size = zstandard.frame_content_size(data)
+    if not 0 <= size <= MAX_SITE_COUNT * size_per_site:
+        raise ValueError(f"an array of {size_per_site} bytes per site declares {size} bytes")
+    return _DECOMPRESSOR.decompress(data)
 
 
 def _get_position_order(planned: bytes, route: tuple[int, ...], site_count: int) -> np.ndarray:

@@ -12,8 +12,8 @@ from parallax_walk.protocol.records import Entry, Kind, Record
 from parallax_walk.walk.state import decode_walk_state
 
 # Sites that the token cannot reach before the next commit only need to hear that their visit is
-# near. They get the certificate of one slot in this many.
-FAR_COMMIT_INTERVAL = 4
+# near. They get this many certificates while they pass through the route.
+FAR_COMMIT_COUNT = 4
 
 
 class ReceiverRole:
@@ -72,7 +72,7 @@ class ReceiverRole:
     def _announce_commit(self, output: AnnounceCommit) -> None:
         context, entry, record = self._context, output.committed.entries[0], output.committed.anchor
         route = decode_walk_state(entry.walk_state).route
-        if record.slot % FAR_COMMIT_INTERVAL:
+        if record.slot % max(1, len(route) // FAR_COMMIT_COUNT):
             route = route[: context.manifest.walk.max_slots_in_flight + 1]
         destinations = {
             record.author,

@@ -45,7 +45,6 @@ class Network:
         self._control_paths: dict[int, tuple[Path | None, float]] = {}
         self._shared_tree: SharedTree | None = None
         self._shared_tree_key: object = None
-        self._fast_sites: Sequence[int] = ()
         self._path_rates: list[float] | None = None
         self._set_slow_rate()
 
@@ -106,27 +105,33 @@ class Network:
     def plan_shared_multicast(
         self, priorities: Mapping[int, int], size: int, fast_sites: Sequence[int]
     ) -> list[Branch]:
-        """Return a tree of few links, in which the first of `fast_sites` has its fastest path.
+        """Return a tree of few links, in which `fast_sites` have their fastest paths.
 
-        The other sites join in the order of `priorities`. All keep their paths in later calls whose
-        first site is one of `fast_sites`, so a handoff need not repeat the search.
+        The other sites join in the order of `priorities`. They keep their paths until
+        `discard_shared_tree`, so a handoff need not repeat the search.
         """
-        view, first = self.topology.get_view(), next(iter(fast_sites), None)
+        view = self.topology.get_view()
+        paths = {
+            site: path
+            for site in fast_sites
+            if site in priorities and (path := self.get_path(site, size))
+        }
         key = (view.edges, size.bit_length())
-        is_reusable = key == self._shared_tree_key and first in (None, *self._fast_sites)
-        if self._shared_tree is None or not is_reusable:
-            paths = [path for site in fast_sites if (path := self.get_path(site, size))]
-            distributor = choose_distributor(view, self.site, paths[0][0] if paths else None)
+        if self._shared_tree is None or key != self._shared_tree_key:
+            first_hop = next((path[0] for path in paths.values()), None)
+            distributor = choose_distributor(view, self.site, first_hop)
             link_cost_s = LINK_COST_FACTOR * size / self.slowest_bytes_per_s
             self._shared_tree = SharedTree(view, self.site, size, distributor, link_cost_s)
-            self._shared_tree_key, self._fast_sites = key, fast_sites
-            for path in paths:
-                self._shared_tree.add_path(path)
-        return create_tree(
-            (path, priorities[site])
-            for site in sorted(priorities, key=lambda site: site != first)
-            if site in view.reachable and (path := self._shared_tree.add_destination(site))
-        )
+            self._shared_tree_key = key
+        for path in paths.values():
+            self._shared_tree.add_path(path)
+        for site in priorities:
+            if site in view.reachable and site not in paths:
+                paths[site] = self._shared_tree.add_destination(site) or ()
+        return create_tree((path, priorities[site]) for site, path in paths.items() if path)
+
+    def discard_shared_tree(self) -> None:
+        self._shared_tree = None
 
     def send_on_tree(
         self, tree: list[Branch], header: Message | None, chunks: Sequence[Message]

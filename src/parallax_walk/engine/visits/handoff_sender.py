@@ -14,6 +14,7 @@ from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
 from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.overlay.router import Branch
 from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.records import Kind
 
 
 class Trees(NamedTuple):
@@ -56,6 +57,8 @@ class HandoffSender:
         if trees.without_diff:
             context.network.send_on_tree(trees.without_diff, header, [])
         self._planned_key = self._push = None
+        if proposal.chain.tail.kind is not Kind.YIELD:
+            context.network.discard_shared_tree()
 
     def _has_lookahead(self, chain: Chain) -> bool:
         return self._context.manifest.training.get_lookahead_depth(chain.tail.step) > 0
@@ -66,11 +69,9 @@ class HandoffSender:
         # A chain without a diff, as at the start of the walk, gives no estimate of the size.
         key = (chain.get_voters(), route, policy.diff_size > 0, context.topology.digest)
         if key != self._planned_key:
-            recipients, depth = policy.list_recipients(route), policy.depth
-            # The site at index `depth` starts with this diff. A yield may shift it by one.
-            fast_sites = list(route[depth : depth + 1])
-            if route and depth:
-                fast_sites += [*route[depth - 1 : depth], *route[depth + 1 : depth + 2]]
+            recipients = policy.list_recipients(route)
+            fast_sites = policy.list_starting_sites(route)
+            if route and policy.depth:
                 network.get_path(route[0], CONTROL_SIZE)
                 recipients.without_diff.pop(route[0], None)
             self._planned_key = key

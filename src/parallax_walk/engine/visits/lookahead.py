@@ -19,7 +19,6 @@ from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Ancestor, Record
 from parallax_walk.training.update import TrainedUpdate
-from parallax_walk.walk.mean_age import get_start_age
 from parallax_walk.walk.readiness import get_overtaken_count
 from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
 
@@ -123,15 +122,14 @@ class Lookahead:
         """Start on the newest weights at hand, unless waiting gives an age within the depth."""
         context, manifest = self._context, self._context.manifest
         depth = manifest.training.get_lookahead_depth(tail.step)
-        start_age = get_start_age(tail, depth)
-        if distance > depth or (record := self._find_ancestor(tail)) is None:
+        policy = FollowerPolicy(context, self._replica.latest.chain)
+        start_age = policy.get_start_index(context.site)
+        if distance > start_age or (record := self._find_ancestor(tail)) is None:
             return
         # Each site before this one adds at most one update.
         max_age = tail.step - record.step + distance
         # The weights of a late site, or of one on a slow link, may never catch up with the token.
-        can_wait = not get_overtaken_count(walk, context.site) and FollowerPolicy(
-            context, self._replica.latest.chain
-        ).can_follow(context.site)
+        can_wait = not get_overtaken_count(walk, context.site) and policy.can_follow(context.site)
         if can_wait and max_age > start_age:
             return
         if distance == 0 and not get_overtaken_count(walk, context.site):

@@ -22,9 +22,6 @@ from parallax_walk.walk.state import WalkState
 from parallax_walk.walk.sweep import estimate_link_cost_s
 from parallax_walk.walk.view import NetworkView
 
-# An update that was ready before the token leaves no time for decoding, so few of them pay for it.
-INLINE_DECODING_SHARE = 0.25
-
 
 def plan_run_limits(
     manifest: Manifest, view: NetworkView, state: WalkState, parent: Record
@@ -62,7 +59,7 @@ class AgreementMeter:
             self._context.host.run_compute(lambda: _decode_update(diff), self._store_update)
 
     def measure_update(self, update: Update) -> None:
-        if self._parent.hash[0] < 256 * INLINE_DECODING_SHARE and (diff := self._take_diff()):
+        if diff := self._take_diff():
             self._parent_update = _decode_update(diff)
         if self._parent_update is not None:
             self._agreement = compute_agreement(self._parent_update, update)

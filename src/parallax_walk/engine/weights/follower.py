@@ -82,7 +82,8 @@ class Follower:
             if context.site in state.route:
                 self._upcoming_hash = chain.tail.hash
                 self._distance = state.route.index(context.site)
-                self._priority = policy.get_fetch_priority(self._distance)
+                start_index = policy.get_start_index(context.site)
+                self._priority = policy.get_fetch_priority(self._distance - start_index)
                 self._prepare_visit(state)
 
     def follow_chain(self, chain: Chain, is_caught_up: bool) -> None:

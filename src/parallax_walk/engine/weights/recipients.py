@@ -8,6 +8,8 @@ from parallax_walk.engine.context import Context
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.walk.mean_age import get_start_age
+from parallax_walk.walk.state import decode_walk_state
+from parallax_walk.walk.visit_times import MAX_SLOWDOWN, get_slowdown
 
 # Time that an upcoming site needs to request weights and to warm up its trainer.
 PREFETCH_SETUP_S = 0.4
@@ -15,9 +17,15 @@ PREFETCH_SETUP_S = 0.4
 PREFETCH_SNAPSHOT_FACTOR = 2.0
 # Under lookahead a late prefetch delays one site and not the token. Each update of margin costs one
 # more copy of every diff, or at a site that gets no diffs, one more update of age.
-LOOKAHEAD_MARGIN_FACTOR, WITHOUT_DIFFS_MARGIN_FACTOR = 0.8, 0.3
-# Proposals without diffs cost little, so they may start this many times `max_prefetch_depth` ahead.
-HEADER_LEAD_FACTOR = 2
+LOOKAHEAD_MARGIN_FACTOR, WITHOUT_DIFFS_MARGIN_FACTOR = 0.8, 0.6
+# Updates follow each other faster under lookahead, so the limit is this many `max_prefetch_depth`.
+LOOKAHEAD_LEAD_FACTOR = 3
+# A site follows if a diff takes its link at most this many periods. Updates come about 1.6 periods
+# apart, and the rest of that time is for catching up after the prefetch.
+MAX_DIFF_PERIOD_RATIO = 1.35
+# Below this period the token has no time for yields, so sites known to be slow start early.
+EARLY_START_PERIOD_S = 0.075
+MIN_FREE_SHARE = 0.25
 # A visit starts when a diff arrives, which is up to this long after its proposal.
 START_WINDOW_S = 0.3
 
@@ -36,8 +44,9 @@ class FollowerPolicy:
         self._context = context
         self._chain = chain
         depth = context.manifest.training.get_lookahead_depth(chain.tail.step)
-        # The index of the route at which a site starts its visit.
+        # The index of the route at which a site of normal speed starts its visit.
         self.depth = get_start_age(chain.tail, depth)
+        self._walk = decode_walk_state(chain.entries[-1].walk_state)
         sizes = (entry.record.diff_size for entry in reversed(chain.entries))
         self.diff_size = next(filter(None, sizes), 0)
         # The time between updates if nothing but the visits took time.
@@ -53,33 +62,48 @@ class FollowerPolicy:
         """
         if not self.depth or not self._chain.tail.typical_visit_ms:
             return True
-        return self.diff_size / self._context.network.get_path_rate(site) <= self._period_s
+        diff_s = self.diff_size / self._context.network.get_path_rate(site)
+        return diff_s <= MAX_DIFF_PERIOD_RATIO * self._period_s
+
+    def get_start_index(self, site: int) -> int:
+        """Return the index of the route at which `site` starts its visit."""
+        if not self.depth or self._period_s > EARLY_START_PERIOD_S:
+            return self.depth
+        slowdown = get_slowdown(self._walk, site)
+        return round((self.depth + 1) * slowdown) - 1 if slowdown <= MAX_SLOWDOWN else self.depth
+
+    def list_starting_sites(self, route: Sequence[int]) -> list[int]:
+        """Return the sites that start with this diff, or under lookahead with the next one."""
+        distances = (index - self.get_start_index(site) for index, site in enumerate(route))
+        max_distance = 1 if self.depth else 0
+        return [s for s, item in zip(route, distances, strict=True) if 0 <= item <= max_distance]
 
     def get_diff_priority(self, distance: int) -> int:
-        """Return the priority of a diff for the site at index `distance` of the route.
+        """Return the priority of a diff for a site that starts `distance` updates from now.
 
         Under lookahead one site starts its visit with it, and those that are training need it only
         later, to save.
         """
         if not self.depth:
             return self.get_fetch_priority(distance)
-        if distance == self.depth:
+        if distance == 0:
             return TOKEN_PRIORITY
-        is_training = (self.depth - distance) * self._interval_s > START_WINDOW_S
+        is_training = -distance * self._interval_s > START_WINDOW_S
         return ACCEPTOR_PRIORITY + 1 if is_training else ACCEPTOR_PRIORITY - 1
 
     def get_fetch_priority(self, distance: int) -> int:
         """Under lookahead a fetch follows all diffs, each of which many sites wait for."""
         if self.depth:
-            distance = ACCEPTOR_PRIORITY + 1 + max(0, distance - self.depth)
+            distance = ACCEPTOR_PRIORITY + 1 + max(0, distance)
         return min(TOKEN_PRIORITY + distance, LEDGER_PRIORITY - 1)
 
     def list_recipients(self, route: Sequence[int]) -> Recipients:
         voter_sites = sorted({voter.site for voter in self._chain.get_voters()})
         recipients = Recipients(dict.fromkeys(voter_sites, ACCEPTOR_PRIORITY), {})
-        for distance, site in enumerate(route):
+        for index, site in enumerate(route):
             can_follow = site in voter_sites or self.can_follow(site)
-            if distance <= self.depth + self._get_lead_count(site, can_follow):
+            distance = index - self.get_start_index(site)
+            if distance <= self._get_lead_count(site, can_follow):
                 priorities = recipients.with_diff if can_follow else recipients.without_diff
                 priority = self.get_diff_priority(distance)
                 priorities[site] = min(priority, priorities.get(site, priority))
@@ -89,11 +113,13 @@ class FollowerPolicy:
         """Return how many updates ahead of its visit `site` must request the weights."""
         context = self._context
         rate = context.network.get_path_rate(site)
-        lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * context.snapshot_size / rate
-        if self.depth:
-            lead_s *= LOOKAHEAD_MARGIN_FACTOR if can_follow else WITHOUT_DIFFS_MARGIN_FACTOR
+        snapshot_s, diff_s = context.snapshot_size / rate, self.diff_size / rate
         max_count = context.manifest.walk.max_prefetch_depth
-        period_s = self._interval_s
-        if not can_follow:
-            return min(math.ceil(lead_s / period_s), HEADER_LEAD_FACTOR * max_count)
-        return min(math.ceil(lead_s / max(period_s, self.diff_size / rate)), max_count)
+        if not self.depth:
+            lead_s = PREFETCH_SETUP_S + PREFETCH_SNAPSHOT_FACTOR * snapshot_s
+            return min(math.ceil(lead_s / max(self._interval_s, diff_s)), max_count)
+        factor = LOOKAHEAD_MARGIN_FACTOR if can_follow else WITHOUT_DIFFS_MARGIN_FACTOR
+        lead_s = factor * (PREFETCH_SETUP_S + snapshot_s)
+        # The prefetch gets the part of each interval in which no diff arrives.
+        free_s = max(self._interval_s - can_follow * diff_s, MIN_FREE_SHARE * self._interval_s)
+        return min(math.ceil(lead_s / free_s), LOOKAHEAD_LEAD_FACTOR * max_count)

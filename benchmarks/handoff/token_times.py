@@ -1,0 +1,73 @@
+"""Where the time of an update goes under lookahead, from the output of a private `parallax bench`.
+
+Usage: python -m benchmarks.handoff.token_times OUTPUT_DIRECTORY SCENARIO [--from-s 40]
+
+Times are milliseconds, as a mean and a median. The turnaround is (mean age + 1) / rate.
+"""
+
+import argparse
+import json
+from collections import defaultdict
+from pathlib import Path
+from statistics import mean, median
+
+from parallax_walk.testbed.scenario import load_scenario
+
+SLOW_UPLINKS_MBIT_S = (20, 50)
+REPORT_KEYS = (
+    *("ceiling_share", "bytes_per_update", "read_ms_p99", "read_success_share"),
+    *("cluster_cpu_cores", "host_cpu_share", "violations"),
+)
+
+
+def collect_samples(events, scenario, from_s):
+    sites, samples = {site.id: site for site in scenario.sites}, defaultdict(list)
+    # The newest event of each name at each site, and the time at which each step was proposed.
+    latest, step_times, parent = defaultdict(dict), {}, None
+    for event in events:
+        own, now = latest[event.get("site")], event["t"]
+        own[event["event"]] = event
+        if event["event"] != "proposed":
+            continue
+        step_times.setdefault(event["step"], now)
+        previous, parent = parent, event
+        if previous is None or not from_s < now < scenario.duration_s:
+            continue
+        samples[f"slot with {event['kind']}"].append(1000 * (now - previous["t"]))
+        if event["kind"] != "update" or "early_visit_started" not in own:
+            continue
+        start, turn, site = own["early_visit_started"], own["visit_started"], sites[event["site"]]
+        result_at = own["privacy_charged"]["t"]
+        link = site.uplink_mbit_s if site.uplink_mbit_s in SLOW_UPLINKS_MBIT_S else "fast"
+        samples["age"].append(event["step"] - 1 - start["step"])
+        for name, duration_s in {
+            f"ancestor to start, link {link}": start["t"] - step_times.get(start["step"], 0),
+            "visit overrun": result_at - start["t"] - scenario.get_visit_s(site),
+            "result waits for the token": now - result_at,
+            "token's path": turn["t"] - turn["wait_s"] - previous["t"],
+            "token waits for the result": max(0, result_at - turn["t"]),
+            "holder, up to the sent diff": now - max(result_at, turn["t"]),
+        }.items():
+            samples[name].append(1000 * duration_s)
+    return samples
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--from-s", type=float, default=40.0)
+    arguments = parser.parse_args()
+    report = json.loads((arguments.output_directory / "report.json").read_text())
+    scenario = load_scenario(arguments.scenario, report["duration_s"])
+    with (arguments.output_directory / "events.jsonl").open() as lines:
+        samples = collect_samples(map(json.loads, lines), scenario, arguments.from_s)
+    for name, values in sorted(samples.items()):
+        print(f"{name}: {mean(values):.1f}, {median(values):.1f} (n={len(values)})")
+    print({key: report[key] for key in REPORT_KEYS})
+    rate = len(samples["slot with update"]) / (scenario.duration_s - arguments.from_s)
+    print(f"turnaround {(mean(samples['age']) + 1) / rate:.3f} s, {rate:.2f} updates/s")
+
+
+if __name__ == "__main__":
+    main()
