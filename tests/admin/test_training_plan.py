@@ -20,7 +20,7 @@ def authority(tmp_path, monkeypatch):
 
 
 def test_assignments_override_the_calibrated_defaults():
-    assert create_initial_settings([], 0.05).training.learning_rate == 0.0038
+    assert create_initial_settings([], 0.05).training.learning_rate == 0.0054
     assignments = ["training.learning_rate=0.002", "training.steps_per_visit=3"]
     training = create_initial_settings(assignments, 0.05).training
     assert (training.learning_rate, training.steps_per_visit) == (0.002, 3)
@@ -33,7 +33,9 @@ def test_init_shows_each_size_of_site_and_a_strict_epsilon_trains(authority):
     assert 0 < sites[2_000]["step_scale"][0] < 0.5 < sites[20_000]["step_scale"][0]
     assert all(site["visit_count"] >= 1000 for site in sites.values())
     training = Authority(authority).load_manifest().training
-    assert 1 / training.learning_rate == pytest.approx(6 / training.noise_tolerance + 140, rel=0.05)
+    assert 1 / training.learning_rate == pytest.approx(
+        4.3 / training.noise_tolerance + 100, rel=0.05
+    )
 
 
 def test_init_measures_the_delay_tolerance_that_an_automatic_depth_follows(authority):

@@ -1,5 +1,7 @@
 """Compares the sum of clipped row gradients with one backward pass of PEFT per note."""
 
+import math
+
 import numpy as np
 import pytest
 import torch
@@ -9,9 +11,9 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.training import memory
-from parallax_walk.training.batches import create_batch, encode_note
+from parallax_walk.training.batches import IGNORED_LABEL, Batch, create_batch, encode_note
 from parallax_walk.training.privacy import loss
-from parallax_walk.training.privacy.clipping import ROW_NORM, RowClipper
+from parallax_walk.training.privacy.clipping import FULL_ERROR, ROW_NORM, RowClipper
 from parallax_walk.training.privacy.packing import pack_rows
 from parallax_walk.training.visit import compute_loss_sum
 from tests.model.checkpoints import ARCHITECTURES, save_model
@@ -55,19 +57,22 @@ def compute_gradient(model, batch):
     return torch.cat([part.flatten() for part in parts])
 
 
-def compute_expected_sum(model, block_indices=None):
-    expected = 0
-    for text in TEXTS:
-        gradient = compute_gradient(model, encode_texts(model, [text]))
-        if block_indices is not None:
-            gradient = torch.from_numpy(gather_blocks(gradient.numpy(), block_indices))
-        expected += gradient * min(1, ROW_NORM / gradient.norm())
-    return expected
+def clip_gradient(clipper, gradient, block_indices=None):
+    """Return the contribution of a row with a large error, at the weights of the last sum."""
+    clipper.precondition_step(gradient)
+    if block_indices is not None:
+        gradient = torch.from_numpy(gather_blocks(gradient.numpy(), block_indices))
+    return gradient * ROW_NORM / gradient.norm()
+
+
+def compute_expected_sum(clipper, model, block_indices=None):
+    gradients = (compute_gradient(model, encode_texts(model, [text])) for text in TEXTS)
+    return sum(clip_gradient(clipper, gradient, block_indices) for gradient in gradients)
 
 
 def assert_matches_peft(clipper, model, block_indices=None):
     actual = compute_clipped_sum(clipper, model, block_indices=block_indices)
-    expected = compute_expected_sum(model, block_indices)
+    expected = compute_expected_sum(clipper, model, block_indices)
     torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)
 
 
@@ -78,7 +83,7 @@ def assert_packed_row_matches_peft(clipper, model):
     gradient = sum(
         compute_gradient(model, create_batch(model, [text], 10, 0)) for text in TEXTS[:3]
     )
-    expected = gradient * min(1, ROW_NORM / gradient.norm())
+    expected = clip_gradient(clipper, gradient)
     torch.testing.assert_close(clipper.compute_clipped_sum([batch]), expected, atol=1e-5, rtol=1e-3)
 
 
@@ -143,7 +148,8 @@ def test_low_precision_gradients_match_peft(tmp_path, monkeypatch, architecture,
         pytest.importorskip("bitsandbytes")
     options = {"hidden_size": 64, "intermediate_size": 64, "head_dim": 16} if dtype == "nf4" else {}
     model = create_model(pin_model(save_model(tmp_path, architecture, **options), dtype=dtype).spec)
-    expected, clipper = compute_expected_sum(model), RowClipper(model)
+    clipper = RowClipper(model)
+    expected = compute_expected_sum(clipper, model)
     assert clipper.is_vectorized
     assert (compute_clipped_sum(clipper, model) - expected).norm() < 0.05 * expected.norm()
     monkeypatch.setattr(memory, "get_free_size", lambda _: 0)
@@ -169,6 +175,19 @@ def test_one_note_changes_the_sum_by_the_clipping_norm():
     for index in range(len(TEXTS)):
         neighbor = compute_clipped_sum(clipper, model, TEXTS[:index] + TEXTS[index + 1 :])
         assert (clipped_sum - neighbor).norm() == pytest.approx(ROW_NORM, rel=1e-4)
+
+
+@pytest.mark.parametrize("target_modules", [["q_proj"], ["q_proj", "lm_head"]])
+@pytest.mark.parametrize("error", [0.9, 0.25, 0.001])
+def test_length_of_a_row_follows_its_error(tmp_path, target_modules, error):
+    model = create_model(create_spec(tmp_path, "phi", target_modules=target_modules))
+    batch = Batch(torch.tensor([[5, 6, 7]]), torch.tensor([[IGNORED_LABEL, 7, IGNORED_LABEL]]), 1)
+    loss_sum = compute_loss_sum(model, batch).item()
+    model.module.get_output_embeddings().bias.data[7] += math.log(
+        math.expm1(loss_sum) * (1 - error) / error
+    )
+    length = RowClipper(model).compute_clipped_sum([batch]).norm().item()
+    assert length == pytest.approx(ROW_NORM * min(1, error / FULL_ERROR), rel=0.01)
 
 
 def test_note_without_labels_contributes_nothing(tmp_path):

@@ -19,10 +19,11 @@ from parallax_walk.model.spec import create_model_spec
 from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.notes.note import Conversation, PromptCompletion
 from parallax_walk.training.batches import IGNORED_LABEL, create_batch, encode_note
+from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.supervised import list_slowest_examples
 from parallax_walk.training.visit import VisitState, compute_gradients
 from tests.model.checkpoints import CHAT_TEMPLATE, create_tokenizer, save_model
-from tests.training.test_clipping import create_model, create_spec
+from tests.training.test_clipping import clip_gradient, create_model, create_spec
 from tests.training.test_private_step import PLAN, ListCorpus, create_steps
 
 ROLES = {"s": "system", "u": "user", "a": "assistant"}
@@ -260,11 +261,11 @@ def test_every_answer_of_a_long_conversation_is_trained_after_its_question(tmp_p
 def test_private_and_plain_steps_agree_on_mixed_notes(tmp_path):
     model = create_model(create_spec(tmp_path, "llama"))
     notes = ["fever", PromptCompletion("pain", "R52"), Conversation(create_messages("u1", "a1"))]
-    expected = 0
+    expected, clipper = 0, RowClipper(model)
     for note in notes:
         compute_gradients(model, [create_batch(model, [note], 32, 0)])
         gradient = torch.cat([factor.grad.flatten() for factor in model.factors])
-        expected += gradient / gradient.norm()
+        expected += clip_gradient(clipper, gradient)
     plan = PLAN._replace(sample_rate=1, noise_multiplier=1e-7)
     actual = create_steps(ListCorpus(notes), model).compute_noisy_sum(plan)
     torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)

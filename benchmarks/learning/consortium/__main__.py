@@ -15,7 +15,8 @@ The visits, the budget and the route planner are the shipped ones, and stock PEF
 exports. These differ from the defaults, so that a run fits one core: rows have 32 tokens, the
 vocabulary has 6,144, distilgpt2 is in bfloat16, and a step reads 8 or 16 of every 256 patients and
 scales their sum to the whole. Time is modeled: a visit takes 500 ms per 256 full rows that the
-whole batch would compute, padding included, and a handoff takes the links' time plus 23 ms.
+whole batch would compute, padding included, plus 6% for preconditioning. A handoff takes the links'
+time plus 23 ms.
 """
 
 import argparse

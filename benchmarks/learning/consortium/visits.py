@@ -13,6 +13,9 @@ from parallax_walk.training.privacy.sampling import UnitSampler
 from parallax_walk.training.privacy.step import PrivateSteps
 from parallax_walk.training.trainer import VisitRequest
 
+# Preconditioning a row of 32 tokens adds 5 to 6% to its time. Release 0.3.0 does not do it.
+STEP_TIME_FACTOR = 1.06 if hasattr(PrivateSteps, "precondition_step") else 1.0
+
 
 class ReducedSteps(PrivateSteps):
     """Plans, surveys and counts tokens for the full batch, and computes a scaled part of it.
@@ -59,6 +62,7 @@ def share_length_samples():
 
 class Site:
     def __init__(self, model, corpus, budget_path, patient_count, token_s):
+        token_s *= STEP_TIME_FACTOR
         create_steps = functools.partial(ReducedSteps, patient_count=patient_count, token_s=token_s)
         with patch.object(visit, "PrivateSteps", create_steps):
             self._trainer = visit.PrivateTrainer(

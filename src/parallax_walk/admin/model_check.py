@@ -39,10 +39,10 @@ def load_checked_model(
             model = AdapterModel(create_tiny_model_spec(_TINY_ADAPTER_MB), WorkerConfig())
         else:
             model = pin_model(name, rank or 8, alpha, target_modules, dtype or "float32", revision)
-        stage = "a training step"
-        _run_steps(model, settings)
         stage = "a completion"
         warm_up_generation(model)
+        stage = "a training step"
+        _run_steps(model, settings)
     except ParallaxError:
         raise
     except Exception as error:

@@ -6,11 +6,11 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 
 # The learning rate as a share of the model's noise tolerance, with and without privacy.
-_PRIVATE_RATE_SHARE = 1 / 6
+_PRIVATE_RATE_SHARE = 1 / 4.3
 _PLAIN_RATE_SHARE = 1 / 40
 # A private rate approaches this for tolerant models. Their noise accumulates in both factors of the
 # adapter, whose product then grows with its square. See journal/signal-per-epsilon.md.
-_MAX_PRIVATE_RATE = 1 / 140
+_MAX_PRIVATE_RATE = 1 / 100
 _DEFAULT_PRIVACY = PrivacySettings(expected_batch_size=512, target_step_s=5.0)
 _TUNED_NAMES = (
     "steps_per_visit",

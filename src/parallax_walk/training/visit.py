@@ -23,12 +23,16 @@ _MAX_TOKEN_COUNT = 4096
 
 
 def compute_loss_sum(model: AdapterModel, batch: Batch) -> torch.Tensor:
+    return compute_cross_entropy(model, batch, "sum")
+
+
+def compute_cross_entropy(model: AdapterModel, batch: Batch, reduction: str) -> torch.Tensor:
     logits = model.module(**batch.model_inputs).logits
     return torch.nn.functional.cross_entropy(
         logits.flatten(0, 1).float(),
         batch.labels.flatten(),
         ignore_index=IGNORED_LABEL,
-        reduction="sum",
+        reduction=reduction,
     )
 
 

@@ -18,13 +18,26 @@ from parallax_walk.training.privacy.layers import (
     replace_forward,
 )
 from parallax_walk.training.privacy.loss import LossBackpropagator
+from parallax_walk.training.privacy.preconditioner import (
+    CurvatureRecorder,
+    FactorCurvature,
+    Preconditioner,
+    generate_public_batch,
+)
 from parallax_walk.training.privacy.products import select_attention
+from parallax_walk.training.privacy.step_size import MIN_DAMPING_THRESHOLD
 
-# A row's loss is summed over its tokens, so nearly every gradient is longer than this. The
-# optimizer is invariant to the gradient's scale, so the value needs no tuning.
+# Rows are scaled to at most this length. The optimizer is invariant to the gradient's scale, so
+# the value needs no tuning.
 CLIPPING_NORM = 1.0
 # Rows are clipped slightly below it, which covers the rounding of their norms and of their sum.
 ROW_NORM = 0.999 * CLIPPING_NORM
+# A row has the full length from this norm of its tokens' errors up, and below it a proportional
+# one. With equal lengths, correct answers would outweigh confident errors, and confidence would
+# grow without limit. See journal/preconditioning.md.
+FULL_ERROR = 0.5
+# A shorter gradient is not scaled up further, which keeps its norm far from an underflow.
+_MIN_GRADIENT_NORM = 1e-6
 _PROBE_SHAPE = (3, 7)
 # Larger micro-batches are no faster. By `Tensor.is_cuda`.
 _MAX_TOKEN_COUNTS = {False: 1536, True: 16384}
@@ -57,6 +70,8 @@ class RowClipper:
                 self.backpropagator.logit_size,
                 row_size=2 * gradients.nbytes,
             )
+        self._curvatures = self._measure_curvatures()
+        self._preconditioner = Preconditioner(model, self._curvatures, MIN_DAMPING_THRESHOLD)
 
     def count_weights(self, block_indices: BlockIndices) -> int:
         weight_count = self._model.spec.parameter_count
@@ -65,11 +80,17 @@ class RowClipper:
         return count_block_values(block_indices, weight_count)
 
     def compute_clipped_sum(
-        self, batches: Sequence[Batch], block_indices: BlockIndices = None
+        self,
+        batches: Sequence[Batch],
+        block_indices: BlockIndices = None,
+        damping_threshold: float = MIN_DAMPING_THRESHOLD,
     ) -> torch.Tensor:
-        """Return the sum on the selected blocks, with each row clipped on those blocks alone."""
-        device = self._model.device
-        blocks = None if block_indices is None else torch.tensor(block_indices).long().to(device)
+        """Return the sum on the selected blocks, with each row clipped on those blocks alone.
+
+        Rows are preconditioned before they are clipped.
+        """
+        device, blocks = self._model.device, self._convert_indices(block_indices)
+        self._preconditioner = Preconditioner(self._model, self._curvatures, damping_threshold)
         block_count = self._block_count if blocks is None else len(blocks)
         clipped_sum = torch.zeros(block_count * BLOCK_LENGTH, device=device)
         is_selected = self._find_selected_factors(block_indices)
@@ -81,11 +102,46 @@ class RowClipper:
             for batch in micro_batches:
                 gradients = self._create_row_gradients(len(batch.labels), is_selected)
                 with select_attention(batch.input_ids, self._dtype):
-                    self.backpropagator.backpropagate_loss(batch)
+                    errors = self.backpropagator.backpropagate_loss(batch)
+                self._preconditioner.transform_rows(gradients.flatten(1), is_selected)
                 if blocks is not None:
                     gradients = gradients.index_select(1, blocks)
-                _add_clipped_rows(clipped_sum, gradients)
+                _add_clipped_rows(clipped_sum, gradients, errors)
         return clipped_sum[: self.count_weights(block_indices)]
+
+    def precondition_step(self, step: torch.Tensor, block_indices: BlockIndices = None) -> None:
+        """Apply the last sum's preconditioner in place to a vector on the selected blocks."""
+        blocks, is_selected = (
+            self._convert_indices(block_indices),
+            self._find_selected_factors(block_indices),
+        )
+        if blocks is None:
+            self._preconditioner.transform_rows(step, is_selected)
+            return
+        selected = torch.nn.functional.pad(step, (0, -len(step) % BLOCK_LENGTH))
+        weights = step.new_zeros(self._block_count, BLOCK_LENGTH)
+        weights[blocks] = selected.view(-1, BLOCK_LENGTH)
+        self._preconditioner.transform_rows(weights.flatten(), is_selected)
+        step.copy_(weights[blocks].flatten()[: len(step)])
+
+    def _convert_indices(self, block_indices: BlockIndices) -> torch.Tensor | None:
+        if block_indices is None:
+            return None
+        return torch.tensor(block_indices).long().to(self._model.device)
+
+    def _measure_curvatures(self) -> list[FactorCurvature]:
+        """Run the base model on public text."""
+        with replace_forward(self._layers):
+            self._load_factors(torch.zeros_like(self._model.flat_weights))
+            # All rows add to one gradient, which is discarded.
+            self._create_row_gradients(1, [True] * len(self._sizes))
+            batch = generate_public_batch(self._model)
+            recorder = CurvatureRecorder(self._layers, self._model)
+            max_token_count = _MAX_TOKEN_COUNTS[batch.labels.is_cuda]
+            with self._memory_fit.split_batches([batch], max_token_count) as micro_batches:
+                for micro_batch in micro_batches:
+                    self.backpropagator.backpropagate_loss(micro_batch)
+            return recorder.finish_recording()
 
     def _find_selected_factors(self, block_indices: BlockIndices) -> list[bool]:
         if block_indices is None:
@@ -134,12 +190,15 @@ class RowClipper:
         return True
 
 
-def _add_clipped_rows(clipped_sum: torch.Tensor, gradients: torch.Tensor) -> None:
+def _add_clipped_rows(
+    clipped_sum: torch.Tensor, gradients: torch.Tensor, errors: torch.Tensor
+) -> None:
     # Failing the visit for a non-finite gradient would reveal that a unit was sampled.
     gradients.nan_to_num_(0.0, 0.0, 0.0)
     # A norm of block norms keeps its float32 precision over millions of terms.
     block_norms = torch.linalg.vector_norm(gradients, dim=2, dtype=torch.float32)
-    scales = ROW_NORM / block_norms.square_().sum(1).sqrt_().clamp_(min=ROW_NORM)
+    lengths = ROW_NORM * (errors.norm(dim=1) / FULL_ERROR).nan_to_num_(0.0).clamp_(max=1)
+    scales = lengths / block_norms.square_().sum(1).sqrt_().clamp_(min=_MIN_GRADIENT_NORM)
     length = max(1, _SUM_SLICE_SIZE // len(gradients))
     slices = gradients.flatten(1).split(length, 1)
     for total, rows in zip(clipped_sum.split(length), slices, strict=True):

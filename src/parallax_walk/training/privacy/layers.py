@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import torch
@@ -32,6 +32,8 @@ class AdaptedLayer:
         self.factors: list[torch.Tensor] = []
         # For each factor, the (row, *factor.shape) destination, or None if it needs no gradient.
         self.row_gradients: list[torch.Tensor | None] = []
+        # If present, a backward pass calls these with its inputs and with its output gradients.
+        self.operand_callbacks: list[Callable[[torch.Tensor], None]] = []
 
     def compute_output(self, anchor: torch.Tensor, inputs: torch.Tensor) -> torch.Tensor:
         """`anchor` requires a gradient, so that autograd reaches the first layer that has one."""
@@ -70,6 +72,8 @@ class _AdaptedProduct(torch.autograd.Function):
         flat, projected = context.saved_tensors
         down, up = layer.factors
         gradient = result_gradient.reshape(-1, len(up))
+        for callback, operand in zip(layer.operand_callbacks, (flat, gradient), strict=False):
+            callback(operand)
         projected_gradient = apply_linear(gradient, up.T)
         operands = ((projected_gradient, flat), (gradient, projected))
         for destination, (left, right) in zip(layer.row_gradients, operands, strict=True):

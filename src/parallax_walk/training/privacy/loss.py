@@ -1,4 +1,4 @@
-"""Backpropagates the summed cross-entropy of a batch without computing its value.
+"""Backpropagates the summed cross-entropy of a batch.
 
 A private step reports no loss, and its numerics need not replay. With a large vocabulary,
 autograd's cross-entropy spends more time on temporary logits than on the output layer itself.
@@ -11,7 +11,7 @@ import torch
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.privacy.products import apply_linear
-from parallax_walk.training.visit import compute_loss_sum, get_logit_size
+from parallax_walk.training.visit import compute_cross_entropy, get_logit_size
 
 # By `Tensor.is_cuda`.
 _VOCABULARY_SLICE_LENGTHS = {False: 2048, True: 32768}
@@ -38,18 +38,27 @@ class LossBackpropagator:
     def run_forward(self, tokens: torch.Tensor) -> None:
         self._run_model(Batch(tokens, tokens, 0), logit_position_count=0)
 
-    def backpropagate_loss(self, batch: Batch) -> None:
-        """Do the same work for every position, whether or not it has a label."""
+    def backpropagate_loss(self, batch: Batch) -> torch.Tensor:
+        """Return each position's error: 1 less its label's probability, or 0 without a label.
+
+        The work is the same for every position, whether or not it has a label.
+        """
         if not self.is_closed_form:
-            compute_loss_sum(self._model, batch).backward()
-            return
+            losses = compute_cross_entropy(self._model, batch, "none")
+            losses.sum().backward()
+            return -torch.expm1(-losses.detach()).view(batch.labels.shape)
         [hidden], _ = self._run_model(batch, logit_position_count=0)
         with torch.no_grad():
-            gradient = self._compute_hidden_gradient(hidden.flatten(0, 1), batch.labels.flatten())
+            gradient, errors = self._compute_hidden_gradient(
+                hidden.flatten(0, 1), batch.labels.flatten()
+            )
         hidden.backward(gradient.view(hidden.shape))
+        return errors.view(batch.labels.shape)
 
-    def _compute_hidden_gradient(self, hidden: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
-        """Return the sum of p[j] * (weight[j] - weight[label]) over the tokens j.
+    def _compute_hidden_gradient(
+        self, hidden: torch.Tensor, labels: torch.Tensor
+    ) -> tuple[torch.Tensor, torch.Tensor]:
+        """Return the sum of p[j] * (weight[j] - weight[label]) over the tokens j, and the errors.
 
         The softmax p is normalized online, over slices of the vocabulary that fit the cache. The
         label's own term is left out, so a confident prediction has no cancellation error.
@@ -78,7 +87,8 @@ class LossBackpropagator:
             sums.mul_(factors).add_(logits.sum(1, keepdim=True))
             weighted_sums.mul_(factors).add_(apply_linear(logits, weight[part].T))
         scales = has_label[:, None] / (sums + torch.exp2(label_logits - shifts))
-        return weighted_sums.addcmul_(sums, label_weights, value=-1).mul_(scales).to(hidden.dtype)
+        gradient = weighted_sums.addcmul_(sums, label_weights, value=-1).mul_(scales)
+        return gradient.to(hidden.dtype), sums * scales
 
     @torch.no_grad()
     def _probe_head(self, tokens: torch.Tensor) -> bool:

@@ -16,6 +16,7 @@ from parallax_walk.training.privacy.layout import Layout, Shape, StepPlan, plan_
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
+from parallax_walk.training.privacy.step_size import MIN_DAMPING_THRESHOLD
 from parallax_walk.training.privacy.survey import LengthSurveys
 from parallax_walk.training.rounding import split_slices
 
@@ -100,7 +101,11 @@ class PrivateSteps:
             self._noise_key = noise_key
 
     def compute_noisy_sum(
-        self, plan: StepPlan, block_indices: BlockIndices = None, timer: PassTimer | None = None
+        self,
+        plan: StepPlan,
+        block_indices: BlockIndices = None,
+        timer: PassTimer | None = None,
+        damping_threshold: float = MIN_DAMPING_THRESHOLD,
     ) -> torch.Tensor:
         """Return the float32 sum on the selected blocks, at the model's current weights."""
         timer = timer or PassTimer()
@@ -116,7 +121,9 @@ class PrivateSteps:
             min_duration_s = token_count * self.measure_token_s(plan.sequence_length)
         release_time = time.monotonic() + min_duration_s
         with timer.measure_pass():
-            clipped_sum = self._clipper.compute_clipped_sum(batches, block_indices)
+            clipped_sum = self._clipper.compute_clipped_sum(
+                batches, block_indices, damping_threshold
+            )
             # Reading a value waits for the device.
             clipped_sum[0].item()
         # Each sum is formed in float64, and then replaces its clipped term.
@@ -126,6 +133,10 @@ class PrivateSteps:
         if min_duration_s:
             self._wait_until(release_time)
         return noisy_sum
+
+    def precondition_step(self, step: torch.Tensor, block_indices: BlockIndices) -> None:
+        """Damp the steep directions of `step` in place, as those of the last sum's rows were."""
+        self._clipper.precondition_step(step, block_indices)
 
     def _set_sequence_length(self, sequence_length: int) -> None:
         check_sequence_length(self._model, sequence_length)

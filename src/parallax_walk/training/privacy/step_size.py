@@ -30,6 +30,9 @@ _MAX_SPARSE_GAIN = 2.5
 # Blocks are drawn in aligned runs of up to a page, so that a handoff copies and hashes few pages,
 # but in at least this many runs. See journal/paged-weights.md.
 _MIN_RUN_COUNT = 64
+# The preconditioner's threshold falls as 1 / step, from the first value to the second. The first
+# steps have far to go in the steep directions, and later ones are limited by their noise.
+_FIRST_DAMPING_THRESHOLD, MIN_DAMPING_THRESHOLD = 10.0, 0.2
 
 
 class StepSize(NamedTuple):
@@ -78,6 +81,11 @@ def get_rate_factor(
     # A smaller step would be lost in rounding.
     min_factor = _get_grid_level(settings, parameter_count, step) / 2
     return min(factor, max(settings.get_age_factor(age), min_factor))
+
+
+def get_damping_threshold(step: int) -> float:
+    """Return the curvature, as a multiple of the mean, above which a direction is damped."""
+    return max(MIN_DAMPING_THRESHOLD, _FIRST_DAMPING_THRESHOLD / (1 + step))
 
 
 def _get_grid_level(settings: TrainingSettings, parameter_count: int, step: int) -> float:

@@ -117,6 +117,7 @@ class PrivateTrainer:
         rate = plan.size.rate * step_size.get_rate_factor(
             settings, self._count_parameters(), request.step, plan.site.signal, request.age
         )
+        threshold = step_size.get_damping_threshold(request.step)
         planned_count = count_planned_steps(settings, self._notes)
         changes: list[torch.Tensor] = []
         while len(changes) < planned_count:
@@ -124,7 +125,7 @@ class PrivateTrainer:
             if changes:
                 self._add_to_weights(changes[-1], plan.block_indices)
             try:
-                direction, spent = self.compute_direction(plan, len(changes), timer)
+                direction, spent = self.compute_direction(plan, len(changes), timer, threshold)
             except PrivacyBudgetError:
                 if not changes:
                     raise
@@ -145,7 +146,7 @@ class PrivateTrainer:
         return VisitResult(update, visit, contribution)
 
     def compute_direction(
-        self, plan: VisitPlan, step_index: int, timer: PassTimer
+        self, plan: VisitPlan, step_index: int, timer: PassTimer, damping_threshold: float
     ) -> tuple[torch.Tensor, float]:
         """Return a step at the model's weights with a root mean square of 1, and the total cost.
 
@@ -161,10 +162,13 @@ class PrivateTrainer:
 
         charge = self._executor.submit(charge_step)
         try:
-            noisy_sum = self._steps.compute_noisy_sum(plan.step, plan.block_indices, timer)
+            noisy_sum = self._steps.compute_noisy_sum(
+                plan.step, plan.block_indices, timer, damping_threshold
+            )
             with timer.measure_pass():
                 limit = _MAX_ENTRY_DEVIATIONS * plan.site.noise_multiplier * CLIPPING_NORM
-                norm = noisy_sum.clamp_(-limit, limit).norm().item()
+                self._steps.precondition_step(noisy_sum.clamp_(-limit, limit), plan.block_indices)
+                norm = noisy_sum.norm().item()
                 direction = noisy_sum.mul_(-math.sqrt(len(noisy_sum)) / norm)
             timer.finish_step()
         finally:
