@@ -101,7 +101,7 @@ def test_generation_config_is_applied(tmp_path, options):
 
 @pytest.mark.parametrize("model_type", ["mistral", "phi3", "mamba", "qwen3_next", "bloom"])
 def test_prompt_logprobs_do_not_depend_on_the_batch(tmp_path, monkeypatch, model_type):
-    monkeypatch.setattr("parallax_walk.inference.sequences._MAX_STEP_TOKENS", 9)
+    monkeypatch.setattr("parallax_walk.model.sequences._MAX_STEP_TOKENS", 9)
     model = pin_model(save_model(tmp_path, model_type))
     stock_model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
     prompts = [list(range(length, 2 * length)) for length in (3, 7, 7, 20, 2)]

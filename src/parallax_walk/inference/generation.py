@@ -4,9 +4,9 @@ import torch
 
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.sampling import sample_tokens
-from parallax_walk.inference.sequences import SequenceBatch, probe_batching_limits
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.sequences import SequenceBatch, probe_batching_limits
 
 
 class GenerationBatch:

@@ -10,8 +10,8 @@ from collections import defaultdict
 
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.generation import GenerationBatch
-from parallax_walk.inference.sequences import probe_batching_limits
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.sequences import probe_batching_limits
 
 # A client that was idle starts this far behind the others, so a short query runs uninterrupted.
 _IDLE_CREDIT_S = 0.5

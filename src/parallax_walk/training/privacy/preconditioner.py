@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 import torch
 
-from parallax_walk.inference.sequences import SequenceBatch
 from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_length
+from parallax_walk.model.sequences import SequenceBatch
 from parallax_walk.training.batches import Batch
 from parallax_walk.training.privacy.layers import AdaptedLayer
 from parallax_walk.training.privacy.spectrum import CovarianceSketch, Spectrum, compute_spectrum
