@@ -100,8 +100,28 @@ a machine that other jobs loaded heavily.
 | Convert from version 2 | | 39 s, 264 MB |
 | First removal after that, with the rewrite | | 20 s, 93 MB |
 
-The first import is slower by two more indices and the lookups of each row. A profile shows no single
-large item: SQLite takes a third, in ten statements. It was left, because a site runs it once.
+The first import is slower by two more indices and the lookups of each row. A profile showed no single
+large item: SQLite took a third, in ten statements. Three changes followed, timed one after the other
+on 200,000 notes, in single runs that vary by a tenth:
+
+| Change | CPU seconds |
+|---|---|
+| None | 25.7 |
+| One statement instead of four shows that a record matches nothing | 20.7 |
+| Cache the patients, and list the named patients and pending notes without a statement per row | 20.9, so no measurable gain by itself |
+| Build the two indices on numbers after a bulk import | Numbering fell from 3.2 to 1.3 |
+
+Alternating runs on 2,000,000 notes, with the machine loaded to four times its cores:
+
+| Import | Seconds |
+|---|---|
+| Version 2, which ignores the status column | 128, 131, 109 |
+| Version 3 before | 284, 238, 270 |
+| Version 3 after | 204, 186, 175 |
+
+The remaining factor of 1.45 is spread over the interpreter (40%), SQLite's searches in the indices on
+random digests (28%), the CSV parser and hashing. Building those indices at the end would need an import
+without lookups, and real exports repeat a text within their first rows.
 
 A simulated year has 365 exports of 1,000 new notes, with amendments, retractions, merges and a weekly
 withdrawal. Times include about 0.5 s for the command's start.
