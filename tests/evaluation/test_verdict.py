@@ -87,10 +87,12 @@ def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_
     model = ConsortiumModel(3, 10, is_private=True)
     model.judge(4.98, 10)
     spent_costs = deepcopy(model.spent_costs)
-    assert [model.judge(5 - step / 1000, step) for step in range(30, 160, 10)] == [None] * 13
+    assert [model.judge(5 - step / 2000, step) for step in range(30, 160, 10)] == [None] * 13
     assert model.spent_costs == spent_costs
     assert (model.published[-1].held_out_loss, model.published[-1].compared_step) == (None, 0)
-    assert model.judge(4.0, 200) is None and model.review.best.step == 200
+    model.judge(4.85, 160)
+    assert model.spent_costs != spent_costs
+    assert model.judge(4.0, 400) is None and model.review.best.step == 400
 
 
 def test_distance_never_vouches_for_a_model_of_examples():

@@ -39,7 +39,7 @@ def check_publications(
             check(is_within and version.compared_step == baseline_step, "publication", message)
         else:
             distance = math.inf if version.distance is None else version.distance
-            check(distance + math.sqrt(distance) <= limit, "publication", message)
+            check(2 * (distance + math.sqrt(distance)) <= limit, "publication", message)
         gain = -math.inf if change is None else round(-change.value - change.error, 4)
         is_best = gain > review.baseline_regret
         is_baseline = is_best and change.value + BASELINE_MARGIN * change.error < 0

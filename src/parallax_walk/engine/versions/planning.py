@@ -35,6 +35,8 @@ MAX_BUDGET_SHARE, MAX_MEDIAN_SHARE_FACTOR, MIN_BUDGET_SHARE_LIMIT = 1 / 6, 2.0, 
 EXPENSIVE_BUDGET_SHARE = 0.01
 # The remaining budget falls as step ** (-1 / PACING_EXPONENT).
 PACING_EXPONENT = 4
+# The loss of plain text changes by less than this multiple of distance + sqrt(distance).
+DISTANCE_FACTOR = 2.0
 # A note's loss is capped at this much above the baseline's, and at MAX_LOSS_CAP.
 LOSS_CAP_MARGIN, MAX_LOSS_CAP = 5.0, 12.0
 
@@ -79,15 +81,14 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
 def get_max_distance(manifest: Manifest, review: Review) -> float:
     """Return the distance from the verified version up to which a version is within the limit.
 
-    On plain text the loss rises by less than distance + sqrt(distance). On examples there is no
-    such bound, because public text does not resemble their prompts.
+    On examples the distance bounds nothing, because public text does not resemble their prompts.
     """
     if not review.is_plain_text:
         return -1.0
     allowance = manifest.evaluation.max_loss_increase - review.baseline_regret
     if review.verified and (change := review.verified.change):
         allowance -= max(0.0, change.value + ERROR_MARGIN * change.error)
-    return (math.sqrt(0.25 + max(0.0, allowance)) - 0.5) ** 2
+    return (math.sqrt(0.25 + max(0.0, allowance) / DISTANCE_FACTOR) - 0.5) ** 2
 
 
 def compute_next_measurement_step(step: int, consortium_share: float) -> int:
