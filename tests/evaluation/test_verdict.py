@@ -87,7 +87,8 @@ def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_
     model = ConsortiumModel(3, 10, is_private=True)
     model.judge(4.98, 10)
     spent_costs = deepcopy(model.spent_costs)
-    assert [model.judge(5 - step / 2000, step) for step in range(30, 160, 10)] == [None] * 13
+    assert [model.judge(5 - step / 2500, step) for step in range(30, 160, 10)] == [None] * 13
+    assert model.review.baseline_regret == pytest.approx(0.06, abs=0.01)
     assert model.spent_costs == spent_costs
     assert (model.published[-1].held_out_loss, model.published[-1].compared_step) == (None, 0)
     model.judge(4.85, 160)

@@ -41,11 +41,12 @@ def check_publications(
             distance = math.inf if version.distance is None else version.distance
             check(2 * (distance + math.sqrt(distance)) <= limit, "publication", message)
         gain = -math.inf if change is None else round(-change.value - change.error, 4)
-        is_best = gain > review.baseline_regret
-        is_baseline = is_best and change.value + BASELINE_MARGIN * change.error < 0
+        is_baseline = (
+            gain > review.baseline_regret and change.value + BASELINE_MARGIN * change.error < 0
+        )
         check(is_baseline == (record.review.baseline == version), "best version", message)
         if review.best == review.baseline:
-            check(is_best == (record.review.best == version), "best version", message)
+            check((gain > 0) == (record.review.best == version), "best version", message)
     return {"publication_count": publication_count}
 
 

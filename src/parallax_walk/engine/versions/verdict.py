@@ -79,10 +79,21 @@ def judge_version(
             return _publish_version(_select_best(manifest, review, version, evidence), version)
     distances = [item.distance for item in measurements if item.distance is not None]
     if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
-        step = review.verified.step if review.verified else baseline_step
-        distance = statistics.median_high(distances)
-        return _publish_version(review, replace(version, compared_step=step, distance=distance))
+        version = replace(version, compared_step=baseline_step)
+        return _publish_close_version(review, version, statistics.median_high(distances))
     return _hold_version(review, held)
+
+
+def _publish_close_version(
+    review: Review, version: Version, distance: float
+) -> PublicationDecision:
+    """Its distance may be all gain, and later versions must be within the limit of it too."""
+    gain = distance + math.sqrt(distance)
+    if review.verified and review.verified.change:
+        version = replace(version, compared_step=review.verified.step)
+        gain += _compute_gain(review.verified.change)
+    review = replace(review, baseline_regret=max(review.baseline_regret, round(gain, 4)))
+    return _publish_version(review, replace(version, distance=distance))
 
 
 def _record_costs(
@@ -215,10 +226,10 @@ def _select_best(
     if others.value - others.error > narrow_limit:
         # The gain is that of one site, at the others' expense.
         gain = min(gain, narrow_limit)
-    elif gain > review.baseline_regret:
+    elif gain > 0:
         if _is_better_than_best(manifest, review, evidence):
             review = replace(review, best=version)
-        if _is_improvement(evidence.change):
+        if _is_improvement(evidence.change) and gain > review.baseline_regret:
             return replace(
                 review,
                 baseline=version,
