@@ -119,7 +119,7 @@ class FakeBackend:
 
     def list_versions(self):
         return [
-            VersionStatus(step, weights.weights_hash.hex(), 1.5, step == min(self.weights))
+            VersionStatus(step, weights.weights_hash.hex(), 1.5, step == min(self.weights), 0.1)
             for step, weights in sorted(self.weights.items())
         ]
 

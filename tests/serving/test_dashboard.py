@@ -232,6 +232,7 @@ class TestPage:
         expect(page.locator("#history-state")).to_be_empty()
         expect(page.locator("#events")).to_contain_text("token lost at s003")
         expect(page.locator("#curve text.best")).to_have_text("best 1.500")
+        expect(page.locator("#curve .error-bar")).to_have_count(2)
         page.locator("#curve circle.best").hover(force=True)
         expect(page.locator("#curve-value")).to_have_text("step 10: version's loss 1.500")
         assert all(text.bounding_box()["height"] >= 11 for text in page.locator("#map text").all())

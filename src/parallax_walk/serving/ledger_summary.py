@@ -62,8 +62,8 @@ class Summary(msgspec.Struct, frozen=True):
     """`last_visits`, by site index, `events` and the missing slots cover the recent slots only."""
 
     curve: list[CurvePoint]
-    # By step.
-    version_losses: dict[int, float | None]
+    # The loss and its standard error, by step.
+    version_losses: dict[int, tuple[float | None, float | None]]
     last_visits: dict[int, LastVisit]
     events: list[LedgerEvent]
     missing_slot_count: int
@@ -121,7 +121,7 @@ class LedgerSummarizer:
         return Summary(
             curve=[sample.point for sample in self._samples.values()],
             version_losses={
-                version.step: version.held_out_loss
+                version.step: (version.held_out_loss, version.loss_error)
                 for sample in self._samples.values()
                 for version in sample.versions
                 if version.loss_source == source

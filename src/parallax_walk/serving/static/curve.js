@@ -13,9 +13,13 @@ function computeTickInterval(span, count) {
   return [1, 2, 5, 10].map((factor) => factor * magnitude).find((interval) => span / interval <= count);
 }
 
+function getErrorRange({ loss, error }) {
+  return [Math.max(0, loss - 2 * error), loss + 2 * error];
+}
+
 // Draws the axes, and returns the functions that map a step and a loss to coordinates.
 function drawAxes(svg, plot, points) {
-  const [losses, steps] = [points.map((point) => point.loss), points.map((point) => point.step)];
+  const [losses, steps] = [points.flatMap(getErrorRange), points.map((point) => point.step)];
   const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)), 6);
   const lowTick = Math.floor(Math.min(...losses) / lossInterval);
   const highTick = Math.floor(Math.max(...losses) / lossInterval) + 1;
@@ -41,14 +45,16 @@ function drawAxes(svg, plot, points) {
 // Returns each line's class, name and points.
 function listSeries({ ledger, versions }) {
   const versionLosses = { ...ledger.version_losses };
-  for (const version of versions) versionLosses[version.step] = version.held_out_loss;
+  for (const version of versions) versionLosses[version.step] = [version.held_out_loss, version.loss_error];
   return [
     ["training", "training loss", ledger.curve.map((point) => [point.step, point.loss])],
     ["held-out", "held-out loss", ledger.curve.map((point) => [point.step, point.held_out_loss])],
-    ["version", "version's loss", Object.entries(versionLosses)],
-  ].map(([className, name, pairs]) => ({
+    ["version", "version's loss", Object.entries(versionLosses).map((entry) => entry.flat())],
+  ].map(([className, name, rows]) => ({
     className,
-    points: pairs.filter(([, loss]) => loss !== null).map(([step, loss]) => ({ step: Number(step), loss, name })),
+    points: rows
+      .filter(([, loss]) => loss !== null)
+      .map(([step, loss, error]) => ({ step: Number(step), loss, error: error ?? 0, name })),
   }));
 }
 
@@ -81,6 +87,10 @@ export function drawCurve(history) {
     if (index === 0 || point.epoch === points[index - 1].epoch || x < plot.left || x > plot.right) return;
     appendShape(svg, "line", { class: "epoch", x1: x, x2: x, y1: plot.top, y2: plot.bottom });
   });
+  for (const point of labeledPoints.filter(({ error }) => error > 0)) {
+    const [y1, y2] = getErrorRange(point).map(scaleY);
+    appendShape(svg, "line", { class: "error-bar", x1: point.x, x2: point.x, y1, y2 });
+  }
   for (const { className, points } of series) {
     // A polyline with one point is not drawn; one with zero length is a dot.
     const coordinates = [...points, ...points.slice(-1)].map(({ x, y }) => `${x},${y}`);
