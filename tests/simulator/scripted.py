@@ -22,10 +22,22 @@ class ScriptedSimulation(Simulation):
     """Every site is a neighbor of every other, unless `link_offsets` gives the index distances."""
 
     def __init__(
-        self, site_count, seed=0, link_offsets=None, region_count=4, link_mbit_s=None, **options
+        self,
+        site_count,
+        seed=0,
+        link_offsets=None,
+        region_count=4,
+        link_mbit_s=None,
+        uplinks=(),
+        **options,
     ):
         sites = tuple(
-            ScenarioSite(f"s{index:03}", f"r{index % region_count}", note_count=1000)
+            ScenarioSite(
+                f"s{index:03}",
+                f"r{index % region_count}",
+                note_count=1000,
+                uplink_mbit_s=dict(uplinks).get(index),
+            )
             for index in range(site_count)
         )
         links = tuple(

@@ -23,6 +23,9 @@ PREPARATION_LEAD_MS = 3000
 TARGET_TIMEOUT_S = 1.5
 # A site at the limit of its rate gets some diffs only, and does not return to following for those.
 WITHOUT_DIFFS_DURATION_S = 5.0
+# A spare acceptor fetches weights and votes once no proposal has come for this long, because
+# the commits may be waiting for it after all.
+SPARE_TIMEOUT_S = 1.0
 # A staged version waits until this long after the last news that the visit is near.
 VERSION_DEFERRAL_S = 2.0
 # In a smaller network, a version would not spread if the sites on the route deferred it.
@@ -52,7 +55,7 @@ class Follower:
         self._distance = self._priority = 0
         # The newest records whose route was examined, and whose weights the trainer was given.
         self._examined_hash = self._preloaded_hash = b""
-        self._without_diffs_until = self._defers_versions_until = -math.inf
+        self._without_diffs_until = self._defers_versions_until = self._spare_until = -math.inf
         # The record whose weights a site that gets no diffs is fetching, and since when.
         self._target: tuple[Record, float] | None = None
 
@@ -75,7 +78,9 @@ class Follower:
         if message.is_repeat or not chain.uncommitted_count:
             return
         policy = FollowerPolicy(context, chain)
-        if not self._cache.is_acceptor and not policy.can_follow(context.site):
+        is_spare = policy.is_spare_acceptor(context.site)
+        self._spare_until = context.get_time() + SPARE_TIMEOUT_S if is_spare else -math.inf
+        if (is_spare or not self._cache.is_acceptor) and not policy.can_follow(context.site):
             self._without_diffs_until = context.get_time() + WITHOUT_DIFFS_DURATION_S
         if chain.tail.hash == latest.tail.hash:
             state = decode_walk_state(chain.entries[-1].walk_state)
@@ -98,6 +103,7 @@ class Follower:
         if tail.hash == self._upcoming_hash:
             priorities.append(self._priority)
         is_acceptor = any(voter.site == site for voter in chain.get_voters())
+        is_acceptor = is_acceptor and self._context.get_time() >= self._spare_until
         self._cache.is_acceptor = is_acceptor
         if priorities and not is_acceptor and self._context.get_time() < self._without_diffs_until:
             self._fetch_without_diffs(chain, is_holder, min(priorities))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from parallax_walk.engine.context import Context
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, LEDGER_PRIORITY, TOKEN_PRIORITY
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.walk.mean_age import get_start_age
 from parallax_walk.walk.state import decode_walk_state
@@ -65,6 +66,22 @@ class FollowerPolicy:
         diff_s = self.diff_size / self._context.network.get_path_rate(site)
         return diff_s <= MAX_DIFF_PERIOD_RATIO * self._period_s
 
+    def is_spare_acceptor(self, site: int) -> bool:
+        """Return whether the acceptor `site` cannot follow, and a quorum of faster ones is up.
+
+        The walk would not wait for it, so its diffs would pile up and starve its other traffic.
+        """
+        if self.can_follow(site):
+            return False
+        context, chain = self._context, self._chain
+        get_rate, durable = context.network.get_path_rate, context.topology.get_view().durable
+        faster_voters = [
+            voter
+            for voter in filter(context.topology.is_present, chain.get_voters())
+            if voter.site in durable and get_rate(voter.site) > get_rate(site)
+        ]
+        return all(has_quorum(record, faster_voters) for record in (chain.anchor, chain.tail))
+
     def get_start_index(self, site: int) -> int:
         """Return the index of the route at which `site` starts its visit."""
         if not self.depth or self._period_s > EARLY_START_PERIOD_S:
@@ -98,10 +115,13 @@ class FollowerPolicy:
         return min(TOKEN_PRIORITY + distance, LEDGER_PRIORITY - 1)
 
     def list_recipients(self, route: Sequence[int]) -> Recipients:
-        voter_sites = sorted({voter.site for voter in self._chain.get_voters()})
-        recipients = Recipients(dict.fromkeys(voter_sites, ACCEPTOR_PRIORITY), {})
+        recipients = Recipients({}, {})
+        for site in sorted({voter.site for voter in self._chain.get_voters()}):
+            is_spare = self.is_spare_acceptor(site)
+            priorities = recipients.without_diff if is_spare else recipients.with_diff
+            priorities[site] = ACCEPTOR_PRIORITY
         for index, site in enumerate(route):
-            can_follow = site in voter_sites or self.can_follow(site)
+            can_follow = site in recipients.with_diff or self.can_follow(site)
             distance = index - self.get_start_index(site)
             if distance <= self._get_lead_count(site, can_follow):
                 priorities = recipients.with_diff if can_follow else recipients.without_diff
