@@ -129,4 +129,3 @@ The runs show only that the default did not get slower.
   for the diff.
 - **Late sites cost a yield and a detour,** about a quarter of the token's time. A site that knows that it
   is slow could start early at its index on the route, if the others made up for its age.
-- **Versions staged after the walk has stopped** keep a linear hash. A record that renames weights would fix that.

@@ -130,6 +130,24 @@ def test_recovery_record_publishes_nothing_and_gives_other_weights_a_new_step(
     assert record.staged == (published if expected_step == 2 else Version(3, b"older", 0))
 
 
+@pytest.mark.parametrize(
+    ("options", "sources", "staged_step"),
+    [
+        ({}, [b"new", b"old"], 2),
+        ({"has_linear_hash": True}, [b"new", b"old"], 1),
+        ({"has_linear_hash": True}, [b"new"], 2),
+    ],
+)
+def test_recovery_stages_a_linear_hash_only_if_the_published_weights_are_lost(
+    options, sources, staged_step
+):
+    published, weights = Version(1, b"old", 0), Version(2, b"new", 0)
+    parent = append_record(COMMITTED, weights_hash=b"new", published=published).entries[-1]
+    sources = dict.fromkeys(sources, 0)
+    entry = create_recovery_entry(parent, weights, sources, OTHER_COMMITTEE, 1, 1, **options)
+    assert entry.record.staged.step == staged_step
+
+
 BASELINE, VERIFIED, PUBLISHED = (Version(step, b"%d" % step, 0) for step in (1, 2, 3))
 REVIEW = Review(
     baseline=BASELINE, verified=VERIFIED, next_measurement_step=9, consecutive_held_count=1

@@ -68,6 +68,15 @@ def test_vote_under_another_voter_id_exposes_no_restore():
     assert get_continuity(Voter(0, 5), Identity(5), (0, 0), [certified]) is Continuity.CONTINUOUS
 
 
+@pytest.mark.parametrize("voting_ids", [(5, 6), (6, 5)])
+def test_forgotten_vote_in_any_certificate_counts(voting_ids):
+    certified = [
+        Chain(Certificate(FIRST_BALLOT, (Signature(0, b"", voter_id),)), UPDATED.entries[-1:])
+        for voter_id in voting_ids
+    ]
+    assert get_continuity(Voter(0, 5), Identity(5), (0, 0), certified) is Continuity.RESTORED
+
+
 def test_last_receivers_are_the_holders_after_the_anchor():
     chain = append_record(COMMITTED, next_holder=Holder(11, 1))
     chain = append_record(append_record(chain, next_holder=Holder(12, 1)), next_holder=None)

@@ -80,6 +80,19 @@ def test_child_must_follow_from_its_parent(field, value):
         check_chain(append_record(create_started_chain(1), Kind.SKIP, **{field: value}), 7)
 
 
+def test_only_a_membership_record_that_names_both_hashes_renames_the_weights():
+    chain = create_started_chain(1)
+    changes = {"weights_hash": b"new", "version_hashes": (b"new", chain.tail.weights_hash)}
+    check_chain(append_record(chain, Kind.MEMBERSHIP, **changes), 7)
+    for kind, other_changes in [
+        (Kind.SKIP, {}),
+        (Kind.MEMBERSHIP, {"weights_hash": b"other"}),
+        (Kind.MEMBERSHIP, {"version_hashes": (b"new", b"other")}),
+    ]:
+        with pytest.raises(InvalidMessageError, match="weights_hash"):
+            check_chain(append_record(chain, kind, **changes | other_changes), 7)
+
+
 def test_signed_bytes_of_a_vote_never_change():
     assert (
         encode_vote(b"hash", FIRST_BALLOT)

@@ -60,6 +60,24 @@ def test_only_versions_have_cryptographic_hashes():
     assert named_steps == {version.step for version in versions} - {0}
 
 
+@pytest.mark.parametrize("has_recovery", [False, True])
+def test_version_of_a_stopped_walk_has_a_cryptographic_hash(has_recovery):
+    simulation = create_simulation()
+    if has_recovery:
+        simulation.run_recover()
+    resume_walk = simulation.authority.pause_walk()
+    simulation.loop.run_for(10)
+    chosen = simulation.checker.chosen
+    last_update = next(record for record in reversed(chosen) if record.visit)
+    assert is_linear_hash(last_update.weights_hash)
+    assert not any(is_linear_hash(record.staged.weights_hash) for record in chosen)
+    assert chosen[-1].published.step == last_update.step
+    for host in simulation.hosts.values():
+        assert host.engine.publisher.list_published()[-1] == chosen[-1].published
+    resume_walk()
+    simulation.wait_for_saves(10)
+
+
 def test_results_after_a_lost_diff_are_proposed_again_without_training():
     simulation = create_simulation()
     author = lose_next_diff(simulation)
@@ -74,6 +92,15 @@ def test_results_after_a_lost_diff_are_proposed_again_without_training():
     )
     assert sum(count == 2 for count in visits.values()) >= 2
     assert counts["early_visit_dropped"] == 0
+
+
+def test_acceptor_that_is_too_slow_for_the_diffs_still_gets_versions():
+    simulation = ScriptedSimulation(
+        7, link_offsets=(1, 2), uplinks={0: 1.2}, lookahead_depth=22, parameter_count=60_000
+    )
+    simulation.loop.run_for(10)
+    step, publisher = simulation.checker.chosen[-1].step, simulation.hosts[0].engine.publisher
+    assert simulation.loop.run_until(lambda: publisher.list_published()[-1].step > step, 6)
 
 
 def test_update_with_a_wrong_hash_is_never_committed(monkeypatch):

@@ -159,7 +159,9 @@ class Checks:
             is_step = record.kind in ("update", "rollback")
             is_step |= record.kind == "recover" and record.weights_hash != parent.weights_hash
             self.check(record.step - parent.step == is_step, "P2", f"step of {label}")
-            self.check(is_step or record.weights_hash == parent.weights_hash, "P2", label)
+            hashes = record.weights_hash, parent.weights_hash
+            is_renamed = record.kind == "membership" and record.version_hashes == hashes
+            self.check(is_step or is_renamed or len(set(hashes)) == 1, "P2", label)
             weights_hashes[record.step] = record.weights_hash
             published = record.published
             self.check(published.step >= parent.published.step, "P3", f"publication in {label}")

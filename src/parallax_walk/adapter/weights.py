@@ -119,6 +119,11 @@ class Weights:
         result.weights_hash = linear_hash.hash_sums(sums, self.grid_step, count)
         return result
 
+    def name_cryptographically(self) -> "Weights":
+        result = copy.copy(self)
+        result.weights_hash = self.paged_hash
+        return result
+
     def match_hash(self, prefix: bytes, base: "Weights | None" = None) -> "Weights | None":
         """Return these weights under the hash that starts with `prefix`, or None if none does.
 

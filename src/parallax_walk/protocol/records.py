@@ -138,7 +138,7 @@ class Payload(Extensible, frozen=True):
     review: Review = Review()
     # A running estimate of the time from one update to the next.
     typical_interval_ms: int = 0
-    # Both hashes of a version that an early update has staged, until the next update.
+    # The cryptographic and the linear hash of a version's weights, until the next update.
     version_hashes: tuple[bytes, bytes] | None = None
     # The sum of the recent updates' ages beyond the lookahead depth, less those below it.
     excess_age: int = 0

@@ -62,15 +62,18 @@ def create_recovery_entry(
     acceptors: Committee,
     generation: int,
     manifest_serial: int,
+    has_linear_hash: bool = False,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
-    Weights other than the parent's get a new step, and are staged rather than published.
+    Weights other than the parent's get a new step, and are staged rather than published. If they
+    have a linear hash, a holder stages them later, unless no published version is left to serve.
     """
     parent = parent_entry.record
     step = parent.step + (weights.weights_hash != parent.weights_hash)
     version = Version(step, weights.weights_hash, parent.walk_time_ms)
     published = parent.published
+    is_postponed = has_linear_hash and published.weights_hash in sources
     return create_child(
         parent,
         Kind.RECOVER,
@@ -82,7 +85,7 @@ def create_recovery_entry(
         next_holder=None,
         weights_hash=weights.weights_hash,
         manifest_serial=manifest_serial,
-        staged=version if step > published.step else published,
+        staged=version if step > published.step and not is_postponed else published,
         review=_drop_lost_versions(parent.review, published, sources),
     )
 

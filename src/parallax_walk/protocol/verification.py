@@ -31,6 +31,13 @@ def verify_ed25519(public_key: bytes, signature: bytes, data: bytes) -> bool:
     return True
 
 
+def keeps_weights(parent: Record, child: Record) -> bool:
+    """The holder of an idle walk may replace a linear hash by the cryptographic one."""
+    hashes = child.weights_hash, parent.weights_hash
+    is_renamed = child.kind is Kind.MEMBERSHIP and child.version_hashes == hashes
+    return is_renamed or child.weights_hash == parent.weights_hash
+
+
 def check_child(parent: Record, child: Record) -> None:
     """Raise InvalidMessageError unless `child` may follow `parent`."""
     is_recovery = child.kind is Kind.RECOVER
@@ -52,7 +59,7 @@ def check_child(parent: Record, child: Record) -> None:
         rules |= {
             "generation": child.generation == parent.generation,
             "step": child.step == parent.step + changes_weights,
-            "weights_hash": changes_weights or child.weights_hash == parent.weights_hash,
+            "weights_hash": changes_weights or keeps_weights(parent, child),
             "term": child.term == parent.child_term,
             "acceptors": child.acceptors == parent.child_acceptors,
             "ballot": child.ballot > parent.child_ballot

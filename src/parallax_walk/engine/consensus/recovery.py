@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
@@ -96,8 +97,9 @@ class RecoveryPlanner:
             )
         parent, weights = found
         acceptors = create_committee(context, choose_initial_acceptors(view), parent.record)
+        is_linear = is_linear_hash(weights.weights_hash)
         entry = create_recovery_entry(
-            parent, weights, sources, acceptors, manifest.generation, manifest.serial
+            parent, weights, sources, acceptors, manifest.generation, manifest.serial, is_linear
         )
         loss = explain_loss(self._replica.state, newest, weights, reports)
         slot = parent.record.slot

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.versions.publisher import Publisher, get_version_fields
+from parallax_walk.engine.versions.publisher import Publisher, VersionFields, get_version_fields
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
@@ -58,17 +58,16 @@ class RecordBuilder:
             depth = context.manifest.training.get_lookahead_depth(parent.step)
             changes["excess_age"] = sum_excess_age(parent, visit, depth)
         current = Version(parent.step, parent.weights_hash, walk_time_ms)
-        if update is not None and update.diff is not None:
+        if update is not None and kind is Kind.MEMBERSHIP:
+            current = replace(current, weights_hash=update.weights_hash)
+            changes["version_hashes"] = update.weights_hash, parent.weights_hash
+        elif update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
             changes["diff_size"] = len(update.diff)
         if kind is Kind.ROLLBACK:
             changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
         else:
-            fields = self._publisher.choose_versions(parent, current)
-            # While the walk runs, a version waits for an update with a cryptographic hash.
-            is_postponed = fields.staged is current and is_linear_hash(current.weights_hash)
-            if not is_postponed or self._publisher.is_walk_idle(parent):
-                changes |= fields._asdict()
+            changes |= self._choose_versions(parent, current)._asdict()
         has_lookahead = context.manifest.training.get_lookahead_depth(parent.step) > 0
         size = 0 if has_lookahead else changes.get("diff_size", parent.diff_size)
         path = context.network.get_path(receiver, size)
@@ -94,12 +93,17 @@ class RecordBuilder:
         current = Version(parent.step + 1, b"", self._get_walk_time_ms(parent) - delay_ms)
         return self._publisher.choose_versions(parent, current).staged is current
 
+    def needs_renaming(self, parent: Record) -> bool:
+        """Return whether the weights of `parent` are due as a version, but have a linear hash."""
+        current = self._get_version(parent)
+        return is_linear_hash(current.weights_hash) and (
+            self._publisher.choose_versions(parent, current).staged is current
+        )
+
     def has_pending_change(self, chain: Chain) -> bool:
         """Return whether an idle walk needs a record to publish or to replace an acceptor."""
         parent = chain.tail
-        walk_time_ms = self._get_walk_time_ms(parent)
-        current = Version(parent.step, parent.weights_hash, walk_time_ms)
-        if self._publisher.choose_versions(parent, current) != get_version_fields(parent):
+        if self._choose_versions(parent, self._get_version(parent)) != get_version_fields(parent):
             return True
         durable, topology = self._context.topology.get_view().durable, self._context.topology
         if all(
@@ -108,6 +112,15 @@ class RecordBuilder:
             return False
         walk = decode_walk_state(chain.entries[-1].walk_state)
         return self._choose_acceptors(chain, walk) is not None
+
+    def _choose_versions(self, parent: Record, current: Version) -> VersionFields:
+        """A version waits for a record that names its weights by their cryptographic hash."""
+        fields = self._publisher.choose_versions(parent, current)
+        is_postponed = fields.staged is current and is_linear_hash(current.weights_hash)
+        return get_version_fields(parent) if is_postponed else fields
+
+    def _get_version(self, parent: Record) -> Version:
+        return Version(parent.step, parent.weights_hash, self._get_walk_time_ms(parent))
 
     def _get_walk_time_ms(self, parent: Record) -> int:
         return parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))

@@ -113,7 +113,12 @@ class Turn:
         elif rollback := self._publisher.get_pending_rollback(parent):
             self._start_rollback(rollback)
         elif self._publisher.is_walk_idle(parent):
-            if self._builder.has_pending_change(chain):
+            if self._builder.needs_renaming(parent) and (
+                base := self._weights.get(parent.weights_hash)
+            ):
+                weights = base.weights.name_cryptographically()
+                self._replace_weights(weights, base, Outcome(Kind.MEMBERSHIP))
+            elif self._builder.has_pending_change(chain):
                 self._outcome = Outcome(Kind.MEMBERSHIP)
         elif not context.host.trainer.is_ready() and not self._lookahead.has_result:
             self._outcome = Outcome(Kind.SKIP)
@@ -295,21 +300,23 @@ class Turn:
         target = self._publisher.archive.require_weights(rollback.version)
         if target is None or (base := self._get_parent_weights()) is None:
             return
+        self._replace_weights(target.weights, base, Outcome(Kind.ROLLBACK, rollback=rollback))
+
+    def _replace_weights(self, weights: Weights, base: CachedWeights, outcome: Outcome) -> None:
+        """End with `outcome` once `weights` are encoded as its diff."""
+
+        def finish_encoding(diff: bytes | ParallaxError) -> None:
+            if isinstance(diff, ParallaxError):
+                self._outcome = Outcome(Kind.SKIP)
+            else:
+                outcome.update = CachedWeights(weights, self.parent.weights_hash, diff)
+                self._outcome = outcome
+            self._context.request_poll()
+
         self._is_working = True
         self._context.host.run_compute(
-            partial(encode_weights, target.weights, base.weights),
-            partial(self._finish_rollback, rollback, target.weights),
+            partial(encode_weights, weights, base.weights), finish_encoding
         )
-
-    def _finish_rollback(
-        self, rollback: Rollback, weights: Weights, diff: bytes | ParallaxError
-    ) -> None:
-        if isinstance(diff, ParallaxError):
-            self._outcome = Outcome(Kind.SKIP)
-        else:
-            update = CachedWeights(weights, self.parent.weights_hash, diff)
-            self._outcome = Outcome(Kind.ROLLBACK, update, rollback=rollback)
-        self._context.request_poll()
 
     def _plan_handoff(self) -> None:
         if not self._is_ended and (route := self._plan_route()):

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Kind, Record
+from parallax_walk.protocol.verification import keeps_weights
 from parallax_walk.testbed.checks.history import History, Read
 from parallax_walk.testbed.checks.ledger import MergedLedger
 from parallax_walk.testbed.checks.visit_gaps import measure_gaps
@@ -51,7 +52,7 @@ def check_chain(genesis: Record, records: Sequence[Record]) -> Iterator[str]:
         changes_weights = record.kind in (Kind.UPDATE, Kind.ROLLBACK)
         if record.step != parent.step + changes_weights:
             yield f"P2: {record.kind} slot {slot} has step {record.step} after {parent.step}"
-        if not changes_weights and record.weights_hash != parent.weights_hash:
+        if not changes_weights and not keeps_weights(parent, record):
             yield f"P2: {record.kind} slot {slot} changes the weights"
         holder = parent.next_holder
         if record.kind == Kind.UPDATE and (holder is None or holder.site != record.author):

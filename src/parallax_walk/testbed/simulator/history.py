@@ -66,6 +66,10 @@ class Lineage:
             weights_hash = record.weights_hash
             slots = [item.slot for item in self.records if item.weights_hash == weights_hash]
             self.discarded_slots.update(range(max(slots, default=0) + 1, record.slot))
+        elif record.kind is Kind.MEMBERSHIP and record.weights_hash != weights_hash:
+            weights = self._weights[weights_hash].name_cryptographically()
+            weights_hash = weights.weights_hash
+            self._weights[weights_hash] = weights
         if record.weights_hash != weights_hash:
             raise ViolationError(
                 f"P2: replaying the ledger gives other weights in slot {record.slot}"
