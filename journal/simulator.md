@@ -171,16 +171,96 @@ engine had to change. The 9,000 before it, a few commits earlier, had shown noth
 | Seeds | Failure | Cause | State |
 |---|---|---|---|
 | 24401908, 25402944 | A vote for a record that was not on disk | The vote waited for its write while `recover` reset the acceptor. The writer stores only the newest state, so the next write released it | Fixed: a change of generation drops waiting votes |
-| 24401271, 25200846, 26102612, 26301033 | No update for 60 s, while the status asks for `recover` | Three: a site restarted before it had rejoined, took the token and lost power, and its boot id was never stored, so it counted as restored. One: noticing a forgotten vote also erased voter ids that were taken after the restore | Fixed. By reasoning, a power loss before such a process's first write still causes this needless pause |
-| 24703431 | Sites keep abandoned rows | Restores and corruption destroyed every row of generation 1. Pruning stops at that gap, and a manifest names only the newest recovery, so two abandoned rows of generation 0 spread again | **Open.** The manifest could sign the position of every recovery, for `truncate_ledger` and `_is_expected` |
-| 24901554 | A read returns step 0 after step 11 | A recovery had announced the loss of step 11. The read began before the new generation published the identical version again, and ended 2 ms after. The checker asks whether step 11 is abandoned only at the read's end | **Open.** It looks like a false alarm. Asking at the start too passes, but widens an exemption and has had no review |
+| 24401271, 25200846, 26102612, 26301033 | No update for 60 s, while the status asks for `recover` | Three: a site restarted before it had rejoined, took the token and lost power, and its boot id was never stored, so it counted as restored. One: noticing a forgotten vote also erased voter ids that were taken after the restore | Fixed. The second fix hid a restore, and was replaced; see below |
+| 24703431 | Sites keep abandoned rows | Restores and corruption destroyed every row of generation 1. Pruning stops at that gap, and a manifest names only the newest recovery, so two abandoned rows of generation 0 spread again | Fixed: the manifest signs the position of every recovery |
+| 24901554 | A read returns step 0 after step 11 | A recovery had announced the loss of step 11. The read began before the new generation published the identical version again, and ended 2 ms after. The checker asks whether step 11 is abandoned only at the read's end | The checker was wrong, and was replaced; see below |
 
 Two scripted tests depended on the route that their seed drew, and failed when the route changed:
 
 - Five hung trainers passed the token among themselves for 48 s, against a limit of 45. Each had to fail twice
   before its suspension, which allows 60 s. A site is now suspended after one failure, and the longest gap is 24.5 s.
 - A row planted on one disk was copied by a neighbor before its site raised the alarm. The test now gives the others the
-  true row. A site does store a neighbor's row that has no certificate and no stored child yet, and notices a wrong
-  one only when the child arrives.
+  true row.
 
-None of 120 drawn schedules had a site too slow to follow the diffs, so the sweep says little about that path.
+## What was left after that sweep
+
+### A fix that hid a restore
+
+To keep the ids taken after a restore, a forgotten vote ended only the id that the committee names, and older
+ones. A review found the hole. After a blackout the acceptors wait under new ids, and cast the resumption's votes
+under those. Six of seven disks were imaged in that pause, six updates were saved, and the images were restored in a
+second blackout. The seventh site's certificate showed the forgotten votes, yet the new ids survived, and the walk
+resumed without the updates. The simulator's exemption made the same mistake, and excused it.
+
+| Rule | Result |
+|---|---|
+| End every former id, as before | One needless `recover` in 100,000 schedules. It also misses a participant whose disk never had the committee's id |
+| End every former id if the vote may be from a resumption | Passes the case. An election that adopts a closing record looks the same, so some needless pauses return. A survey still misses a site that has not learned the certificate |
+| **Each vote in a certificate names its voter id** | Chosen, for 36 bytes a certificate. That id and the ids that the record names all precede the vote, so they end. The site and a survey use one function |
+
+Votes of earlier releases have no id, and count under the ids in their record. The id is not signed, because
+sites are not malicious and the signed bytes of a vote never change.
+
+### The read of seed 24901554
+
+P3 cannot hold for a version whose publication was on no disk that the recovery reached: nothing is left that
+knows its step. A system fix would have to jump the step past an unknown number of lost ones, and would still serve
+older weights. That loss is the one that `recover` announces. The read in question began
+before step 11 was published again, so the engine was right. The checker compared values, and the simulated trainer
+had produced the identical version twice.
+
+Asking at the read's start as well was rejected, because the old exemption was already too wide in three ways:
+
+| Case | Before | Now |
+|---|---|---|
+| The newest version seen was dropped, and an older one that was seen was kept | Any result passed | The older one binds |
+| A site of the old generation serves a dropped version after a reader saw a higher step of the new one | Passed | A violation |
+| A site of the old generation goes back among its own dropped versions | Passed | A violation |
+
+The checker now remembers the record that published each version that a reader got. It binds every later stock
+read, unless a recovery that warned of a loss dropped that record, in a generation up to the serving site's.
+
+### Smaller findings
+
+| Finding | Decision |
+|---|---|
+| A process that had not rejoined could get the token before its boot id was stored | It advertises its voter id only once its identity is on disk. A site that has rejoined needs no write |
+| A site that missed two recoveries kept the versions that the first had abandoned, if a later election hid the other history | Found while reading for seed 24703431. It now keeps its list only across a single recovery |
+| A site copied a row without a certificate or a stored child | Refusing it for good would leave a row whose child is lost with one copy. It is refused until the oldest gap has lasted 8 s. Behind a permanent gap, such rows are therefore copied at once |
+| The walk state dropped unknown fields | They are passed on as raw bytes. Its nested values grow through a new field at the top level |
+| The version of a stopped walk had a linear hash | The idle holder renames the weights in a `membership` record with a diff of zeros. Giving only the version another hash was rejected: every check relies on a version being the step and hash of a record |
+
+Under lookahead, some committed updates get no `saved` event. In 80 drawn schedules with lookahead, 131 of 5,468
+did not. In the 24 with more than one regeneration per 25 updates it was 45 of 624, and 14 of 46 in one of them.
+
+| Cause | Updates |
+|---|---|
+| The receiver's process ended before the weights and the certificate were on its disk | 48 |
+| The receiver never took that token | 34 |
+| It had just been suspended, and reports no save then | 24 |
+| A newer epoch was committed first, which fences the receiver | 22 |
+| It was still waiting when the run ended | 3 |
+
+No promise is touched. P2 covers acknowledged updates, and these are in the ledger once, like any other. Only a count
+of `saved` events is too low. Killing the holder every 2.5 s cost 0.2% to 1.3% of the events, at depths 12, 4 and 0.
+
+### Slow links and depths
+
+None of 120 drawn schedules had a site too slow to follow the diffs: with 16 parameters, that takes a link of a few
+kilobytes a second, on which no manifest arrives. A fifth of the schedules with lookahead and 9 to 20 sites now have
+60,000 parameters, and two to four uplinks that need 1.1 to 3 periods for a diff, but are no slower than 1 Mb/s.
+Every depth was drawn already, each fixed one in 0.6% of the schedules, which a small sample misses.
+
+One of the first 300 such schedules, seed 35006460, found a defect. An acceptor got every diff whatever its link.
+The walk needs only a quorum, so the diffs for a slow one piled up, 5.7 MB in a minute. Priority is strict, so that site
+got no ledger rows and no versions any more. In 4 of 121 schedules aimed at this, such a frame waited over 10 s.
+
+| Option | Result |
+|---|---|
+| A minimum share for low priorities, in the link layer | Not built. The queue would still grow, and every prefetch on a slow link would pay for it |
+| Pace the walk to the slowest acceptor | Not built. One region of slow sites would slow down all 600 |
+| Send those diffs at the lowest priority | The longest wait fell from 60 s to 5.8 s. But the acceptor then fetched each new tail, and in a scripted case the replies piled up instead |
+| **Treat it like any slow site while a quorum of faster acceptors is up** | Chosen. The longest wait in 251 schedules was 3.9 s. Seven sites, one at 1.2 Mb/s, made 376 updates in 24 s instead of 300, and published step 361 instead of 77 |
+
+A limit remains. At 0.7 Mb/s in that case, a round is shorter than one transfer of complete weights. The fetches for the
+site's own saves then pile up, and its versions fall behind.
