@@ -19,15 +19,27 @@ def test_depth_only_rises_and_keeps_the_rates_within_the_tolerance(schedule):
     settings = replace(AUTO, **schedule)
     depths = [settings.get_lookahead_depth(step) for step in STEPS]
     assert depths == sorted(depths)
-    assert (depths[0], depths[-1]) == (2, MAX_LOOKAHEAD_DEPTH)
+    assert (depths[0], depths[-1]) == (0, MAX_LOOKAHEAD_DEPTH)
     for step, depth in zip(STEPS, depths, strict=True):
         rate = settings.learning_rate * get_rate_factor(settings, 1000, step, 256, depth)
         assert (depth + 1) * rate <= settings.delay_tolerance * 1.000001
 
 
+def test_default_depth_adds_one_site_in_40_steps_until_the_tolerance_limits_it():
+    settings = create_initial_settings(["training.lookahead_depth=auto"], 0.05).training
+    steps = (0, 39, 40, 200, 320, 600, 1200, 3100)
+    assert [settings.get_lookahead_depth(step) for step in steps] == [0, 0, 1, 5, 7, 10, 15, 24]
+
+
+def test_given_rate_keeps_the_default_tolerance():
+    default = create_initial_settings([], 0.05).training
+    given = create_initial_settings(["training.learning_rate=0.02"], 0.05).training
+    assert given.delay_tolerance == default.delay_tolerance
+
+
 def test_rate_above_the_tolerance_starts_sequentially():
     settings = replace(AUTO, learning_rate=0.01)
-    assert (settings.get_lookahead_depth(0), settings.get_max_age(0)) == (0, 0)
+    assert (settings.get_lookahead_depth(300), settings.get_max_age(300)) == (0, 0)
     assert settings.get_lookahead_depth(10_000) > 0
 
 

@@ -41,10 +41,13 @@ def test_depth_changes_while_the_walk_runs():
 def test_automatic_depth_rises_as_the_rate_falls():
     simulation = ScriptedSimulation(12, lookahead_depth="auto")
     first_rate = measure_update_rate(simulation)
+    assert not any(list_ancestors(simulation, 10))
+    while simulation.checker.chosen[-1].step < 70:
+        simulation.loop.run_for(0.1)
     assert max(ancestor.max_age for ancestor in list_ancestors(simulation, 10)) == 1
-    while simulation.checker.chosen[-1].step < 250:
+    while simulation.checker.chosen[-1].step < 120:
         simulation.loop.run_for(1)
-    assert measure_update_rate(simulation) > 1.7 * first_rate
+    assert measure_update_rate(simulation) > 3.4 * first_rate
     # A site that receives two diffs at once starts on the newer weights.
     assert sum(ancestor.max_age >= 3 for ancestor in list_ancestors(simulation, 30)) >= 24
 

@@ -20,7 +20,7 @@ DAMAGING_RATE_FACTOR = 100
 DAMAGE_TIMEOUT_S = 25.0
 # Steps that are fast, and large enough that the tiny model has a gain to lose.
 PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=64", "training.learning_rate=0.01")
-# With the rate above, "auto" starts at a depth of 2, which rises during a run.
+# With the rate above, the depth of "auto" rises by 1 in every 46 steps at first.
 DELAY_TOLERANCE = 0.035
 LOOKAHEAD_DEPTHS = (0, 1, 4, 16)
 

@@ -5,13 +5,10 @@ import itertools
 
 from msgspec.structs import replace
 
-from benchmarks.learning.consortium.base_model import MODELS
 from benchmarks.learning.consortium.progress import Progress
 from benchmarks.learning.consortium.routes import ORDERS
 from parallax_walk.adapter.update import apply_update
 from parallax_walk.adapter.weights import create_initial_weights
-from parallax_walk.model.pinning import pin_model
-from parallax_walk.training import calibration
 
 # The least time between two updates, and what a visit takes besides its computation.
 # Both were measured on 600 nodes: see journal/token-pipeline.md.
@@ -20,9 +17,7 @@ MIN_UPDATE_S, TURNAROUND_S = 0.054, 0.21
 
 def enable_lookahead(run, settings):
     training = settings.training
-    tolerance = run.margin * training.learning_rate or calibration.measure_delay_tolerance(
-        pin_model(MODELS[run.model].name, run.rank), training.noise_tolerance
-    )
+    tolerance = run.margin * training.learning_rate or training.delay_tolerance
     training = replace(training, lookahead_depth="auto", delay_tolerance=tolerance)
     return replace(settings, training=training)
 

@@ -31,16 +31,13 @@ def get_settings(manifest: Manifest) -> Settings:
 
 
 def create_initial_settings(
-    assignments: Sequence[str],
-    noise_tolerance: float | None = None,
-    delay_tolerance: float | None = None,
+    assignments: Sequence[str], noise_tolerance: float | None = None
 ) -> Settings:
     """Return a new consortium's settings. The defaults depend on `training.privacy.enabled`."""
     given = apply_assignments(Settings(), assignments).training
     training = create_default_training(
         given.privacy.enabled, given.noise_tolerance or noise_tolerance
     )
-    training = replace(training, delay_tolerance=delay_tolerance)
     return apply_assignments(Settings(training=training), assignments)
 
 

@@ -23,7 +23,7 @@ _MIN_STEP_SCALE = 0.005
 # Above this multiple of the default learning rate, the measured models got worse.
 _MAX_RATE_FACTOR = 2.5
 # The gain of lookahead is shown for this step.
-_LOOKAHEAD_STEP = 3000
+_LOOKAHEAD_STEPS = (600, 3000)
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -105,16 +105,16 @@ def describe_lookahead(settings: TrainingSettings) -> str:
     if settings.lookahead_depth not in (0, "auto") or not settings.privacy.enabled:
         return f"Lookahead has a fixed depth of {settings.lookahead_depth}."
     auto = msgspec.structs.replace(settings, lookahead_depth="auto")
-    first, later = (auto.get_lookahead_depth(step) + 1 for step in (0, _LOOKAHEAD_STEP))
+    first, later = (auto.get_lookahead_depth(step) + 1 for step in _LOOKAHEAD_STEPS)
     gain = (
-        f"the number of sites that train at once is {first} at the start, and {later} after "
-        f"{_LOOKAHEAD_STEP:,} visits"
+        f"the number of sites that train at once is {first} after {_LOOKAHEAD_STEPS[0]:,} visits, "
+        f"and {later} after {_LOOKAHEAD_STEPS[1]:,}"
     )
     if settings.lookahead_depth:
         return f"With lookahead, {gain}."
     return (
         f"One site trains at a time. With training.lookahead_depth=auto, {gain}, for up to that "
-        "many times the visits per hour. Each visit then learns slightly less."
+        "many times the visits per hour. Each visit then learns less."
     )
 
 

@@ -29,12 +29,12 @@ def calibrate_training(
 
     from parallax_walk.config.worker_config import WorkerConfig
     from parallax_walk.model.adapter_model import AdapterModel
-    from parallax_walk.training.calibration import measure_tolerances
+    from parallax_walk.training.calibration import measure_noise_tolerance
     from parallax_walk.training.defaults import reset_tuning
 
     authority = open_authority(authority_directory)
     manifest = authority.load_manifest()
     worker = WorkerConfig(model_directory=str(model_directory) if model_directory else None)
-    tolerances = measure_tolerances(AdapterModel(manifest.model, worker))
-    training = reset_tuning(manifest.training, *tolerances)
+    tolerance = measure_noise_tolerance(AdapterModel(manifest.model, worker))
+    training = reset_tuning(manifest.training, tolerance)
     sign_change(authority, replace(manifest, training=training), as_json)

@@ -126,12 +126,12 @@ def initialize_consortium(
     authority.check_genesis_unsigned()
     # Imports torch, which takes seconds, so the other inputs are checked first.
     from parallax_walk.admin.model_check import load_checked_model
-    from parallax_walk.training.calibration import measure_tolerances
+    from parallax_walk.training.calibration import measure_noise_tolerance
 
     loaded = load_checked_model(
         model_name, settings.training, rank, alpha, target_modules, dtype, revision
     )
-    settings = create_initial_settings(assignments or [], *measure_tolerances(loaded))
+    settings = create_initial_settings(assignments or [], measure_noise_tolerance(loaded))
     warnings = training_plan.check_training(settings.training, loaded.spec)
     manifest = create_first_manifest(
         name, sites, requests, links, loaded.spec, settings.training, settings.walk

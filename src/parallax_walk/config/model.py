@@ -19,6 +19,9 @@ MAX_LOOKAHEAD_DEPTH = 24
 _MAX_START_AGE_RATIO, _MAX_OVERTAKEN_RATIO = 4, 8
 # The delay tolerance holds up to this batch size, which is the default.
 _CALIBRATED_BATCH_SIZE = 512
+# A new adapter tolerates little delay, so "auto" starts at depth 0. In this many steps it adds at
+# most the sites that the delay tolerance allows at the full rate.
+_DEPTH_RAMP_STEP_COUNT = 160
 
 LookaheadDepth = int | Literal["auto"]
 # "nf4" stores the linear layers in bitsandbytes' 4-bit format and computes in bfloat16.
@@ -108,8 +111,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # "auto" when time matters: the depth then rises as the rate falls, and a visit learns almost
     # as much. A fixed depth lowers the rate instead. See journal/automatic-depth.md.
     lookahead_depth: LookaheadDepth = 0
-    # The sum of the rates of concurrent visits that the model tolerates, as `consortium init`
-    # measured it. The depth of "auto" follows from it.
+    # The largest sum of the rates of concurrent visits. The depth of "auto" follows from it, and
+    # its default from noise_tolerance.
     delay_tolerance: float | None = None
 
     def __post_init__(self) -> None:
@@ -180,10 +183,11 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         factor = self.get_private_schedule_factor(max(step, self.warmup_steps))
         # More steps, or a larger batch, move the weights further along the gradient.
         batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)
-        visit_rate = self.learning_rate * factor * self.steps_per_visit * batch_ratio
+        visit_rate = self.learning_rate * self.steps_per_visit * batch_ratio
         # A model that was not measured is assumed to tolerate the learning rate alone.
-        visit_count = int((self.delay_tolerance or self.learning_rate) / visit_rate)
-        return min(MAX_LOOKAHEAD_DEPTH, max(0, visit_count - 1))
+        margin = (self.delay_tolerance or self.learning_rate) / visit_rate
+        depth = min(margin / factor - 1, margin * step / _DEPTH_RAMP_STEP_COUNT)
+        return min(MAX_LOOKAHEAD_DEPTH, max(0, int(depth)))
 
     def get_max_age(self, step: int) -> int:
         """Return the most updates between the weights that a slow site trains on and changes."""

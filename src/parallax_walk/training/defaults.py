@@ -11,11 +11,15 @@ _PLAIN_RATE_SHARE = 1 / 40
 # A private rate approaches this for tolerant models. Their noise accumulates in both factors of the
 # adapter, whose product then grows with its square. See journal/signal-per-epsilon.md.
 _MAX_PRIVATE_RATE = 1 / 100
+# The delay tolerance as a multiple of the private rate. It relies on the preconditioner, without
+# which some models oscillate at half of it. See journal/automatic-depth.md.
+_DELAY_MARGIN = 4
 _DEFAULT_PRIVACY = PrivacySettings(expected_batch_size=512, target_step_s=5.0)
 _TUNED_NAMES = (
     "steps_per_visit",
     "learning_rate",
     "noise_tolerance",
+    "delay_tolerance",
     "grid_ratio",
     "warmup_steps",
     "decay_steps",
@@ -35,7 +39,9 @@ def create_default_training(is_private: bool, noise_tolerance: float | None) -> 
     rate = noise_tolerance * _PLAIN_RATE_SHARE
     if is_private:
         rate = 1 / (1 / (noise_tolerance * _PRIVATE_RATE_SHARE) + 1 / _MAX_PRIVATE_RATE)
-    return replace(settings, learning_rate=float(f"{rate:.2g}"))
+    rate = float(f"{rate:.2g}")
+    delay_tolerance = _DELAY_MARGIN * rate if is_private else None
+    return replace(settings, learning_rate=rate, delay_tolerance=delay_tolerance)
 
 
 def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> TrainingSettings:
@@ -48,16 +54,13 @@ def change_privacy_mode(settings: TrainingSettings, is_private: bool) -> Trainin
     return replace(settings, **{name: getattr(new, name) for name in names})
 
 
-def reset_tuning(
-    settings: TrainingSettings, noise_tolerance: float, delay_tolerance: float
-) -> TrainingSettings:
+def reset_tuning(settings: TrainingSettings, noise_tolerance: float) -> TrainingSettings:
     """Return `settings` with the default rate, schedule, steps, batch and noise."""
     privacy = settings.privacy
     defaults = create_default_training(privacy.enabled, noise_tolerance)
     return replace(
         settings,
         **{name: getattr(defaults, name) for name in _TUNED_NAMES},
-        delay_tolerance=delay_tolerance,
         privacy=replace(
             defaults.privacy,
             epsilon=privacy.epsilon,

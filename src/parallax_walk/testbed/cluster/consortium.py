@@ -66,12 +66,12 @@ def enrol_sites(
     training = replace(create_training_settings(scenario), lookahead_depth=lookahead_depth)
     if lookahead_depth == "auto":
         # The depth follows from the rate and the delay tolerance, so both are those of `init`.
-        from parallax_walk.training.calibration import measure_tolerances
+        from parallax_walk.training.calibration import measure_noise_tolerance
         from parallax_walk.training.replay import load_model
 
-        noise_tolerance, delay_tolerance = measure_tolerances(load_model(model))
+        noise_tolerance = measure_noise_tolerance(load_model(model))
         training = create_training_settings(scenario, noise_tolerance)
-        training = replace(training, lookahead_depth="auto", delay_tolerance=delay_tolerance)
+        training = replace(training, lookahead_depth="auto")
     manifest = create_local_consortium(directory, sites, links, model, training, walk)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.encode(scenario))
     return manifest

@@ -15,8 +15,8 @@ SITE_COUNT_WEIGHTS = {(5, 6): 14, (7, 7): 18, (8, 12): 52, (13, 20): 13, (21, 40
 LARGE_SITE_COUNT = 100
 # "auto" is drawn about as often as all fixed depths together.
 LOOKAHEAD_DEPTHS: tuple[LookaheadDepth, ...] = (*range(MAX_LOOKAHEAD_DEPTH + 1), *("auto",) * 14)
-# With the default rate and steps, "auto" starts at a depth of 1, 5 or 13.
-DELAY_TOLERANCES = (0.008, 0.024, 0.056)
+# With the default rate and steps, "auto" adds a site in every 40, 8 or 2 steps.
+DELAY_TOLERANCES = (0.016, 0.08, 0.32)
 # In bytes. 600 sites have a manifest of about 300 kB, and 2,000 sites one of 1 MB.
 LARGE_MANIFEST_SIZE = 300_000
 MANIFEST_SIZES = (0, 0, 30_000, LARGE_MANIFEST_SIZE, 1_000_000)
