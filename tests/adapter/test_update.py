@@ -8,7 +8,6 @@ from parallax_walk.adapter.update import (
     count_block_values,
     count_blocks,
 )
-from parallax_walk.adapter.update_codec import UpdateDecoder, encode_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.adapter.weights_hash import PAGE_LENGTH
 from parallax_walk.errors import CorruptDataError
@@ -74,22 +73,3 @@ def test_a_sparse_update_shares_the_other_pages_with_its_parent():
     assert is_shared == [True, False, True, True]
     assert child.changed_share == 1 / 4
     assert not parent.values.any()
-
-
-@pytest.mark.parametrize("grid_step", [1.0, 0.5])
-def test_a_partial_result_has_the_decoded_pages_and_keeps_them(grid_step):
-    random = np.random.default_rng(0)
-    parent = Weights(random.integers(-99, 99, 1_200_000))
-    child, stream = encode_update(parent, Update(random.integers(-2, 3, 1_200_000), grid_step))
-    decoder = UpdateDecoder(parent)
-    decoder.feed_bytes(stream[: len(stream) // 2])
-    partial = decoder.get_partial_result()
-    decoder.feed_bytes(stream[len(stream) // 2 :])
-    assert decoder.get_result() == child
-    if grid_step != parent.grid_step:
-        assert partial is None
-        return
-    end = 60 * PAGE_LENGTH
-    expected = Weights(np.concatenate([child.values[:end], parent.values[end:]]))
-    assert np.array_equal(partial.values, expected.values)
-    assert np.array_equal(partial.page_digests, expected.page_digests)

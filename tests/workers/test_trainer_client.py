@@ -9,12 +9,14 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
 from parallax_walk.adapter.update import (
+    BLOCK_LENGTH,
     BLOCKS_PER_PAGE,
     Update,
     apply_update,
     count_block_values,
     count_blocks,
 )
+from parallax_walk.adapter.update_codec import UpdateDecoder, encode_update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.worker_config import WorkerConfig
@@ -117,6 +119,31 @@ def test_visit_from_a_sparse_child_of_preloaded_weights_replays(
                 for item in preloaded:
                     trainer.preload_weights(item)
                     await asyncio.sleep(0.05 * (index % 2))
+                await train_and_replay(trainer, weights)
+
+    asyncio.run(run())
+
+
+def test_visit_replays_after_preloaded_pages_of_its_own_or_of_other_weights(fork_server):
+    random, grid_step = np.random.default_rng(0), INITIAL_WEIGHTS.grid_step
+
+    def decode_child(magnitude=3, grid_step=grid_step):
+        deltas = random.integers(-magnitude, magnitude, BLOCK_LENGTH)
+        update = Update(deltas, grid_step, np.array([BLOCKS_PER_PAGE * random.integers(3)]))
+        decoder = UpdateDecoder(INITIAL_WEIGHTS)
+        decoder.feed_bytes(encode_update(INITIAL_WEIGHTS, update)[1])
+        changed = decoder.take_changed_pages()
+        assert changed.pages and not decoder.take_changed_pages().pages
+        return changed, decoder.get_result()
+
+    async def run():
+        children = [decode_child(), decode_child(40_000), decode_child(grid_step=grid_step / 2)]
+        async with start_trainer(fork_server.create_config()) as trainer:
+            for changed, weights in [*children, (children[0][0], INITIAL_WEIGHTS)]:
+                trainer.prepare(SETTINGS, 0)
+                trainer.preload_weights(INITIAL_WEIGHTS)
+                await wait_until(lambda: not trainer._runner.is_memory_busy, TIMEOUT_S)
+                trainer.preload_pages(changed)
                 await train_and_replay(trainer, weights)
 
     asyncio.run(run())

@@ -24,7 +24,7 @@ def test_loading_the_changed_pages_equals_loading_all_weights():
     for indices in (np.array([0, 70]), np.array([71, (count - 1) // 256])):
         deltas = np.full(count_block_values(indices, count), 3, np.int8)
         weights = apply_update(weights, Update(deltas, weights.grid_step, indices))
-    shared = buffer.write_pages(weights, buffer.find_changed_pages(weights))
+    shared = buffer.copy_pages(weights, buffer.find_changed_pages(weights))
     assert buffer.find_changed_pages(weights).size == 0
     page_indices = decode_indices(shared.changed_pages)
     assert page_indices.tolist() == [0, 2, len(weights.pages) - 1]

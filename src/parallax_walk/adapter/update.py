@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +15,7 @@ from parallax_walk.adapter.weights import (
     get_magnitude,
     split_pages,
 )
-from parallax_walk.adapter.weights_hash import PAGE_LENGTH, compute_page_digests
+from parallax_walk.adapter.weights_hash import PAGE_LENGTH, Digests, compute_page_digests
 from parallax_walk.errors import CorruptDataError
 
 BLOCK_LENGTH = 256
@@ -34,6 +34,15 @@ class Update:
     deltas: IntegerArray
     grid_step: float
     block_indices: IntegerArray | None = None
+
+
+class ChangedPages(NamedTuple):
+    """Some pages of weights that are still being built, and are not verified yet."""
+
+    indices: IntegerArray
+    pages: list[IntegerArray]
+    digests: Digests
+    grid_step: float
 
 
 def count_blocks(parameter_count: int) -> int:
@@ -122,6 +131,7 @@ class WeightsBuilder:
         self._pages = parent.pages.copy()
         self._digests = parent.page_digests.copy()
         self._magnitude_bound = self._changed_count = 0
+        self._untaken_indices: list[int] = []
 
     def add_segment(self, deltas: IntegerArray, block_indices: IntegerArray | None) -> None:
         parent, start = self._parent, self.segment_count * self._segment_length
@@ -137,21 +147,18 @@ class WeightsBuilder:
         pages = self._add_deltas(values, deltas, block_indices)
         changed = slice(first_page, first_page + len(pages))
         self._pages[changed], self._digests[changed] = pages, compute_page_digests(pages)
+        self._untaken_indices += range(changed.start, changed.stop)
 
     def get_result(self) -> Weights:
         return self._parent.replace_pages(
             self._pages, self._digests, self._grid_step, self._magnitude_bound, self._changed_count
         )
 
-    def get_partial_result(self) -> Weights | None:
-        """Return the parent with the segments so far, or None if that would mix two grids."""
-        parent = self._parent
-        if parent.grid_step != self._grid_step or not self._changed_count:
-            return None
-        bound = max(self._magnitude_bound, parent.magnitude_bound)
-        return parent.replace_pages(
-            self._pages.copy(), self._digests.copy(), self._grid_step, bound, self._changed_count
-        )
+    def take_changed_pages(self) -> ChangedPages:
+        """Return the pages that were replaced since the last call."""
+        indices, self._untaken_indices = self._untaken_indices, []
+        pages = [self._pages[index] for index in indices]
+        return ChangedPages(np.array(indices, int), pages, self._digests[indices], self._grid_step)
 
     def _change_pages(
         self, first_page: int, deltas: IntegerArray, block_indices: IntegerArray
@@ -167,6 +174,7 @@ class WeightsBuilder:
         block_offsets += (is_first.cumsum() - 1) * BLOCKS_PER_PAGE
         pages = self._add_deltas(values, deltas, block_offsets)
         self._digests[indices] = compute_page_digests(pages)
+        self._untaken_indices += indices
         for index, page in zip(indices, pages, strict=True):
             # A view would keep all of `values` in memory until its last page is replaced.
             self._pages[index] = page.copy()

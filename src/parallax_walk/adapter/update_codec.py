@@ -15,6 +15,7 @@ import numpy as np
 
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH, Chunk, decode_chunk, encode_chunk
 from parallax_walk.adapter.update import (
+    ChangedPages,
     Update,
     WeightsBuilder,
     count_block_values,
@@ -155,9 +156,9 @@ class UpdateDecoder:
             self._decode_frame(pending[_LENGTH.size : end])
             pending = pending[end:]
 
-    def get_partial_result(self) -> Weights | None:
-        """Return unverified weights whose decoded pages are those of the result."""
-        return self._builder.get_partial_result() if self._builder else None
+    def take_changed_pages(self) -> ChangedPages | None:
+        """Return the pages that were decoded since the last call, or None before the header."""
+        return self._builder.take_changed_pages() if self._builder else None
 
     def get_result(self) -> Weights:
         header, builder = self._header, self._builder

@@ -7,6 +7,7 @@ that escapes a callback is a programmer error, and ends the process.
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
+from parallax_walk.adapter.update import ChangedPages
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
@@ -59,7 +60,10 @@ class Trainer(Protocol):
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None: ...
 
     def preload_weights(self, weights: Weights) -> None:
-        """Load weights that share pages with those that the prepared visit will start from."""
+        """Load the weights whose child the prepared visit will start from."""
+
+    def preload_pages(self, changed: ChangedPages) -> None:
+        """Load pages of that child, which only saves time in `start_visit`."""
 
     def start_visit(
         self,

@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.privacy import PrivacySettings
@@ -114,6 +114,9 @@ class WorkerTrainer:
 
     def preload_weights(self, weights: Weights) -> None:
         self._client.preload_weights(weights)
+
+    def preload_pages(self, changed: ChangedPages) -> None:
+        self._client.preload_pages(changed)
 
     def start_visit(
         self,

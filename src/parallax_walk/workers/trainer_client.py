@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from parallax_walk.adapter.update import ChangedPages
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
@@ -100,9 +101,14 @@ class TrainerClient:
             loop.run_in_executor(None, runner.connection.buffer.prefault_pages)
 
     def preload_weights(self, weights: Weights) -> None:
-        """Load weights close to a prepared visit's, so that only the other pages remain."""
+        """Load the parent of a prepared visit's weights, so that only their diff remains."""
         if self._runner is not None and self._prepared is not None:
             self._runner.preload_weights(weights)
+
+    def preload_pages(self, changed: ChangedPages) -> None:
+        """Load a part of that diff. A visit on other weights replaces the pages again."""
+        if self._runner is not None and self._prepared is not None:
+            self._runner.preload_pages(changed)
 
     def start_visit(
         self,

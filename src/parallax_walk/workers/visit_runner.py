@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from parallax_walk.adapter.update import ChangedPages
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.training.update import DeltasCallback
@@ -44,9 +45,14 @@ class VisitRunner:
         self._part_time = -math.inf
 
     def preload_weights(self, weights: Weights) -> None:
-        self._leave_producer_cpu()
         self._preloaded = weights
         self._send_next()
+
+    def preload_pages(self, changed: ChangedPages) -> None:
+        buffer = self.connection.buffer
+        if changed.pages and not self.is_memory_busy and buffer.can_write_pages(changed):
+            self._leave_producer_cpu()
+            self.connection.send_to_other_cpu(Load(buffer.write_pages(changed)))
 
     def start_visit(self, visit: PendingVisit) -> None:
         self.visit, self._preloaded = visit, None
@@ -90,8 +96,8 @@ class VisitRunner:
             # The worker loads each batch while the next one is written.
             while indices.size > _PAGE_BATCH_SIZE:
                 batch, indices = indices[:_PAGE_BATCH_SIZE], indices[_PAGE_BATCH_SIZE:]
-                self.connection.send_to_other_cpu(Load(buffer.write_pages(weights, batch)))
-            send(buffer.write_pages(weights, indices))
+                self.connection.send_to_other_cpu(Load(buffer.copy_pages(weights, batch)))
+            send(buffer.copy_pages(weights, indices))
         elif len(weights.pages) <= _MAX_INLINE_PAGE_COUNT:
             send(buffer.write_weights(weights))
         else:

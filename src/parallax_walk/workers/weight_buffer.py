@@ -6,7 +6,7 @@ import os
 import msgspec
 import numpy as np
 
-from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import IntegerArray, Weights
 from parallax_walk.adapter.weights_hash import PAGE_LENGTH, Digests
 
@@ -68,15 +68,25 @@ class WeightBuffer:
         self._format, self._digests = (item_size, weights.grid_step), weights.page_digests.copy()
         return SharedWeights(item_size, weights.grid_step)
 
-    def write_pages(self, weights: Weights, indices: IntegerArray) -> SharedWeights:
+    def copy_pages(self, weights: Weights, indices: IntegerArray) -> SharedWeights:
         """Write some of the pages that `find_changed_pages` has returned."""
-        assert self._digests is not None
-        item_size = weights.dtype.itemsize
-        output = self.get_values(item_size)
-        for index in indices.tolist():
-            output[index * PAGE_LENGTH : (index + 1) * PAGE_LENGTH] = weights.pages[index]
-        self._digests[indices] = weights.page_digests[indices]
-        return SharedWeights(item_size, weights.grid_step, encode_indices(indices))
+        pages, digests = [weights.pages[i] for i in indices.tolist()], weights.page_digests[indices]
+        return self.write_pages(ChangedPages(indices, pages, digests, weights.grid_step))
+
+    def can_write_pages(self, changed: ChangedPages) -> bool:
+        """Return whether the weights in the memory have the same grid, and a wide enough type."""
+        item_size, grid_step = self._format or (0, None)
+        return grid_step == changed.grid_step and all(
+            page.itemsize <= item_size for page in changed.pages
+        )
+
+    def write_pages(self, changed: ChangedPages) -> SharedWeights:
+        assert self._format is not None and self._digests is not None
+        output = self.get_values(self._format[0])
+        for index, page in zip(changed.indices.tolist(), changed.pages, strict=True):
+            output[index * PAGE_LENGTH : (index + 1) * PAGE_LENGTH] = page
+        self._digests[changed.indices] = changed.digests
+        return SharedWeights(*self._format, encode_indices(changed.indices))
 
     def get_update(self, shared: SharedUpdate) -> Update:
         """Return a view, which is valid until the next `write_update`."""

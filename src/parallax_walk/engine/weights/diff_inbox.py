@@ -275,8 +275,8 @@ class DiffInbox:
                 diff.decoded_chunk_count = index + 1
                 is_preloaded = diff.base_hash == self.preloaded_hash
                 is_last = index + 1 == diff.assembly.count
-                if is_preloaded and not is_last and (weights := decoder.get_partial_result()):
-                    self._context.host.trainer.preload_weights(weights)
+                if is_preloaded and not is_last and (pages := decoder.take_changed_pages()):
+                    self._context.host.trainer.preload_pages(pages)
                 if index + 1 < len(chunks):
                     self._is_decoding = diff.has_new_input = True
                     self._context.host.clock.call_later(0, self._resume_decoding)

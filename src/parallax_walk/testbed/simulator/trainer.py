@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from blake3 import blake3
 
-from parallax_walk.adapter.update import Update
+from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError, WorkerError
@@ -56,6 +56,9 @@ class SimulatedTrainer:
         """The simulated trainer has no batches to prepare."""
 
     def preload_weights(self, weights: Weights) -> None:
+        """The simulated trainer has no model to load."""
+
+    def preload_pages(self, changed: ChangedPages) -> None:
         """The simulated trainer has no model to load."""
 
     def start_visit(
