@@ -75,6 +75,11 @@ wins has a known value without skew, so the walk keeps a sign test: two counts f
   while the pooled share is above 55% and visits take 500 ms.
 - **Runs of 2 whenever the share is above 55%.** Without skew, 3 of 24 seeds then spent hundreds of visits
   at short runs, which would cost a scenario with 40 ms visits three points. Hence the link's price in that rule.
+- **Runs of 2 at the start, whatever a visit takes.** With 40 ms visits, the links' time over the first 600
+  visits was 13.4 to 14.1 ms, against 12.1 ms for `local`. The first runs now grow until a link's delay is 3.5%
+  of a run, which gives 12.5 to 12.9 ms. The link's whole cost could not be the price here: with dense diffs and
+  500 ms visits it is 18% of a visit, nearly as with 40 ms (21%), though a crossing adds little transfer time.
+  From 100 ms a visit, the route on these links is the same as before. Below that, a skew is found later.
 - **Shortening from a share of 50% up.** Once one region differed, noise shortened the other regions' runs
   to 1.6 and 2.1 in two seeds of ten. From 56% up, none of eight had less than 3.1.
 

@@ -1,0 +1,35 @@
+# What a spreading version costs the sequential walk
+
+## Problem
+
+`consortium-private.json` with `region_mixing=skewed` had 89.3% to 90.0% of the ceiling before its first
+version, and 86.5% over a round. In a run with the 15 faults on a busy machine, 81 of 1,128 handoffs took over
+200 ms and made up 123 of the 195 lost seconds. About 17 s of that were the faults. Most of the rest fell
+within 20 s after a version was staged, with single visits overrunning by up to 4 s.
+
+Sampling all processes every 2 s showed why. The 600 downloads ran within 8 s, and the nodes then took 12 to 14
+cores instead of 5. Twelve evaluations followed at once, with 5 more. About 40% of the nodes' extra time was in
+the kernel: each touches about 25 MB of new memory, and writes 3.9 MB. Real sites share neither cores nor a disk,
+but they do share the token's links with the version.
+
+## Options
+
+| change | gain by itself | cost |
+|---|---|---|
+| Downloads start at random times within 22 s, as they already did under lookahead | the first spread cost 1.5 s of slow handoffs instead of 6 s; the peak is 10 cores | a version reaches all sites after 28 s instead of about 11 s |
+| Byte planes are split and joined with shifts instead of a transposition | converting a version 33 to 23 ms, encoding a snapshot 15 to 10 ms | none |
+
+The first row compares single runs on a saturated machine, and only the second run had a raised priority.
+[benchmarks.md](../docs/benchmarks.md) has the alternating runs of both changes together.
+
+A spread's CPU time and bytes are nearly what they were. A version differs from the previous one in nearly
+every weight, by 4.5 bits, so 600 sites need 1.3 GB of it.
+
+## Not built
+
+- **Storing a version as its diff** would save the conversion and 40% of the write. Every retained version would
+  then depend on an older file, and the conversion is a sixth of the nodes' time in a spread.
+- **Merging evaluation reports** before they are passed on. Each of the twelve is flooded by itself, which takes
+  about 10 core-seconds in all, and after staggering they arrive too far apart to merge.
+- **A better path for the diff.** The search adds up the transfer times of a path, although relays overlap them.
+  On 239 real handoffs its paths took 47.1 ms, and the best ones 46.4 ms.
