@@ -75,16 +75,16 @@ than running dry.
 The shipped plan, noise and verdict on a modelled healthy run (`tests/evaluation/consortium_model.py`),
 with 12 steps a version, up to step 259,200:
 
-| Sites, patients each | Measurements: text, examples | Error of the change, first to last | Budget left |
-|---|---|---|---|
-| 3, 100 | 12, 14 | 0.18 to 0.35; 0.48 to 0.74 | 12%, 8% |
-| 7, 2,000 | 226, 66 | 0.04 | 30%, 12% |
-| 7, 20,000 | 2,413, 1,066 | 0.02 to 0.04 | 31%, 28% |
-| 600, 100 | 258, 222 | 0.09 to 0.11; 0.10 to 0.23 | 18% |
-| 600, 20,000, to step 30,000 | every version | 0.03 to 0.04 | 98%, 97% |
+| Sites, patients each | Measurements: text, examples | Last error of the change | Held-out budget left | Training budget spent |
+|---|---|---|---|---|
+| 3, 100 | 14, 14 | 0.07, 0.33 | 100% | 21% |
+| 5, 500 | 48, 14 | 0.04, 0.05 | 17%, 100% | 6%, 21% |
+| 7, 2,000 | 146, 23 | 0.04, 0.05 | 16%, 15% | 0%, 5% |
+| 7, 20,000 | 1,576, 114 | 0.02, 0.05 | 30%, 15% | 0% |
+| 600, 100 | 382, 148 | 0.04, 0.08 | 100% | 14%, 18% |
 
-Thirty held-out patients cannot show that a change is below 0.2, whatever the mechanism. The table
-uses them alone, as the first build did. Two upgraded test consortia then never published: one had six
+Thirty held-out patients cannot show that a change is below 0.2, whatever the mechanism. The first
+build used them alone, for errors of 0.18 to 0.74. Two upgraded test consortia then never published: one had six
 held-out notes a site, and in the other 0.3.0 had charged the whole held-out budget when privacy was
 turned on. Such sites now use their training units. There are nine times as many, so a tenth of the
 training budget gives a third of the noise that the whole held-out budget does. Over the 14
@@ -93,7 +93,7 @@ measurements of 30 days that takes 21% of the training budget, or 11% of the sig
 ## One site
 
 - **Clipping hides one label.** A site that lost 5.5 made a mean change of 0.87, which read 0.18 at a
-  clip of 1 and 0.35 at 2. Hence the wider clip for examples, and the limit at any one site, which lies
+  clip of 1 and 0.35 at 2. Hence a wider clip for examples, and the limit at any one site, which lies
   below the narrowest clip.
 - **Which site is an outlier is decided by the baseline.** The first attempt derived the baseline's loss
   as the loss minus the change. With privacy the change is clipped, so a badly damaged site looked as if
@@ -104,7 +104,7 @@ measurements of 30 days that takes 21% of the training budget, or 11% of the sig
 
 ## The best version, and the pause
 
-At two standard errors `best` moved 7 times in 150 versions of equal loss, so it takes 2.5. A version
+At two standard errors the baseline moved 7 times in 150 versions of equal loss, so it takes 2.5. A version
 that is better by less is remembered as `baseline_regret` and narrows the limit. Without that, the
 model test served versions 0.21 above the true best on sites of 20,000 patients.
 
@@ -151,6 +151,77 @@ were served. A fourth run and four of distilgpt2 were stopped during their scori
 
 With 60 private sites, the built-in model and a 16 MB adapter, all six versions of 400 s were published.
 An evaluation took a site 0.6 to 2.1 s, and 3 to 5 s the first time.
+
+## Replays of recorded losses
+
+Single runs on real nodes could not tell a fault from bad luck. So the stand-in walk of
+`version_distance.py` was run on five topics for 720 steps, and then under three kinds of damage. The
+loss of each of 2,000 examples or 500 texts was recorded at 59 checkpoints. The shipped plan, noise and
+verdict then ran on sites that drew their patients from those rows, 40 to 60 times a case, and 15 times
+for 600 sites. The script extended `tests/evaluation/consortium_model.py` and is not kept. *Lag* is the most by
+which `best` was above the best served version in a run, as the median over runs. *Passed* is the share
+of damaged checkpoints, 0.2 to 1 above that version, that were served if offered next.
+
+| Case, five sites unless stated | Lag before | Lag after | Passed before | Passed after | Healthy versions served, of 28 |
+|---|---|---|---|---|---|
+| Labels, 100 patients, no privacy | 0.36 | 0.10 | 0% | 0% | 21 to 20 |
+| The same at 600 sites | 0.37 | 0.03 | 3.2%, up to 0.69 | 0% | 27 to 28 |
+| Labels, private, 100 | 0.25 | 0.00 | 3.2% | 2.5% | 4.9 to 4.0 |
+| The same at 600 sites | 0.49 | 0.12 | 2.5%, up to 0.60 | 0% | 23 to 22 |
+| A label of 5%, private, 100 | 0.25 | 0.00 | 12% | 3.3% | 4.5 to 3.2 |
+| The same, 2,000 | 0.11 | 0.03 | 25% | 1.6% | 20 to 7 |
+| The same, 2,000, aged | 0.17 | 0.05 | 20% | 0.6% | 5 to 13 |
+| The same, 20,000 | 0.11 | 0.05 | 17% | 0.3% | 27 to 26 |
+| The same, 20,000, aged | 0.12 | 0.04 | 24% | 1.1% | 24 to 9 |
+| A label of 5%, 100, no privacy | 0.31 | 0.12 | 2.9% | 2.9% | 20 to 19 |
+| Text, private, 100 | 0.23 | 0.05 | 18% | 1.2% | 27 to 13 |
+| Text, private, 2,000, aged | 0.15 | 0.06 | 12% | 0.5% | 27 to 26 |
+
+What still passed was at most 0.45 above the best. The loss was within two errors for 92 to 100% of the
+versions in every case, before and after, and no healthy run paused.
+
+- **`best` and the baseline need different margins.** A wrong baseline is inherited by all later
+  comparisons, and a wrong `best` by none. Moving `best` at one error gave nearly all of the gain in
+  lag by itself. Two other ways were worked through and not built. Moving the baseline with it lets
+  damage of a tenth of an error a version through for ever. Adding up evidence over versions gives
+  nothing without privacy, where each version meets the same notes, and little from five private
+  measurements.
+- **The rule against one site's gain also held `best` back,** by up to 0.55, when noise lifted the other
+  sites above 0.1. It now allows for their error, which gave 0.23.
+- **The clip.** A lost label costs 3.5 to 8.4 nats an example. With a label of 5% at 2,000 patients:
+
+  | Clip | Passed | Healthy versions served | The same at 100 patients |
+  |---|---|---|---|
+  | 2 | 25% | 20 | 12%, 4.5 |
+  | 3.5 | 5.3% | 11 | 6.5%, 4.0 |
+  | 5, chosen | 1.6% | 7 | 3.3%, 3.2 |
+  | 7 | 1.6% | 5 | 0.9%, 2.7 |
+
+  The rows from 3.5 also give the change twice the weight in the release, and assume a deviation of 0.8
+  between examples. A count of clipped units costs as much noise as the wider clip that it would
+  stand for. Releasing both capped losses instead of their difference is about equal, and worse while
+  the loss is high. Both were calculated only.
+- **Paying for the clip.** A sample of 256 gave aged sites of 20,000 patients 9 versions instead of 6.
+  Using the training units above 1.5 times the intended noise, instead of above a fixed noise, gave aged
+  sites of 2,000 patients 13 instead of 4.5. Before that, such a consortium published nothing after step
+  12,221 of 259,200. It costs them 5% of the training budget. Allowing 1.5 times the noise everywhere gave
+  12 instead of 7 versions with fresh budgets, but a lag of up to 0.2, and was not taken.
+- **Twelve of 600 sites miss a label.** If a fifth of the sites have it, 7% of the draws have none, and
+  lasting damage gets a new draw every 30 s. With 48 that is 0.002%. Private sites then aim at twice the
+  noise, so the consortium spends no more. Plain text keeps 12 until a version is held, because each
+  evaluator loads a second model.
+- **Wrong guess: that the stand-in had calibrated the distance.** In the 94 versions that real nodes had
+  published by distance, the change reached 1.74 times d + sqrt(d), on distilgpt2, where the table above
+  has 0.87. All large ones were gains. The bound is now doubled. That alone took the share that passed
+  for small text sites to 10%.
+- **An unmeasured version can be the true best.** The next measured one could then be 0.2 above the
+  baseline and 0.3 above it. Its possible gain, d + sqrt(d), now narrows the limit: 10% fell to 1.2%.
+- **The four uncovered losses of 100-patient private sites were not chance.** They missed by 1.3 to 2.5
+  with errors of 0.3 to 0.4, all after rows had been added for training alone. Nine training units for
+  each held-out one still reach those rows at a site that happens to hold out 15%. The bound is now the
+  newest held-out unit.
+- **distilgpt2's miss of 0.07 was within the scorer's own error.** Its 800 rows were also whole documents
+  from the front of each topic. The benchmark now draws them like a site's own rows.
 
 ## The first design
 
