@@ -23,6 +23,8 @@ a record. The protocol faces `tests/protocol` alone, so that no rule depends on 
 | The first 28 traces, and the unit tests of 0.3.0 | 3,042 | 553 |
 | With traces and tests for the survivors | 3,055 | 89 |
 | With a second round, and the rules of a recovery moved in | 3,133 | 69 |
+| With voter ids in certificates, the renaming of weights, and `spending.py` | 3,242 | 103 |
+| With tests for four of those | 3,242 | 99 |
 
 The first run showed that no direct test covered `recover`'s statement about loss, most of
 `is_conflict`, the check of a vote's signature, or which ancestors a certificate commits. The second
@@ -31,12 +33,14 @@ that an election proposes again, so that the record is the tail for a second tim
 and `closing_record_is_proposed_again.txt` now shows why. Another survivor replaced the signed bytes of
 a vote with a constant, and passed because the tests signed with the same function.
 
-None of the last 69 changes a safety rule:
+Two of those four hid a restore: a vote lost its voter id, and a survey used only the last certificate.
+
+None of the last 99 changes a safety rule:
 
 | Kind | Count | Examples |
 |---|---|---|
 | The same results | 32 | `+=` on a list that is empty; an unreachable `assert_never`; a shortcut before a check that is repeated; `>` or `>=` where equal values are the same object |
-| Evaluation reports, and `__repr__` | 25 | `protocol/versions.py` holds no rule of consensus, and `tests/protocol` does not enter it |
+| Evaluation reports, privacy spending, and `__repr__` | 55 | `protocol/versions.py` and `spending.py` hold no rule of consensus, and `tests/protocol` does not enter them |
 | Progress or memory | 7 | The limits on remembered tokens and pending saves; which of two valid quorums an election prefers; a row that the ledger sync fetches otherwise |
 | Arbitrary values | 5 | The author and the size in the genesis record; the length of an election's id |
 

@@ -249,6 +249,7 @@ of `saved` events is too low. Killing the holder every 2.5 s cost 0.2% to 1.3% o
 None of 120 drawn schedules had a site too slow to follow the diffs: with 16 parameters, that takes a link of a few
 kilobytes a second, on which no manifest arrives. A fifth of the schedules with lookahead and 9 to 20 sites now have
 60,000 parameters, and two to four uplinks that need 1.1 to 3 periods for a diff, but are no slower than 1 Mb/s.
+That is 2.8% of all schedules. Sixty of them cost 2.44 CPU-seconds each, against 2.24 without, which adds 0.6% to the mean.
 Every depth was drawn already, each fixed one in 0.6% of the schedules, which a small sample misses.
 
 One of the first 300 such schedules, seed 35006460, found a defect. An acceptor got every diff whatever its link.
