@@ -42,13 +42,10 @@ class Context:
         self.manifest_conflict: str | None = None
         self._last_id = host.boot_id
 
-    @property
-    def snapshot_size(self) -> int:
-        """An estimate of the encoded size of complete weights, in bytes."""
-        return self.manifest.model.parameter_count
-
     def set_manifest(self, manifest: Manifest) -> None:
         self.manifest = manifest
+        # An estimate of the encoded size of complete weights, in bytes.
+        self.snapshot_size = manifest.model.parameter_count
         self.site_keys = [site.public_keys for site in manifest.sites]
 
     def create_id(self) -> int:

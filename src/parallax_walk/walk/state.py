@@ -16,6 +16,7 @@ ROUTE_LENGTH = 16
 MAX_ROUTE_LENGTH = 96
 MAX_SITE_COUNT = 1 << 16
 POSITION_SIZE = 8
+DIFF_SMOOTHING = 1 / 32
 
 
 _Count = Annotated[int, msgspec.Meta(ge=0)]
@@ -48,6 +49,8 @@ class WalkState:
     late_sites: tuple[LateSite, ...] = ()
     # See walk/visit_times.py. Only lookahead fills it.
     visit_times: bytes = b""
+    # A moving average of the bytes in an early update's diff, or 0 before the first.
+    mean_diff_size: int = 0
     # The encoded fields that a later release has appended, which every holder passes on.
     unknown_fields: tuple[bytes, ...] = ()
 
@@ -68,6 +71,7 @@ class _EncodedState(msgspec.Struct, array_like=True):
     skew: SkewEstimate = SkewEstimate()
     late_sites: Annotated[tuple[LateSite, ...], msgspec.Meta(max_length=MAX_ROUTE_LENGTH)] = ()
     compressed_visit_times: bytes = b""
+    mean_diff_size: _Count = 0
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedState)
@@ -91,6 +95,11 @@ def add_steps(state: WalkState, site: int, step_count: int) -> WalkState:
     return replace(state, data_positions=prefix + position + suffix)
 
 
+def record_diff_size(state: WalkState, size: int) -> WalkState:
+    mean_size = state.mean_diff_size or size
+    return replace(state, mean_diff_size=round(mean_size + DIFF_SMOOTHING * (size - mean_size)))
+
+
 def encode_walk_state(state: WalkState) -> bytes:
     """Return the wire form of `state`. Not thread-safe: the zstd contexts are shared."""
     if state == WalkState():
@@ -111,6 +120,7 @@ def encode_walk_state(state: WalkState) -> bytes:
         state.skew,
         state.late_sites,
         state.visit_times and _COMPRESSOR.compress(state.visit_times),
+        state.mean_diff_size,
     )
     unknown_fields = map(msgspec.Raw, state.unknown_fields)
     return msgspec.msgpack.encode((*msgspec.structs.astuple(encoded), *unknown_fields))
@@ -141,6 +151,7 @@ def decode_walk_state(data: bytes) -> WalkState:
         encoded.skew,
         encoded.late_sites,
         times,
+        encoded.mean_diff_size,
         tuple(map(bytes, _FIELD_DECODER.decode(data)[len(encoded.__struct_fields__) :])),
     )
 

@@ -17,7 +17,13 @@ from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Visit
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import choose_next_acceptors
-from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
+from parallax_walk.walk.state import (
+    WalkState,
+    decode_walk_state,
+    encode_walk_state,
+    record_diff_size,
+)
+from parallax_walk.walk.visit_times import record_visit_time
 
 LOSS_SMOOTHING = 0.02
 # The estimate of a typical visit follows short visits quickly and long ones slowly.
@@ -64,6 +70,9 @@ class RecordBuilder:
         elif update is not None and update.diff is not None:
             current = replace(current, step=parent.step + 1, weights_hash=update.weights_hash)
             changes["diff_size"] = len(update.diff)
+            if visit is not None and visit.ancestor is not None:
+                walk = record_visit_time(walk, context.site, visit.train_s)
+                walk = record_diff_size(walk, len(update.diff))
         if kind is Kind.ROLLBACK:
             changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
         else:

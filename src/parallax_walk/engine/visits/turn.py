@@ -32,7 +32,6 @@ from parallax_walk.walk.policies import advance_walk
 from parallax_walk.walk.readiness import get_overtaken_count, select_receiver, yield_turn
 from parallax_walk.walk.state import WalkState, add_steps, decode_walk_state, get_data_position
 from parallax_walk.walk.view import NetworkView
-from parallax_walk.walk.visit_times import record_visit_time
 
 # Planning the handoff takes CPU time, so it waits until the trainer has its request.
 PLANNING_DELAY_S = 0.002
@@ -154,8 +153,6 @@ class Turn:
         if outcome.visit is not None:
             walk = add_steps(walk, context.site, outcome.visit.step_count)
             walk = self._meter.record_agreement(walk)
-            if outcome.visit.ancestor is not None:
-                walk = record_visit_time(walk, context.site, outcome.visit.train_s)
         entry = self._builder.create_entry(
             chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback
         )

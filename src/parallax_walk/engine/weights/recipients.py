@@ -23,7 +23,7 @@ LOOKAHEAD_MARGIN_FACTOR, WITHOUT_DIFFS_MARGIN_FACTOR = 0.8, 0.6
 LOOKAHEAD_LEAD_FACTOR = 3
 # A site follows if a diff takes its link at most this many periods. Updates come about 1.6 periods
 # apart, and the rest of that time is for catching up after the prefetch.
-MAX_DIFF_PERIOD_RATIO = 1.35
+MAX_DIFF_PERIOD_RATIO = 1.4
 # Below this period the token has no time for yields, so sites known to be slow start early.
 EARLY_START_PERIOD_S = 0.075
 MIN_FREE_SHARE = 0.25
@@ -49,7 +49,8 @@ class FollowerPolicy:
         self.depth = get_start_age(chain.tail, depth)
         self._walk = decode_walk_state(chain.entries[-1].walk_state)
         sizes = (entry.record.diff_size for entry in reversed(chain.entries))
-        self.diff_size = next(filter(None, sizes), 0)
+        # Diffs differ in size between sites, and a site that follows must get all of them.
+        self.diff_size = (depth and self._walk.mean_diff_size) or next(filter(None, sizes), 0)
         # The time between updates if nothing but the visits took time.
         self._period_s = max(chain.tail.typical_visit_ms / 1000 / (depth + 1), 0.001)
         self._interval_s = self._period_s
