@@ -135,7 +135,9 @@ class Follower:
         elif not context.has_early_visit:
             max_age = context.manifest.training.get_max_start_age(tail.step)
             if target.weights_hash in self._cache:
-                is_usable = tail.step - target.step + self._distance <= max_age
+                # No visit starts on a record from before an election, which may have discarded it.
+                age = tail.step - target.step + self._distance
+                is_usable = target.epoch == tail.epoch and age <= max_age
             else:
                 is_usable = is_receiving or now - chosen_at < TARGET_TIMEOUT_S
             if not is_usable:
