@@ -103,18 +103,23 @@ class Preconditioner:
         self._scales = (1 + rank_values[:, :, None] * values[:, None]).rsqrt()
         self._scales[:, 1:] -= self._scales[:, :1]
         self._scales[:, :, 1:] -= self._scales[:, :, :1]
+        self._outer_scales: list[float] = self._scales[:, 0, 0].tolist()
 
     def transform_rows(self, rows: torch.Tensor, is_selected: Sequence[bool]) -> None:
         """Apply the map in place to the selected factors of each row of flat weights."""
-        for index, factor in enumerate(self._split_factors(rows)):
+        for index, factor in enumerate(self._split_factors(torch.atleast_2d(rows))):
             if is_selected[index]:
-                basis, rank_basis = self._bases[index], self._rank_bases[index]
-                scales, matrices = self._scales[index], factor.contiguous().float()
-                along_rank = rank_basis.T @ matrices
-                along_both = (along_rank @ basis).mul_(scales[1:, 1:])
-                along_basis = (matrices @ basis).mul_(scales[0, 1:]).add_(rank_basis @ along_both)
-                result = (along_basis @ basis.T).addcmul_(matrices, scales[0, 0])
-                factor.copy_(result.add_((rank_basis * scales[1:, 0]) @ along_rank))
+                # Batched products read and write a transposed factor without a copy.
+                scales, matrices, count = self._scales[index], factor.float(), len(factor)
+                basis = self._bases[index].expand(count, -1, -1)
+                rank_basis = self._rank_bases[index].expand(count, -1, -1)
+                along_rank, along_basis = rank_basis.mT.bmm(matrices), matrices.bmm(basis)
+                along_both = rank_basis.mT.bmm(along_basis).mul_(scales[1:, 1:])
+                along_basis.mul_(scales[0, 1:]).baddbmm_(rank_basis, along_both)
+                matrices.baddbmm_(along_basis, basis.mT, beta=self._outer_scales[index])
+                matrices.baddbmm_(rank_basis * scales[1:, 0], along_rank)
+                if matrices is not factor:
+                    factor.copy_(matrices)
 
     def _split_factors(self, weights: torch.Tensor) -> list[torch.Tensor]:
         """Return views of the shape (..., rank, width)."""
