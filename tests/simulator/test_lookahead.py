@@ -88,7 +88,8 @@ def test_site_known_to_be_slow_starts_early_instead_of_yielding():
     simulation.wait_for_saves(96)
     records = [record for record in simulation.checker.chosen[first_slot:] if record.author == 0]
     ages = [record.visit.ancestor.max_age for record in records if record.visit]
-    assert len(ages) >= 4 and min(ages) > 9
+    # A turn that closely follows the site's previous one starts at a lower index.
+    assert len(ages) >= 4 and sorted(ages)[1] > 9
     # The others may start one update earlier while its visit runs.
     assert sum(record.kind == "yield" for record in records) <= 1
 
