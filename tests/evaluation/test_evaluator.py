@@ -55,7 +55,7 @@ def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN, budget_error
     async def run_evaluation():
         consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
         result = asyncio.get_running_loop().create_future()
-        backup = SimpleNamespace(announce_spending=lambda settings: budget_error)
+        backup = SimpleNamespace(restore_count=0, announce_spending=lambda *_: budget_error)
         WorkerEvaluator(client, Scheduler(), consent, backup).start_evaluation(
             replace(manifest, training=training),
             EvaluationTask(plan, Weights([1, 2]), None, None, 0),

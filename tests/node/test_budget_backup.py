@@ -1,6 +1,7 @@
 """No restore of whole machines refunds a release, and no restart is charged for one."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node.budget_backup import BudgetBackup
-from parallax_walk.node.trainer import PrivateVisit
+from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
@@ -34,7 +35,7 @@ class Consortium:
 
     def release_result(self, mechanism, end_position=None, settings=SETTINGS):
         self.budget.charge_release(mechanism, settings, end_position)
-        assert self.backup.announce_spending(settings) is None
+        assert self.backup.announce_spending(settings, self.backup.restore_count) is None
 
     def stop_sites(self, sites):
         for site in sites:
@@ -50,10 +51,11 @@ class Consortium:
 
     def start_sites(self, sites):
         """Return at the first moment at which site 0 may release anything."""
-        for site in set(sites) - self.simulation.hosts.keys():
+        for site in sites:
             self.simulation.start_site(site)
         host = self.simulation.hosts[0]
         replica = host.engine.replica
+        assert host.is_alive
         if 0 in sites:
             self.backup = BudgetBackup(
                 self.budget, host.engine.spendings, host.boot_id, lambda: replica.is_caught_up
@@ -108,11 +110,12 @@ def test_release_that_becomes_known_late_is_added_to_the_later_ones(consortium):
     consortium.stop_sites(sites)
     consortium.restore_images(sites[:-1])
     consortium.start_sites(sites[:-1])
+    assert consortium.get_shares()[1] == 0
     consortium.release_result(REPORT)
     consortium.budget.charge_release(REPORT, SETTINGS)
     consortium.start_sites(sites[-1:])
     consortium.simulation.loop.run_for(8)
-    assert consortium.backup.announce_spending(SETTINGS) is None
+    assert consortium.backup.announce_spending(SETTINGS, restore_count=1) is None
     assert consortium.get_shares()[1] == pytest.approx(3 * report_share)
 
 
@@ -154,6 +157,35 @@ def test_update_is_dropped_if_its_charge_was_lost(consortium, error_type):
     visit.report_deltas("update", 1)
     visit.finish_visit("update")
     assert [type(output) for output in outputs] == [error_type]
+
+
+def test_update_is_dropped_if_a_lost_cost_arrives_during_its_visit(consortium):
+    """The update and the lost steps each fit the budget, and together exceed it."""
+    large_step, sites, outputs = Mechanism("training", 1.05, 1.0), range(SITE_COUNT), []
+    consortium.release_result(large_step, 2)
+    consortium.simulation.loop.run_for(15)
+    consortium.stop_sites(sites)
+    consortium.restore_images(sites[:-1])
+    consortium.start_sites(sites[:-1])
+    visit = PrivateVisit(consortium.backup, SETTINGS, outputs.append, None)
+    consortium.budget.charge_release(large_step, SETTINGS, 2)
+    consortium.start_sites(sites[-1:])
+    consortium.simulation.loop.run_for(8)
+    assert consortium.get_shares()[0] > 1
+    visit.finish_visit("update")
+    assert [type(output) for output in outputs] == [WorkerError]
+
+
+def test_no_visit_is_prepared_before_the_site_has_caught_up(consortium):
+    """A preparation can charge a survey, which would offset a lost cost that arrives after it."""
+    client, host = Mock(), consortium.simulation.hosts[0]
+    manifest, consent = consortium.simulation.manifest, Mock(get_refusal=lambda manifest: None)
+    for is_caught_up in (False, True):
+        has_started = Mock(return_value=is_caught_up)
+        backup = BudgetBackup(consortium.budget, host.engine.spendings, host.boot_id, has_started)
+        trainer = WorkerTrainer(client, host.clock, consent, manifest, consortium.budget, backup)
+        trainer.prepare_visit(manifest, 1)
+        assert client.prepare.called == is_caught_up
 
 
 def test_cost_is_announced_before_the_first_part_of_an_update(consortium):

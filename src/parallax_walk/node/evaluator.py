@@ -71,12 +71,13 @@ class WorkerEvaluator:
             except WorkerError as error:
                 sampling_error = error
         weights = [task.version, *filter(None, [task.baseline, task.verified])]
+        restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)
         # Weights whose logits overflow cannot be sampled, and their loss is the evidence.
         comparison = measurement.comparison
         privacy = manifest.training.privacy
         is_charged = comparison and privacy.enabled and not request.pinned_texts
-        if is_charged and (budget_error := self._backup.announce_spending(privacy)):
+        if is_charged and (budget_error := self._backup.announce_spending(privacy, restore_count)):
             raise budget_error
         if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error

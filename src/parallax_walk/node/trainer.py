@@ -35,7 +35,7 @@ class PrivateVisit:
         callback: VisitCallback,
         report_deltas: DeltasCallback | None,
     ) -> None:
-        self._announce_spending = partial(backup.announce_spending, settings)
+        self._announce_spending = partial(backup.announce_spending, settings, backup.restore_count)
         self._callback = callback
         self._report_deltas = report_deltas
         self._error: ParallaxError | None = None
@@ -109,7 +109,8 @@ class WorkerTrainer:
         return create_initial_weights(manifest.model, manifest.training)
 
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
-        if self.consent.get_refusal(manifest) is None:
+        # A preparation can charge a survey.
+        if self._backup.has_started() and self.consent.get_refusal(manifest) is None:
             self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
     def preload_weights(self, weights: Weights) -> None:
