@@ -64,6 +64,35 @@ def test_site_too_slow_for_the_diffs_gets_none_and_still_trains_and_saves(monkey
     assert events[SLOW_SITE, "early_visit_started"] >= 2 and events[SLOW_SITE, "saved"] >= 2
 
 
+def test_site_without_diffs_fetches_again_after_an_election():
+    simulation = start_simulation(slow_mbit_s=0.6)
+    run_to_step(simulation, SITE_COUNT)
+    engine = simulation.hosts[SLOW_SITE].engine
+    follower, chosen = engine.weights._follower, simulation.checker.chosen
+
+    def has_unused_weights():
+        target = follower._target and follower._target[0]
+        is_recent = target and target.step > chosen[-1].step - 15
+        has_weights = is_recent and target.weights_hash in follower._cache
+        return has_weights and not engine.context.has_early_visit and follower._distance > 10
+
+    while not has_unused_weights():
+        assert simulation.loop.now < 60
+        simulation.loop.run_for(0.01)
+    start_tails = []
+    simulation.listeners.append(
+        lambda now, site, event, fields: (
+            (site, event) == (SLOW_SITE, "early_visit_started")
+            and start_tails.append(engine.replica.latest.chain.tail)
+        )
+    )
+    tails = [host.engine.replica.latest.chain.tail for host in simulation.hosts.values()]
+    simulation.stop_site(max(tails, key=lambda tail: tail.slot).next_holder.site, is_silent=False)
+    assert simulation.loop.run_until(lambda: start_tails, 10)
+    tail = start_tails[0]
+    assert tail.epoch > 0 and tail.next_holder.site != SLOW_SITE
+
+
 def test_training_site_applies_its_diffs_in_one_batch(monkeypatch):
     batch_sizes, apply_updates = [], diff_inbox.apply_encoded_updates
 
