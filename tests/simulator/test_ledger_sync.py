@@ -143,9 +143,6 @@ def test_stored_rows_that_do_not_link_raise_the_alarm():
     simulation = ScriptedSimulation(10)
     disk = simulation.machines[simulation.list_acceptors()[0]].disk
     record = disk.rows[disk.ledger_end].record
-    # A site that lacked this slot could copy the planted row before its own site notices it.
-    for machine in simulation.machines:
-        machine.disk.rows.setdefault(record.slot, disk.rows[record.slot])
     disk.rows[record.slot] = LedgerRow(record.replace_fields(walk_time_ms=0), None)
     with pytest.raises(ViolationError, match="reports a fork"):
         simulation.loop.run_for(8)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from parallax_walk.engine.messages import Advertisements
 from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
+from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -207,3 +208,14 @@ def test_restored_site_spends_no_budget_at_its_old_data_position():
     network._handlers = handlers
     simulation.wait_for_saves(30)
     assert min(start_steps) >= step
+
+
+def test_checker_holds_the_limits_that_an_author_states_against_the_depth():
+    simulation = ScriptedSimulation(7, lookahead_depth=2)
+    record = next(item for item in simulation.checker.chosen if item.visit and item.visit.ancestor)
+    for age, max_age, violation_count in [(24, 8, 0), (25, 8, 1), (0, 9, 1)]:
+        ancestor = replace(record.visit.ancestor, step=0, max_age=max_age, overtaken_count=age)
+        changed = record.replace_fields(
+            step=age + 1, visit=replace(record.visit, ancestor=ancestor)
+        )
+        assert len(list(check_age_limits(changed, simulation.manifest))) == violation_count

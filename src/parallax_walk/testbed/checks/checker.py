@@ -14,6 +14,9 @@ from parallax_walk.testbed.checks.visit_gaps import measure_gaps
 from parallax_walk.testbed.scenario import Scenario
 from parallax_walk.walk.bounds import get_max_gap_hops, get_max_gap_updates
 
+# Multiples of the depth, from docs/lookahead.md. They are independent of the engine's constants.
+MAX_START_AGE_RATIO, MAX_AGE_RATIO = 4, 12
+
 
 def find_violations(
     scenario: Scenario, manifest: Manifest, history: History, ledger: MergedLedger
@@ -24,6 +27,7 @@ def find_violations(
     for index, record in enumerate(records):
         earlier = map(records.__getitem__, range(index - 1, -1, -1))
         violations += check_ancestor(record, itertools.chain(earlier, [manifest.genesis]))
+        violations += check_age_limits(record, manifest)
     violations += check_saves(manifest, history, records)
     violations += check_reads(history.reads, [manifest.genesis, *records])
     if manifest.walk.policy == "sweep":
@@ -82,6 +86,21 @@ def check_ancestor(record: Record, earlier_records: Iterable[Record]) -> Iterato
         if earlier.step < ancestor.step or earlier.kind in (Kind.ROLLBACK, Kind.RECOVER):
             break
     yield f"P2: slot {record.slot} was trained on the discarded weights of step {ancestor.step}"
+
+
+def check_age_limits(record: Record, manifest: Manifest) -> Iterator[str]:
+    """The author states its own limits, so they are compared with the depth of `manifest`."""
+    if record.visit is None or (ancestor := record.visit.ancestor) is None:
+        return
+    age, depth = (
+        record.step - 1 - ancestor.step,
+        manifest.training.get_lookahead_depth(record.step - 1),
+    )
+    if ancestor.max_age > MAX_START_AGE_RATIO * depth or age > MAX_AGE_RATIO * depth:
+        yield (
+            f"P2: slot {record.slot} has an ancestor of age {age} with max_age {ancestor.max_age}, "
+            f"which lookahead depth {depth} does not allow"
+        )
 
 
 def check_saves(manifest: Manifest, history: History, records: Sequence[Record]) -> Iterator[str]:

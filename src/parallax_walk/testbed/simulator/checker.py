@@ -13,6 +13,7 @@ from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.versions import Version
 from parallax_walk.status import RecoveryPlan
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
+from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.exemption import (
@@ -127,6 +128,7 @@ class Checker:
                 for child in self.history.choose_record(record):
                     if child.kind is Kind.UPDATE:
                         self.last_update_positions[child.author] = child.position
+                        self._check_age(child)
                     if child in self.history.newest:
                         self._check_waits(child)
 
@@ -171,9 +173,7 @@ class Checker:
         if self.is_exempt:
             return
         generation = self._simulation.hosts[site].engine.replica.anchor.generation
-        lineages = [self.history.lineages[generation], *self.history.lineages.values()]
-        publication = next(filter(None, (item.published.get(version) for item in lineages)), None)
-        if publication is None:
+        if (publication := self.history.lineages[generation].published.get(version)) is None:
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
         if publication not in self.seen_publications:
             self.seen_publications += (publication,)
@@ -188,6 +188,12 @@ class Checker:
                     f"P3: site {site} served step {version.step} after {min_step}",
                     *(record for record in recoveries if record.generation > generation),
                 )
+
+    def _check_age(self, record: Record) -> None:
+        manifests = self._simulation.manifests.values()
+        manifest = next(item for item in manifests if item.serial == record.manifest_serial)
+        for violation in check_age_limits(record, manifest):
+            raise ViolationError(violation)
 
     def _is_lost(self, record: Record, generation: int) -> bool:
         """Return whether a recovery up to `generation` announced a loss and dropped `record`."""
