@@ -8,10 +8,9 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from benchmarks.faults.promises.cluster import CheckedCluster
-from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.storage.ledger_reader import read_ledger
 from parallax_walk.testbed.faults.snapshots import restore_image
-from parallax_walk.training.privacy.budget import STATE_COPY_NAME, PrivacyBudget
+from parallax_walk.training.privacy.budget import STATE_COPY_NAME
 
 LOSS_METHODS = ("file_copy", "disk_image", "wipe")
 
@@ -67,15 +66,10 @@ def discard_state(cluster: CheckedCluster, site_id: str, method: str) -> None:
     directory, backup = cluster.get_state_directory(site_id), get_backup_directory(cluster, site_id)
     if method == "disk_image" and backup.exists():
         budget_path = cluster.get_budget_path(site_id)
-        budget, privacy = PrivacyBudget(budget_path), cluster.load_manifest().training.privacy
-        monitored = budget.read_status(privacy)
         restore_image(directory, backup / "state")
         if (backup / budget_path.name).exists():
             copy_database(backup / budget_path.name, budget_path)
             cluster.history.budget_restores.append((site_id, time.time()))
-            # The operator's step after the loss of every copy: `parallax site declare-budget`.
-            shares = (monitored.spent_share, monitored.held_out_spent_share)
-            budget.declare_spending(dict(zip(SPLITS, shares, strict=True)), privacy)
         reboot_site(cluster, site_id)
         return
     cluster.wipe_state(site_id)

@@ -20,6 +20,7 @@ from benchmarks.faults.promises.privacy_checks import check_budgets, check_marke
 from benchmarks.faults.promises.resource_checks import check_disks, check_processes
 from benchmarks.faults.promises.status_checks import check_statuses
 from benchmarks.faults.promises.version_checks import check_exported_losses, check_publications
+from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.adapter.weights import create_initial_weights, split_tensors
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.loading import load_node_config
@@ -164,6 +165,10 @@ class Checks:
             self.check(is_step or is_renamed or len(set(hashes)) == 1, "P2", label)
             weights_hashes[record.step] = record.weights_hash
             published = record.published
+            # Only a recovery that has lost the published weights may stage a linear hash.
+            is_staged = record.staged != parent.staged and record.kind != "recover"
+            is_linear = is_staged and is_linear_hash(record.staged.weights_hash)
+            self.check(not is_linear, "version hash", f"{label} stages a linear hash")
             self.check(published.step >= parent.published.step, "P3", f"publication in {label}")
             self.check(weights_hashes.get(published.step) == published.weights_hash, "P3", label)
             if record.kind == "update":
@@ -211,6 +216,8 @@ class Checks:
                 weights = replay_record(record, weights, by_hash, *inputs)
             elif record.kind in ("rollback", "recover"):
                 weights = by_hash[record.weights_hash]
+            elif record.kind == "membership" and record.weights_hash != weights.weights_hash:
+                weights = weights.name_cryptographically()
             if weights.weights_hash != record.weights_hash:
                 self.history.add_violation("P2", f"the replay diverges at slot {record.slot}")
                 return

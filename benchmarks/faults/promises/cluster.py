@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import math
 import shutil
 import sys
 import time
@@ -28,7 +27,7 @@ from benchmarks.faults.promises.history import (
 )
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.storage.ledger_reader import read_ledger_hashes
+from parallax_walk.storage.ledger_reader import read_ledger
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import Scenario, create_scenario
 
@@ -72,20 +71,6 @@ def create_checked_scenario(
         for link in scenario.links
     )
     return replace(scenario, links=links)
-
-
-def is_best_plausible(versions: list[dict[str, Any]]) -> bool:
-    """One version is the best, and no loss is below its own by more than three errors."""
-    measured = [item for item in versions if item["held_out_loss"] is not None]
-    best = [item for item in measured if item["is_best"]]
-    return not measured or (
-        len(best) == 1
-        and all(
-            best[0]["held_out_loss"] - item["held_out_loss"]
-            <= 3 * math.hypot(best[0]["loss_error"], item["loss_error"])
-            for item in measured
-        )
-    )
 
 
 def has_loss_beside_reboots(faults: list[Fault]) -> bool:
@@ -336,13 +321,16 @@ class CheckedCluster(LocalCluster):
                 return False
             for site_id in self.members:
                 versions = (await self.fetch_json(site_id, "/v1/versions"))["data"]
-                slots = read_ledger_hashes(self.get_state_directory(site_id))
-                if len(slots) < slot or statuses[0]["step"] not in [v["step"] for v in versions]:
+                rows = list(read_ledger(self.get_state_directory(site_id)))
+                if len(rows) < slot or statuses[0]["step"] not in [v["step"] for v in versions]:
                     return False
                 message = f"{site_id} stores {versions}"
                 if not any(item["step"] == 0 for item in versions):
                     raise CommandError(f"step 0 is missing: {message}")
-                if not is_best_plausible(versions):
+                # `check_publications` checks that the ledger's best version follows the rule.
+                best = rows[-1].record.review.best
+                expected_steps = [best.step] if best else []
+                if [item["step"] for item in versions if item["is_best"]] != expected_steps:
                     raise CommandError(f"the best version is missing or wrong: {message}")
             self.history.final_slot = slot
             return True

@@ -19,7 +19,8 @@ def check_lookahead(
 ) -> dict[str, float]:
     """An early visit's ancestor is committed, recent, and not before the last rollback."""
     check, counts = history.check_condition, Counter[str]()
-    hashes = {record.step: record.weights_hash for record in records}
+    # A step has two hashes if an idle holder has renamed its weights.
+    versions = {(record.step, record.weights_hash) for record in records}
     rollback_step = turn_count = 0
     # The slot of each site's first yield since its last update.
     yield_slots: dict[int, int] = {}
@@ -27,6 +28,8 @@ def check_lookahead(
         depth = manifests[record.manifest_serial].training.get_lookahead_depth(parent.step)
         counts["max_depth"] = max(counts["max_depth"], depth)
         turn_count += record.kind != "yield"
+        is_renamed = record.step == parent.step and record.weights_hash != parent.weights_hash
+        counts["rename_count"] += is_renamed
         if record.kind == "yield":
             counts["yield_count"] += 1
             yield_slots.setdefault(record.author, record.slot)
@@ -41,7 +44,7 @@ def check_lookahead(
             counts["linear_hash_count"] += is_linear_hash(record.weights_hash)
             late_count = record.slot - yield_slots.pop(record.author, record.slot)
             check(
-                hashes.get(ancestor.step) == ancestor.weights_hash
+                (ancestor.step, ancestor.weights_hash) in versions
                 and rollback_step <= ancestor.step <= parent.step
                 and parent.step - ancestor.step <= ancestor.max_age + ancestor.overtaken_count
                 and ancestor.max_age <= MAX_START_AGE_RATIO * depth

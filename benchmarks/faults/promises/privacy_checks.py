@@ -87,7 +87,7 @@ def check_budgets(
         charges = read_charges(cluster, site_id, "training")
         charged_count = sum(count for _, _, count in charges)
         charge_count += charged_count
-        # The releases that a restore lost are declared as a share, which the events show.
+        # The releases that a restore lost come back as a cost, which the events show.
         is_restored = any(name == site_id for name, _ in history.budget_restores)
         released_count = max(step_counts[index], len(events))
         message = f"{site_id} released {released_count} steps and was charged {charged_count}"
@@ -95,7 +95,7 @@ def check_budgets(
         # Release 0.2.0 logged the epsilon of another accountant, and no share.
         events = [event for event in events if "spent_share" in event]
         for earlier, later in pairwise(events):
-            is_higher = later["spent_share"] >= earlier["spent_share"]
+            is_higher = later["spent_share"] > earlier["spent_share"]
             check(is_higher, "budget", f"{later} follows {earlier}")
         notes = open_notes(load_node_config(cluster.get_config_path(site_id)).notes)
         plans = Counter((item["noise_multiplier"], item["expected_batch_size"]) for item in events)
@@ -109,4 +109,8 @@ def check_budgets(
             epsilons.append(epsilon)
             is_within = epsilon <= limit.epsilon + EPSILON_TOLERANCE
             check(is_within, "budget", f"{site_id} has epsilon {epsilon} by its {name} charges")
-    return {"charged_step_count": charge_count, "max_epsilon": round(max(epsilons), 3)}
+    return {
+        "charged_step_count": charge_count,
+        "budget_restore_count": len(history.budget_restores),
+        "max_epsilon": round(max(epsilons), 3),
+    }
