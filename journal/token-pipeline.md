@@ -122,10 +122,66 @@ regeneration began late, or the new holder took 0.8 s for its update.
 `3c1c850`, and 46.7, 42.6 and 36.2 ms at `ac9db4c`. The gain belongs to other changes between those commits.
 The runs show only that the default did not get slower.
 
+## The second pass
+
+`benchmarks.handoff.token_times` splits an update's time. On the six-machine runs it showed that the turnaround above
+depth 8 is mostly the age of the weights at slow links: 2.0 s at 20 Mb/s, against 0.1 to 0.4 s elsewhere, which adds 0.25 s to the mean.
+
+The simulator ran the scenario's sites and links with `region_mixing=local`, with weights, rates and chunks all divided by 16, and with
+every visit time known as in a second round. Each cell is one run of 450 to 600 updates, so 3% is noise. It has no CPU limit.
+
+| updates a second, yields per update | depth 5 | 7 | 9 | 16 | 24 | 24, with 5 ms more per link of a proposal |
+|---|---|---|---|---|---|---|
+| Before | 7.5, 0.27 | 8.7, 0.34 | 11.0, 0.19 | 17.6, 0.22 | 23.3, 0.23 | 21.2, 0.16 |
+| Longer leads, and more sites follow | | | 11.3, 0.24 | 16.4, 0.20 | 23.7, 0.17 | 21.2, 0.14 |
+| And slow sites start early | 7.8, 0.19 | 10.4, 0.17 | 11.4, 0.26 | 17.3, 0.07 | 23.4, 0.10 | 22.4, 0.08 |
+
+- **Leads.** A follower's prefetch gets only the part of each interval without a diff, and its lead was cut off at 16 updates. At
+  depth 7, a 20 Mb/s site started 1.0 s after its ancestor, and now 0.27 s. That is the gain at depths 5 and 7.
+- **A slow site starts early,** at its slowdown times the usual index. The walk state has a byte per site for that, which
+  replaced the list of slow sites. It halves the yields, but gains only where the token is the limit: 6% in the last column. The expected
+  quarter was wrong, because the age is the limit in the other columns and a yield then costs nothing. With long periods the yield
+  stays, since it needs no prediction.
+- **A longer lead for sites without diffs** was tried first, at 0.8 instead of 0.6. It only aged their weights: 20.3 at depth 24.
+- **The mean size of a diff decides who follows.** Diffs range from 100 to 208 kB, and the rule read the last one. Sites on 50 Mb/s
+  got some diffs and fetched twice anyway. On real nodes their median time from ancestor to start fell from 1.6-1.9 s to 0.5 s.
+- **A site without diffs kept unusable weights after an election,** and fetched others only as the holder. Several in a row
+  gave one update in 1.3 to 2 s. In two simulated runs of 12 kills, the longest wait for a save fell from 2.7 and 1.6 s to 0.8 and 0.9 s.
+- **A holder keeps its tree** when the route has shifted, and adds the fastest path to the site that starts.
+
+| CPU ms in one process, with cold caches and 0 to 5 late sites | 600 sites | 2,000 sites |
+|---|---|---|
+| The next site of the route | 0.2 | 0.4 |
+| The diff's tree, during the visit | 3 to 5 | 27 to 29 |
+| The same at the turn: before, after | 2.2, 1.1 | 21.5, 8.8 |
+| The tree of a commit | 1 | 11 |
+
+So the tree was the likely cause at 2,000 sites, and the route was not. The path searches are cached until a link changes.
+
+### On one machine the CPU is the limit
+
+600 real nodes at depth 24 on an idle machine of 32 cores, old and new alternately. Rates are those from 45 s to the end at 75 or 80 s.
+
+| | updates a second | host CPU | holder's time up to the sent diff |
+|---|---|---|---|
+| `3a9370f` | 12.9, 14.3, 13.9 | 88% to 90% | 41, 26, 31 ms |
+| With leads, early starts, the kept tree and fewer commits to the far route | 13.3, 14.1, 13.9 | 90% | 30, 28, 29 ms |
+| `9328208`, which also has the [preconditioner](preconditioning.md) | 8.0, 10.3, 10.1 | 92% to 94% | 63, 45, 51 ms |
+| With the mean size of a diff | 10.5, 8.0, 10.8 | 93% to 94% | 35, 54, 28 ms |
+
+The two runs at 8.0 waited for the host's CPUs. None of the changes gains measurably here, and results wait 0.4 to 1 s for the token.
+That an earlier run leveled off at 13 a second, with one saturated machine, fits this limit.
+
+- An update costs about 2 core-seconds of the host. The figure of 1.7 had left out the forked workers, which exit before they are counted.
+- The preconditioner raised a visit's CPU time from 60 to 280 ms at the built-in model's rank of 64. In-place batched products
+  brought that to 150 ms. Huge pages for torch's tensors cut a forked worker's CPU time by 11% to 22% in three pairs of runs; glibc's
+  own setting gained nothing.
+- The nodes' profile is flat. No function has more than 8%, and about 45 sites handle every update.
+- Every site's privacy spending travels with the neighbors' statuses. It was in all four rows, and was not profiled by itself.
+
 ## What remains
 
-- **The ramp.** The depth rises with the square root of the step, so the rate rises linearly in time, and
-  its slope goes with the inverse square of the turnaround. That is 0.82 s at small depths, against a bound of 0.61 s plus about 0.08 s
-  for the diff.
-- **Late sites cost a yield and a detour,** about a quarter of the token's time. A site that knows that it
-  is slow could start early at its index on the route, if the others made up for its age.
+- **Slow links.** A second, smaller fetch just before the visit would cut a 20 Mb/s site's 2 s to about 1.2 s, for 6% to 9% of the
+  rate where the age is the limit. Acceptors would have to keep the first fetch's weights. Not built.
+- **Sites start earlier than an overloaded token needs,** and each costs a copy of every diff. A rule on the results' waiting time
+  could cut that, but must not mistake unequal machines for overload. Not built.

@@ -104,7 +104,5 @@ They kept 71% of the rate of 600 sites on the same twelve machines, against a ta
 | from an update's proposal to the visit that starts on it, at 100 Mb/s or more | 143 | 340 |
 | a slot with an update, with a yield | 58, 74 | 74, 121 |
 
-The run was not profiled. The likely cause of the first row is the search for the route and for the shared tree,
-both of which grow with the graph. The tree is planned during the visit, but again at the turn when a yield has
-moved the site that starts next by more than one index, and a holder that yields has no plan. Sending the diff to
-that site before planning the rest, and no shared tree for a record without a diff, are the next things to try.
+The run was not profiled. [A later measurement](token-pipeline.md#the-second-pass) in one process found 21 ms in the shared tree,
+which a holder planned again whenever a yield had moved the site that starts next.
