@@ -17,6 +17,7 @@ MAX_LOSS_INCREASE = 0.6
 SCORED_SITE_COUNT = 5
 # In standard errors, from docs/versions.md.
 LIMIT_MARGIN, BASELINE_MARGIN = 2.0, 2.5
+ROUNDING_TOLERANCE = 1e-3
 
 
 def check_publications(
@@ -32,6 +33,9 @@ def check_publications(
             continue
         publication_count += 1
         limit = manifests[record.manifest_serial].evaluation.max_loss_increase
+        # A new source of losses starts without the earlier measurements.
+        is_same_source = review.loss_source == record.review.loss_source
+        limit += ROUNDING_TOLERANCE - review.baseline_regret * is_same_source
         baseline_step = review.baseline.step if review.baseline else 0
         message = f"slot {record.slot} publishes {version} after {review}"
         if (change := version.change) is not None:
@@ -39,7 +43,10 @@ def check_publications(
             check(is_within and version.compared_step == baseline_step, "publication", message)
         else:
             distance = math.inf if version.distance is None else version.distance
-            check(2 * (distance + math.sqrt(distance)) <= limit, "publication", message)
+            if is_same_source and review.verified and (used := review.verified.change):
+                limit -= max(0.0, used.value + LIMIT_MARGIN * used.error)
+            is_within = 2 * (distance + math.sqrt(distance)) <= max(0.0, limit)
+            check(is_within, "publication", message)
         gain = -math.inf if change is None else round(-change.value - change.error, 4)
         is_baseline = (
             gain > review.baseline_regret and change.value + BASELINE_MARGIN * change.error < 0
