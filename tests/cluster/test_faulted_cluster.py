@@ -99,6 +99,9 @@ def test_ledger_of_a_faulted_cluster_replays_bit_for_bit(tmp_path, lookahead_dep
             earlier_weights[weights.weights_hash] = weights
             inputs = (manifest.model, manifest.training, config.notes)
             weights = replay_record(record, weights, earlier_weights, *inputs)
+        elif record.kind == Kind.MEMBERSHIP and record.weights_hash != weights.weights_hash:
+            earlier_weights[weights.weights_hash] = weights
+            weights = weights.name_cryptographically()
         assert weights.weights_hash == record.weights_hash, f"slot {record.slot}"
     assert weights.weights_hash != manifest.genesis.weights_hash
 
