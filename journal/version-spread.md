@@ -28,7 +28,7 @@ every weight, by 4.5 bits, so 600 sites need 1.3 GB of it.
 ## Not built
 
 - **Storing a version as its diff** would save the conversion and 40% of the write. Every retained version would
-  then depend on an older file, and the conversion is a sixth of the nodes' time in a spread.
+  then depend on an older file, and the conversion took a sixth of the nodes' time with a version every 10 s.
 - **Merging evaluation reports** before they are passed on. Each of the twelve is flooded by itself, which takes
   about 10 core-seconds in all, and after staggering they arrive too far apart to merge.
 - **A better path for the diff.** The search adds up the transfer times of a path, although relays overlap them.
