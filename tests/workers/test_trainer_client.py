@@ -149,20 +149,6 @@ def test_visit_replays_after_preloaded_pages_of_its_own_or_of_other_weights(fork
     asyncio.run(run())
 
 
-def test_visit_restores_the_affinity_of_the_node_and_the_worker(fork_server):
-    async def run():
-        expected = psutil.Process().cpu_affinity()
-        async with start_trainer(fork_server.create_config()) as trainer:
-            for _ in range(2):
-                trainer.prepare(SETTINGS, 0)
-                trainer.preload_weights(INITIAL_WEIGHTS)
-                await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
-            worker = max(fork_server.list_workers(), key=psutil.Process.create_time)
-            assert worker.cpu_affinity() == psutil.Process().cpu_affinity() == expected
-
-    asyncio.run(run())
-
-
 def test_deadline_returns_the_completed_steps(fork_server):
     async def run():
         async with start_trainer(fork_server.create_config(min_visit_s=8.0)) as trainer:

@@ -13,7 +13,6 @@ from typing import Any
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
-from parallax_walk.workers.cpu_affinity import exclude_current_cpu
 from parallax_walk.workers.messages import (
     Hello,
     Message,
@@ -52,9 +51,6 @@ class WorkerConnection:
         self._writer: asyncio.StreamWriter | None = None
         self._process: subprocess.Popen[bytes] | None = None
         self._process_descriptor: int | None = None
-        # The worker's id if it is in this process's namespace, and its CPUs once it is loaded.
-        self._process_id = 0
-        self._cpus: set[int] = set()
         self._resources = contextlib.ExitStack()
         self._is_closed = False
         try:
@@ -71,12 +67,6 @@ class WorkerConnection:
             self._queued_frames.append(encode_frame(message))
         elif not self._writer.is_closing():
             self._writer.write(encode_frame(message))
-
-    def send_to_other_cpu(self, message: Message) -> None:
-        """Wake the worker on another CPU than this thread's. It restores its own affinity."""
-        if self._cpus:
-            exclude_current_cpu(self._process_id, self._cpus)
-        self.send(message)
 
     def fail(self, error: str) -> None:
         if not self._is_closed:
@@ -140,12 +130,9 @@ class WorkerConnection:
                 # Unlike a process id, the descriptor can never refer to a later process.
                 self._process_descriptor = os.pidfd_open(message.process_id)
                 self._resources.callback(os.close, self._process_descriptor)
-                self._process_id = message.process_id
         elif isinstance(message, Readiness) and message.error is not None:
             self.fail(message.error)
         else:
-            if isinstance(message, Readiness) and self._process_id:
-                self._cpus = os.sched_getaffinity(self._process_id)
             self._on_message(message)
 
 

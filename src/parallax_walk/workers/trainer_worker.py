@@ -1,7 +1,6 @@
 """The training worker's request loop: preparation, shared memory, padding and cancellation."""
 
 import contextlib
-import os
 import time
 
 from parallax_walk.adapter.update import Update
@@ -22,7 +21,6 @@ from parallax_walk.training.trainer import (
     count_planned_steps,
 )
 from parallax_walk.workers.channel import WorkerChannel
-from parallax_walk.workers.cpu_affinity import set_affinity
 from parallax_walk.workers.messages import (
     Cancel,
     Failed,
@@ -55,7 +53,6 @@ class TrainerWorker:
         # Describes the shared weights if the model's adapter equals them.
         self._loaded: SharedWeights | None = None
         self._written_count = 0
-        self._cpus = os.sched_getaffinity(0)
         self._budget = open_budget(hello.notes)
         self._plain_trainer = PlainTrainer(model, self._notes)
         self._private_trainer: PrivateTrainer | None = None
@@ -64,9 +61,6 @@ class TrainerWorker:
         while True:
             # A preparation runs only while no other message is waiting.
             message = self._channel.receive(None if self._requested is None else 0.0)
-            if not isinstance(message, Load):
-                # The node has narrowed the affinity, which new threads would inherit.
-                set_affinity(0, self._cpus)
             if isinstance(message, Train):
                 self._requested = None
                 with self._notes.hold_snapshot():

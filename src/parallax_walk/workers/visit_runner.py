@@ -1,8 +1,6 @@
 """Passes visits and their weights to one training worker. This module does not import torch."""
 
 import asyncio
-import math
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -11,15 +9,12 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.training.update import DeltasCallback
 from parallax_walk.workers.connection import WorkerConnection
-from parallax_walk.workers.cpu_affinity import leave_current_cpu
 from parallax_walk.workers.messages import Cancel, Load, Rounded, Train
 from parallax_walk.workers.weight_buffer import SharedWeights
 
 # A copy of this many pages blocks the event loop for a few milliseconds at most.
 _MAX_INLINE_PAGE_COUNT = 1024
 _PAGE_BATCH_SIZE = 48
-# The parts of one update arrive at shorter intervals than this.
-_MAX_PART_INTERVAL_S = 0.1
 
 
 @dataclass(slots=True)
@@ -42,7 +37,6 @@ class VisitRunner:
         self.is_memory_busy = False
         self.connection = connection
         self._preloaded: Weights | None = None
-        self._part_time = -math.inf
 
     def preload_weights(self, weights: Weights) -> None:
         self._preloaded = weights
@@ -51,8 +45,7 @@ class VisitRunner:
     def preload_pages(self, changed: ChangedPages) -> None:
         buffer = self.connection.buffer
         if changed.pages and not self.is_memory_busy and buffer.can_write_pages(changed):
-            self._leave_producer_cpu()
-            self.connection.send_to_other_cpu(Load(buffer.write_pages(changed)))
+            self.connection.send(Load(buffer.write_pages(changed)))
 
     def start_visit(self, visit: PendingVisit) -> None:
         self.visit, self._preloaded = visit, None
@@ -66,19 +59,12 @@ class VisitRunner:
     def report_deltas(self, message: Rounded) -> None:
         visit = self.visit
         if visit is not None and visit.is_sent and visit.report_deltas is not None:
-            self._leave_producer_cpu()
             update = self.connection.buffer.get_update(message.update)
             visit.report_deltas(update, message.ready_count)
 
     def release_memory(self) -> None:
         self.is_memory_busy = False
         self._send_next()
-
-    def _leave_producer_cpu(self) -> None:
-        """The first part of an update woke this thread on the CPU that produces the others."""
-        previous_time, self._part_time = self._part_time, time.monotonic()
-        if self._part_time - previous_time > _MAX_PART_INTERVAL_S:
-            leave_current_cpu()
 
     def _send_next(self) -> None:
         if self.is_memory_busy:
@@ -96,7 +82,7 @@ class VisitRunner:
             # The worker loads each batch while the next one is written.
             while indices.size > _PAGE_BATCH_SIZE:
                 batch, indices = indices[:_PAGE_BATCH_SIZE], indices[_PAGE_BATCH_SIZE:]
-                self.connection.send_to_other_cpu(Load(buffer.copy_pages(weights, batch)))
+                self.connection.send(Load(buffer.copy_pages(weights, batch)))
             send(buffer.copy_pages(weights, indices))
         elif len(weights.pages) <= _MAX_INLINE_PAGE_COUNT:
             send(buffer.write_weights(weights))
@@ -106,7 +92,7 @@ class VisitRunner:
 
     def _send_load(self, shared: SharedWeights) -> None:
         """The worker may read during the next write, because a message will list that write."""
-        self.connection.send_to_other_cpu(Load(shared))
+        self.connection.send(Load(shared))
         self.release_memory()
 
     def _send_visit(self, visit: PendingVisit, shared: SharedWeights) -> None:
@@ -114,7 +100,7 @@ class VisitRunner:
             self._send_load(shared)
             return
         visit.is_sent = True
-        self.connection.send_to_other_cpu(
+        self.connection.send(
             Train(
                 shared, visit.settings, visit.step, visit.data_position, visit.deadline, visit.age
             )
