@@ -3,9 +3,9 @@
 ## Problem
 
 The accountant, the fixed shapes, evaluation and removal were written separately, and the guarantee
-needs all of them. Two reviews compared the documented promises with the code. The first, before
+needs all of them. Three reviews compared the documented promises with the code. The first, before
 release 0.3.0, consisted of reading, the calculations below and a test for each fault. The
-[second](#the-second-audit) also ran real models and nodes.
+[second](#the-second-audit) and the [third](#the-third-audit) also ran real models and nodes.
 
 ## Faults that the first review fixed
 
@@ -129,3 +129,36 @@ API route; its timing was not measured.
   unless `--patient-system` selects the identifier for both.
 - **A top-level `weight` or `system` of an example** is asked about once, and then ignored. In a
   hospital's table these names usually mean something else.
+
+## The third audit
+
+It was independent of the changes after the second: the preconditioned step, the spending that all
+sites store, the wider reports and the faster import. Everything ran on a CPU.
+
+| Question | Method | Result |
+|---|---|---|
+| Does one unit change the sum by at most 1? | As before, with both ends of the damping threshold, and adapter weights of deviation 0.02 and 3 | 0.99900 in all 72 pairs. A non-finite row leaves the other preconditioned rows unchanged |
+| Do the preconditioner or the row weights use other notes? | Read in the source | The first follows from seeded samples of the base model and the adapter's weights, and the second from the row alone |
+| Does the time follow the sample? | 100 alternating passes of 16 full and 16 empty rows | The full ones were slower in 53 |
+| Is noise used twice, or at an old scale? | Six steps, with a failure and with a changed multiplier after the preparation | Each had its own scale, and no correlation exceeded 0.006 in 98,304 values |
+| Is a report charged enough? | 370 drawn plans with samples of up to 585 units, and numerical integration for 206 | The sensitivity is at most the charged one, and a sample's divergence at most 0.48 of its charge |
+| Does a restore refund anything? | 99 random histories of simulated engines with real budget files: 789 releases, 215 restores of disk images, about half with up to three neighbors, 179 wipes and 183 reboots. Half could change `epsilon` | No reboot changed a file. One wipe, 0.5 s after a release, caught up from a neighbor that had not heard of it, and had the cost 0.5 s later |
+| Does a consortium of 0.3.0 keep learning? | pythia-14m, five sites of 2,000 texts, rows of 24 tokens, one run. 40 visits under 0.3.0, then 40 more under each release with the same settings and budget files | From a loss of 4.221 to 4.169, against 4.167 under 0.3.0 |
+| Does the import still equal one clean export? | Four more of the second audit's years | The same notes and units, no erased text and no changed split |
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A lost cost that arrived during a visit did not stop its update | The update left at over 100% of the budget, and its cost was not announced | A result is dropped if the files were restored since it began |
+| A survey could be charged before the site had caught up, and offset a lost cost | Read in the source | No visit is prepared until then |
+| The tests of restores never restarted a site | A stopped engine's table in memory supplied the costs | They restart it, and pass |
+
+Left as it is:
+
+- **A site does not wait for an absent member that may know of a release.** A restored disk image looks
+  like a reboot, so every reboot would wait for every neighbor. A reserve does not help, because the
+  unknown cost has no bound.
+- **The table of spending only grows,** by 30 bytes for each process and split that spent anything. It
+  is sent whole on each new link, and a message above 16 MiB is dropped. 600 sites reach that if each
+  has 470 processes that spent in both splits; 52 give 1.9 MB.
+- **Later releases under a higher `epsilon` can offset a lost one,** if the only member that knows of it
+  returns just as the site restarts.
