@@ -158,7 +158,7 @@ Left as it is:
   like a reboot, so every reboot would wait for every neighbor. A reserve does not help, because the
   unknown cost has no bound.
 - **The table of spending only grows,** by 30 bytes for each process and split that spent anything. It
-  is sent whole on each new link, and a message above 16 MiB is dropped. 600 sites reach that if each
-  has 470 processes that spent in both splits; 52 give 1.9 MB.
+  is sent on each new link: 1.9 MB once each of 600 sites has had 52 processes that spent in both splits. At 470
+  it passed the limit of a frame and was dropped, so it is now sent 16 sites at a time.
 - **Later releases under a higher `epsilon` can offset a lost one,** if the only member that knows of it
   returns just as the site restarts.

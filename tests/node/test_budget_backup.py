@@ -7,9 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
+from parallax_walk.overlay.framing import MAX_FRAME_SIZE
+from parallax_walk.protocol.spending import Account, Spending
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
@@ -90,6 +93,19 @@ def test_each_restore_is_charged_its_reports_and_uncommitted_steps(consortium):
         consortium.budget.verify_history(2)
     with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
         consortium.budget.verify_history(3)
+
+
+def test_table_of_600_sites_with_500_restarts_each_fits_in_frames(consortium):
+    accounts = [Account(4, "training"), Account(4, "held_out")]
+    costs = {(2**52 + index, account): 0.1 for index in range(500) for account in accounts}
+    expected = dict.fromkeys(range(1, 600), Spending(1, costs))
+    assert len(encode_message(Spendings(expected))) > MAX_FRAME_SIZE
+    engine, messages = consortium.simulation.hosts[0].engine, []
+    engine.spendings._spendings = expected
+    engine.context.network.send_to_neighbors = lambda neighbors, message: messages.append(message)
+    engine.spendings.send_table(1)
+    assert max(len(encode_message(message)) for message in messages) < MAX_FRAME_SIZE / 10
+    assert dict(item for message in messages for item in message.spendings.items()) == expected
 
 
 def test_one_intact_disk_keeps_the_spending_through_a_blackout(consortium):

@@ -17,6 +17,9 @@ from parallax_walk.protocol.spending import Spending
 from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
+# A site's entry grows by about 60 bytes with each of its processes, and a frame's size is limited.
+MAX_SITES_PER_MESSAGE = 16
+
 
 class SpendingTable:
     def __init__(self, context: Context, writer: Writer, neighbors: Neighbors) -> None:
@@ -43,13 +46,18 @@ class SpendingTable:
             self._start_write()
 
     def send_table(self, neighbor: int) -> None:
-        if self._spendings:
-            self._context.network.send_to_neighbors([neighbor], Spendings(self._spendings))
+        self._send_spendings([neighbor], self._spendings)
 
     def send_changes(self) -> None:
         if self._unsent:
-            message, self._unsent = Spendings(self._unsent), {}
-            self._context.network.send_to_neighbors(self._neighbors.list_live(), message)
+            unsent, self._unsent = self._unsent, {}
+            self._send_spendings(self._neighbors.list_live(), unsent)
+
+    def _send_spendings(self, neighbors: list[int], spendings: dict[int, Spending]) -> None:
+        items = list(spendings.items())
+        for start in range(0, len(items), MAX_SITES_PER_MESSAGE):
+            message = Spendings(dict(items[start : start + MAX_SITES_PER_MESSAGE]))
+            self._context.network.send_to_neighbors(neighbors, message)
 
     def _receive_spendings(self, origin: int, message: Spendings) -> None:
         items = message.spendings.items()
