@@ -157,8 +157,12 @@ async def weaken_privacy(cluster: CheckedCluster, random: Random, fault: Fault) 
         return
     fault.sites = list(cluster.members)
     async with cluster.operator_lock:
-        privacy = cluster.load_manifest().training.privacy
+        training = cluster.load_manifest().training
+        privacy = training.privacy
         name, value = random.choice((("enabled", "false"), ("epsilon", 2 * privacy.epsilon)))
+        if training.lookahead_depth == "auto":
+            # `consortium set` refuses to turn privacy off at this depth.
+            name, value = "epsilon", 2 * privacy.epsilon
         await cluster.apply_change("set", f"training.privacy.{name}={value}")
         await asyncio.sleep(random.uniform(2, 6))
         original = str(getattr(privacy, name)).lower()
