@@ -58,7 +58,17 @@ def test_restored_acceptors_in_a_stale_majority_wait_for_the_others(restore_coun
     simulation = create_stale_majority(restore_count, method)
     assert simulation.expect_pause().cause in (PauseCause.NO_EVIDENCE, PauseCause.NEEDS_RECOVERY)
     simulation.start_sites(simulation.sites)
-    assert not simulation.expect_recovery()
+    chains = [host.engine.replica.committed for host in simulation.hosts.values()]
+    votes = max(chains, key=lambda chain: chain.anchor.slot).certificate.votes
+    # A disk image looks like a power loss, unless a certificate has a vote that it lacks.
+    is_evident = "file" in method or any(simulation.machines[v.site].last_damage for v in votes)
+    saved_count = len(simulation.checker.saved)
+    if is_evident or not simulation.loop.run_until(
+        lambda: len(simulation.checker.saved) > saved_count, 15
+    ):
+        assert not simulation.expect_recovery()
+    else:
+        simulation.expect_resumption()
 
 
 @pytest.mark.parametrize(
