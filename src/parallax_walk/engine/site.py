@@ -72,7 +72,8 @@ class SiteEngine:
         )
         self._gossip = Gossip(context, replica, neighbors, link_state, self.manifests, spendings)
         self._ledger_sync = LedgerSync(context, replica, neighbors, replica.report_fork)
-        self._proposer = proposer = Proposer(context, replica, HandoffSender(context, replica))
+        sender = HandoffSender(context, replica)
+        self._proposer = proposer = Proposer(context, replica, sender, spendings)
         self._watchdog = watchdog = Watchdog(context, replica, weights)
         self._regenerator = Regenerator(
             context, replica, weights, watchdog, proposer, resumer, notices

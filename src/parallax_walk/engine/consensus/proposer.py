@@ -6,6 +6,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
+from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Proposal
@@ -15,10 +16,13 @@ MAX_REPEAT_COUNT = 8
 
 
 class Proposer:
-    def __init__(self, context: Context, replica: Replica, sender: HandoffSender) -> None:
+    def __init__(
+        self, context: Context, replica: Replica, sender: HandoffSender, spendings: SpendingTable
+    ) -> None:
         self._context = context
         self._replica = replica
         self.sender = sender
+        self._spendings = spendings
         self._pending: Proposal | None = None
         self._sent_at = 0.0
         self._repeat_count = 0
@@ -40,6 +44,8 @@ class Proposer:
         assert proposal is not None
         context, record = self._context, proposal.chain.tail
         self.sender.send_proposal(proposal, route, update)
+        if record.visit is not None:
+            self._spendings.send_own_spending(_list_destinations(proposal) - {context.site})
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         self._reachable = context.topology.get_view().reachable
         context.log_event(
@@ -58,9 +64,7 @@ class Proposer:
         )
 
     def repeat_proposal(self, proposal: Proposal) -> None:
-        destinations = {voter.site for voter in proposal.chain.get_voters()}
-        if proposal.chain.tail.next_holder is not None:
-            destinations.add(proposal.chain.tail.next_holder.site)
+        destinations = _list_destinations(proposal)
         self._context.network.multicast(destinations, Propose(proposal, is_repeat=True))
 
     def poll(self) -> None:
@@ -84,3 +88,11 @@ class Proposer:
         # A lost site may have been the relay to the acceptors, which then suspect nobody.
         self._reachable = reachable
         self.repeat_proposal(pending)
+
+
+def _list_destinations(proposal: Proposal) -> set[int]:
+    """Return the acceptors and the receiver of `proposal`."""
+    destinations = {voter.site for voter in proposal.chain.get_voters()}
+    if proposal.chain.tail.next_holder is not None:
+        destinations.add(proposal.chain.tail.next_holder.site)
+    return destinations

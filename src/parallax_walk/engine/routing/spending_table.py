@@ -4,7 +4,7 @@ A link delivers control messages in order, and changes are sent before any statu
 So a site that has caught up has the table of each site from which it concluded that.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -45,6 +45,12 @@ class SpendingTable:
             self.send_changes()
             self._start_write()
 
+    def send_own_spending(self, sites: Iterable[int]) -> None:
+        """Tell `sites` directly, because an update can be saved before a flooded cost arrives."""
+        site = self._context.site
+        if site in self._spendings:
+            self._context.network.multicast(sites, Spendings({site: self._spendings[site]}))
+
     def send_table(self, neighbor: int) -> None:
         self._send_spendings([neighbor], self._spendings)
 
@@ -64,7 +70,8 @@ class SpendingTable:
         if not all(0 <= site < MAX_SITE_COUNT and spending.is_valid for site, spending in items):
             raise InvalidMessageError("a site's spending has a number outside its range")
         changed_sites = [site for site, spending in items if self._merge_spending(site, spending)]
-        if origin in changed_sites:
+        # An acceptor or a receiver stores the change with its vote or its certificate.
+        if origin in changed_sites and origin in self._neighbors.list_live():
             self._start_write()
         if self._context.site in changed_sites:
             self.on_own_change()
