@@ -441,3 +441,84 @@ On 24 machines, ae5f140 passed the four [cases](../docs/verification.md#restores
 37f5a83 passed the blackout again with a lookahead of 4 and 930 saves. Mutation of `protocol/` at ae5f140 left 69
 of 3,148 mutants, of which 25 are in code that `tests/protocol` does not enter. Read independently, none changes
 a safety rule.
+
+## Second check of release 0.4.0
+
+Another model, which wrote none of the product, read the changes to consensus since ae5f140 and the changed
+fault tests, and then ran the check with new seeds.
+
+### Review
+
+It found no lost save, fork or stale read in 0dfa125, 6e38502, 361aa03, 6bc86f4, 36c3175, a28664c, 92f7237,
+d21c606, dadc4e0 and 9451b0e, and `tests/releases` passed. One-off simulator scripts tried two suspicions:
+
+- **A fault while an idle holder renames its weights:** a blackout, a kill, `recover` or a resumed walk, at most
+  0.1 s after the proposal, in 35 cases. No promise was violated, and each walk that stayed paused published
+  its last step under a cryptographic hash. Four did not resume afterwards, because the script pushed that order to the stopped site.
+- **Acceptors that get no diffs:** one to three are too slow, and three fast ones are then lost or cut off, or
+  all sites lose power. All 15 cases had ten more saves within 4.8 s.
+
+### Added promises
+
+| Promise | Source | Check |
+|---|---|---|
+| A restored budget file is rebuilt with nothing to do | privacy.md | The check no longer declares the spending after a disk image. The site must train again, and each charge must give a strictly higher share than the one before |
+| Renaming changes no weight, and no holder stages a linear hash | lookahead.md | The replay follows the renaming; every staged hash |
+| Earlier gains reduce the limit for a publication | versions.md | Every publication, by measurement or by distance |
+| A site lists the ledger's best version | versions.md | The exact step, at every site |
+
+### Findings
+
+17. **A saved update outran its cost** (seed 42). A site sent its spending to its neighbors, which flood it
+    with their next status. Two of its four neighbors were off. A blackout came within 0.4 s of the save, and the site
+    and the other two were restored from images. The receiver had the update, and no disk had its cost. The site
+    refused to train, since its files lacked 1 of 51 committed steps. Nothing leaked and the walk went on, but it
+    needed an operator. The author now also sends its spending to the update's acceptors and receiver, which store it
+    with their next write. Putting it into the proposal would be atomic, but an entry grows by 60 bytes with each
+    process, and the token would wait for those bytes. So it follows the proposal, and if it is lost the site still refuses.
+    The race is too narrow for a repeated seed to prove the fix. The simulator test
+    `test_cost_of_a_saved_update_is_on_the_disks_of_its_receiver_and_voters` fails without it.
+
+The first start of seed 41 stopped at an error of the check: it turned privacy off under `auto`, which `set` refuses
+as documented. It now raises epsilon there. The fix and the corrections of this section have had no second reader.
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| The simulator's read check (7019b73) | Stricter than before, but it accepted a version of any generation. It now needs one from the serving site's history |
+| `overtaken_count` in the age check | No. The simulator and `parallax bench` believed the author's own limits. They now also require a start within 4 depths and an age within 12. 110 new schedules passed with this and the read check |
+| `test_stored_rows_that_do_not_link_raise_the_alarm` | No. Its new precondition hid the spread of a wrong row, which a28664c then fixed. The precondition is removed |
+| `is_best_plausible` | No. Three unpaired errors admit nearly any version. See the added promises |
+| `test_site_behind_full_disks_gets_versions_and_the_ledger` | Yes. The wait is for a precondition, and is bounded by three records |
+| `test_automatic_depth_rises_as_the_rate_falls` | Yes. It starts from depth 0 instead of 1, and needs 3.4 times that rate instead of 1.7 |
+| `test_interrupted_diffs.py` | Yes. It shortens the chunks so that the fault can occur, and asserts that it did |
+| `test_durable_writes.py` | Yes. It requires one more write before an advertisement. The traces still have the immediate one |
+| `test_failing_evaluators_are_replaced...` | Yes. It waits for the site whose status it reads, and asserts the same |
+| The replay in `test_faulted_cluster.py` | Yes. It computes the renamed hash from the replayed weights |
+| `test_private_walk.py` after the loss of every copy | Yes. A refund would fail its comparison of epsilon |
+| Three disk images in a stale majority | The test was wrong to require `recover` always. With the votes of the three withheld from all certificates, 5 of 5 runs resumed as after a blackout, and lost nothing. It now requires `recover` if the newest certificate has such a vote, and otherwise either outcome without a loss |
+
+### Runs
+
+Three or four at a time on 6 vCPUs of a loaded machine, with 5 to 8 episodes each. Seeds 43, 44, 45 and 51 restrict
+`--faults` to restores, blackouts and a few others. Seeds 49 and 50 could draw a change of the depth.
+
+| Commit | Seed | Sites | Privacy | Lookahead | Faults | Recoveries | Budget restores | Saves | Answers | Longest gap / bound | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3220270 | 42 | 9 | on | off | 9 | 2 | 3 | 1,151 | 5,763 | 15 / 25 | finding 17 |
+| 3220270 | 44 | 9 | on | off | 17 | 3 | 2 | 645 | 4,208 | 14 / 25 | none |
+| 3220270 | 43 | 9 | on | 8 | 12 | 1 | 3 | 836 | 3,511 | 16 / 25 | none |
+| 3220270 | 46 | 9 | on | 16, slow | 15 | 1 | 3 | 335 | 3,386 | 13 / 25 | none |
+| 3220270 | 41 | 9 | on | `auto` up to 11 | 13 | 3 | 0 | 882 | 4,232 | 17 / 27 | none |
+| 3220270 | 45 | 10 | on | `auto` up to 12 | 14 | 2 | 7 | 1,132 | 3,618 | 18 / 26 | none |
+| c43f2b6 | 42 | 9 | on | off | 18 | 2 | 3 | 654 | 5,353 | 15 / 25 | none |
+| c43f2b6 | 48, from 0.3.0 | 8 | on | off | 7 | 2 | 2 | 322 | 7,866 | 12 / 25 | none |
+| c43f2b6 | 50 | 9 | on | 16 | 9 | 1 | 0 | 1,353 | 3,788 | 17 / 26 | none |
+| c43f2b6 | 51 | 9 | on | `auto` up to 10 | 11 | 4 | 10 | 768 | 5,434 | 15 / 25 | none |
+| c43f2b6 | 49 | 9 | off | off | 11 | 1 | | 466 | 3,068 | 11 / 26 | none |
+| c43f2b6 | 47 | 8 | off | 4, slow | 10 | 2 | | 545 | 1,983 | 15 / 25 | none |
+
+No recovery dropped a save, and the highest epsilon by Opacus was 7.62 of 8. The runs had 15 renamings, of which
+one was replayed. The earlier list of what is [not checked](#not-checked) stands, except for the restored budget
+file. For that, the check follows the training share only, so a refund of held-out reports would pass.
