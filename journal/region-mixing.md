@@ -113,11 +113,11 @@ order cannot change that. On `kernel`'s labels, which were not used for tuning, 
 ## What the route does not buy
 
 The aim was 0.4 of the time to 0.3.0's quality after five rounds, for labels with regional skew. With the
-new private step it is 0.50 and 0.55 ([table](../docs/learning.md#600-sites)). Long runs cost visits early, but by the fifth round the
+new private step it was 0.50 and 0.55, before [preconditioning](preconditioning.md). Long runs cost visits early, but by the fifth round the
 rate has decayed and 0.3.0 is within one point of a shuffled order, so the route adds little at that level. The
 rest is the step's gain, less its 1.7 times the tokens. By the labels' loss, which does not flatten, the times are
 0.37 and 0.53.
 
 On `kernel`'s labels the new step reaches a higher accuracy than 0.3.0 with a higher loss, 2.07 against 1.80,
 where the base has 2.04. A likely cause is that clipping gives a confident error no more weight than
-any other, so faster training grows more confident. That was not tested.
+any other, so faster training grows more confident. That was [later confirmed and mended](preconditioning.md#overconfidence).

@@ -75,6 +75,8 @@ gave 0.55 and 0.73, and was left alone because four times slower damaged distilg
 
 ## The defaults
 
+[Preconditioning](preconditioning.md) has since raised the rate by 1.4 times, and improved on these figures.
+
 A batch of 512 within 5 s, the fitted rate, the old step rule, a clamp of 2.5, spending by
 1 / (n + 20), and several notes. Three seeds, and six for pythia-14m's labels:
 
@@ -111,4 +113,4 @@ With distilgpt2 and the new defaults, all six had gained after 50 rounds, the tw
 The whole budget of 440 patients holds a signal of about 570, which one visit of a large site exceeds.
 No schedule lets it offset the others. Holding the model to the base costs no privacy and four rows a
 step, and halves the damage, but never removed it. It was a prototype, was not tried on labels, and is
-not in the product. It is the next thing to try.
+not in the product. [A later attempt](preconditioning.md#small-sites-still-missed) failed in the same way.
