@@ -101,7 +101,7 @@ Time to 0.3.0's quality after five rounds, three seeds. [The manual](../docs/lea
 | distilgpt2, text, region | 0.7 | 0.39 | 0.27 |
 
 pythia-14m's accuracy with regional skew is ahead after 420 visits, 90.9% against 89.5%, and level after 1,000, where the
-goal of 92.4% lies. Every variant had 91 to 92.5% there, except with weight decay. By the loss, the two missed cases need 0.14 and 0.20 of the time.
+goal of 92.4% lies. No variant had more than 92.5% there. By the loss, the two missed cases need 0.14 and 0.20 of the time.
 
 The lead shrinks in a long run. distilgpt2's text is 0.08 ahead after 250 visits and 0.016 after 1,900, in one seed. No longer
 run of it was made, so it is open whether the higher rate needs a faster decay.
