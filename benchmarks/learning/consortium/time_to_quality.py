@@ -5,6 +5,7 @@
 Quality is the held-out loss, also for labels, whose accuracy levels off within its noise. The loss
 falls slowly near the end, so the target and each curve come from a fit: a line in the logarithm of
 the visits, through the last two thirds of the checkpoints' range. A value with ~ is extrapolated.
+A run that passes the target before that range gives its first checkpoint that stays within it.
 """
 
 import argparse
@@ -29,7 +30,11 @@ def fit_loss(group):
 
 
 def find_visits(group, loss):
-    fit, last = fit_loss(group), group.costs["visits"][-1]
+    fit, visits = fit_loss(group), group.costs["visits"]
+    last = visits[-1]
+    is_within = np.maximum.accumulate(-group.qualities[::-1])[::-1] <= loss
+    if is_within[visits < FIT_START_SHARE * last].any():
+        return visits[is_within][0]
     if not fit(np.log(MAX_EXTRAPOLATION * last)) <= min(loss, fit(np.log(last))):
         return np.inf
     [root] = (fit - loss).roots()

@@ -108,8 +108,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy: PrivacySettings = PrivacySettings()
     # The upcoming sites that train on an ancestor of the token while they wait. It multiplies the
     # updates per hour, and is off so that a visit starts from exactly its parent's weights. Set
-    # "auto" when time matters: the depth then rises as the rate falls, and a visit learns almost
-    # as much. A fixed depth lowers the rate instead. See journal/automatic-depth.md.
+    # "auto" when time matters: the depth then rises as the rate falls, and the walk learns about
+    # nine times as fast. A fixed depth lowers the rate instead.
+    # See journal/automatic-depth.md.
     lookahead_depth: LookaheadDepth = 0
     # The largest sum of the rates of concurrent visits. The depth of "auto" follows from it, and
     # its default from noise_tolerance.
