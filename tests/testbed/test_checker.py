@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Visit, compute_hash
+from parallax_walk.protocol.records import Ancestor, Holder, Kind, LedgerRow, Visit, compute_hash
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.checks.checker import find_violations
@@ -162,6 +162,14 @@ def test_report_figures(manifest):
     assert figures["ceiling_share_complete_rounds"] == pytest.approx(35.5 * 0.5 / 36)
     assert (figures["overhead_ms_p50"], figures["max_visit_gap_hops"]) == (500, 4)
     assert not figures["walk_running_at_end"]
+
+
+def test_late_save_under_lookahead_is_no_stall(manifest):
+    changes = {"visit": Visit(0, 1, 1, 0.5, None, None, Ancestor(0, b"", 40))}
+    history, ledger = create_run(manifest, changes_by_step=dict.fromkeys(range(1, 41), changes))
+    history.saves[9] = replace(history.saves[9], t=30.5)
+    figures = summarize_walk(SCENARIO, history, [row.record for row in ledger.rows])
+    assert figures["overhead_ms_p50"] == 1000 and figures["overhead_ms_p99"] <= 2000
 
 
 def test_stall_is_not_hidden_by_a_commit_in_flight(manifest):

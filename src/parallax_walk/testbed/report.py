@@ -39,13 +39,18 @@ def summarize_walk(
 
     last_round = max((save.round for save in saves), default=0)
     complete = [save for save in saves if save.round < last_round]
-    # A visit that trained on an ancestor ran before the previous save, so all its time is overhead.
     early_steps = {record.step for record in records if record.visit and record.visit.ancestor}
     waits = [replace(save, train_s=0.0) if save.step in early_steps else save for save in saves]
     overheads_ms = [
         (save.t - parent.t - save.train_s) * 1000
-        for parent, save in itertools.pairwise(sorted(waits, key=lambda save: save.step))
-        if save.step == parent.step + 1
+        for parent, save in itertools.pairwise(sorted(saves, key=lambda save: save.step))
+        if save.step == parent.step + 1 and save.step not in early_steps
+    ]
+    # An early visit ran before the previous save, and its receiver may save after later ones.
+    overheads_ms += [
+        (save.t - previous.t) * 1000
+        for previous, save in itertools.pairwise(sorted(saves, key=lambda save: save.t))
+        if save.step in early_steps
     ]
     diff_sizes = [record.diff_size for record in records if record.kind is Kind.UPDATE]
     ages = [r.step - 1 - r.visit.ancestor.step for r in records if r.visit and r.visit.ancestor]
