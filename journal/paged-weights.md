@@ -76,13 +76,42 @@ The handoff of `loopback-168mb.json`, single runs on that machine, from the end 
 | Median overhead, with the addition of the noise | 35 | 32, under a load three times as high |
 
 The first version wrote changed pages on a thread, as it did whole weights. The two thread switches
-cost 2 ms, nearly as much as the copy. [benchmarks.md](../docs/benchmarks.md) has the alternating runs.
+cost 2 ms, nearly as much as the copy.
 
-There the median fell from 150 to 56 ms. The target was 25 ms, from 107 on the machine that set it,
-so the ratio of 0.37 misses the 0.23 asked for. What is left follows the diff: 2.6 million deltas pass
-in series through the noise, the rounding, the encoder, three TLS links, the decoder and two copies
-into the model, each on one core with cold caches. Handing pages to the worker while the diff is
-still being decoded would hide the two copies, and was not built.
+In alternating runs on an idle machine the median fell from 150 to 56 ms. The target was 25 ms, from 107 on
+the machine that set it. What is left follows the diff: 2.6 million deltas pass through the noise, the rounding,
+the encoder, three TLS links, the decoder and two copies into the model, with cold caches.
+
+## Overlapping the stages
+
+About 30 functions were timed in the four processes of a handoff, on that idle machine. Each row has three
+runs of eight handoffs, and gives the median ms from the end of one visit's last pass to the next one's first.
+Rows of one series alternated. Different series had different hosts.
+
+| series | change | ms |
+|---|---|---|
+| 1 | none | 51, 51, 48 |
+| 1 | the trainer gets partial weights after each segment; only the receiver's branch is served before the proposal | 44, 49, 49 |
+| 2 | the trainer gets only each segment's pages | 41, 36, 40 |
+| 2 | the same, with the stages steered to different CPUs | 44, 41, 41 |
+
+- **Partial weights were in proportion to the adapter.** Copying and comparing a table of 5,127 pages for each
+  of 15 segments cost about as much as the overlap saved. With only the changed pages, the time from the last
+  decoded byte to the first pass is 2 to 5 ms, and was 7 to 21 ms. These pages are not verified yet, but the
+  shared memory records their digests, and the visit replaces any that differ from the verified weights.
+- **The receiver's branch first** was not isolated. The time in sending was 1.6 to 3.3 ms either way.
+- **The noise is scaled when it is drawn.** Adding it takes 2.6 instead of 3.9 ms, alone on one core.
+- **CPU affinity failed.** A write to a Unix socket woke its reader on the writer's CPU in 60 of 60 trials, and the
+  traces show stages that wait for each other on an idle machine. Excluding the writer's CPU, and moving a
+  node off it at an update's first part, gained nothing that three runs could show, and was removed.
+- **A leak came and went.** The check of a visit's privacy cost kept that visit's weights until the next one, which
+  then spent up to 90 ms freeing them.
+- **Not built:** adding to each page without joining them (0 to 1.4 of 4.3 ms alone), and rounding in one pass
+  (1.1 ms). Encoding in the worker would take 5 ms from the sender, but the receiver needs as long as the sender.
+
+The sender's node works for about 20 ms and the receiver's for 16, and they overlap only in part. Reaching 25 ms
+needs the addition and the hash on several cores, which the interpreter lock has defeated
+[three times](critical-path.md#what-failed). [benchmarks.md](../docs/benchmarks.md) has the current figure.
 
 ## Still in proportion to the adapter
 
