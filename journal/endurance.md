@@ -31,6 +31,10 @@ The ledger stops at the [retention limit](../docs/protocol.md#formats-and-retent
 829 to 850 MB in all between 20,000 and 100,000 handoffs. The check published 710 versions and held
 147: at its constant rate the model was best at step 24,936, and later about 0.2 above that.
 
+The soak was repeated at `9328208`, after the last changes of the check. The baseline was step 23,778, the
+first held version step 52,014, and the largest rise 0.44, with no pause. A held version brings the next
+one four times sooner, so 1,105 were held against 918 published.
+
 ## Recovery times of release 0.3.0
 
 Privacy is off unless stated. The runs of 120 nodes had `--sites 120 --sites-per-region 20 --adapter-mb 16

@@ -113,7 +113,24 @@ versions pause the walk only if they have lost half of the baseline's gain.
 
 ## What real nodes showed
 
-The first runs of `benchmarks/learning/damaged_versions.py` found seven faults.
+Forty runs of `benchmarks/learning/damaged_versions.py`, on pythia-14m and distilgpt2, had 8 to 10 healthy
+minutes, then wrong rows, and last 10 to 100 times the rate. Half of the private ones had aged budgets.
+They predate [the replays](#replays-of-recorded-losses), and some predate the corrections below.
+
+| Task | Privacy | Patients a site | Runs | Served | Held | Loss within two errors | Most served above the best so far | `best` above the true best |
+|---|---|---|---|---|---|---|---|---|
+| Text | off | 100; 2,000 | 4 | 64 | 119 | 63 of 64 | 0.16 | 0.04 |
+| Labels | off | 2,000 | 4 | 49 | 88 | 34 of 49 | 0.26 | 0.08 |
+| Labels | off | 100 | 2 | 18 | 34 | 14 of 18 | **0.43** | 0.26 |
+| Labels, pythia-14m, with those corrections (`ae5f140`) | off | 100; 2,000 | 3 | 13 | 54 | 13 of 13 | 0.02 | 0.27 |
+| Text | on | 2,000; 20,000 | 7 | 75 | 36 | 61 of 65 | 0.15 | 0.37 |
+| Labels | on | 2,000; 20,000 | 11 | 62 | 32 | 61 of 62 | 0.01 | 0.29 |
+| Both | on | 100 | 9 | 73 | 5 | 28 of 32 | 0.00 | 0.35 |
+| Labels, pinned | on | 2,000 | 1 | 12 | 11 | exact | 0.14 | 0.00 |
+
+No healthy phase paused, and held versions were up to 43 above the best. With a site of garbage or of one
+string, the other sites' loss was never more than 0.04 above its best, and no version was held for damage.
+The first of these runs found seven faults.
 
 - **A loss of 10 to 21 did not pause a private walk.** The clipped change stopped at 1, below half of a
   gain of 1.5 plus the limit. A change near the clip is now severe too.
@@ -139,7 +156,7 @@ The first runs of `benchmarks/learning/damaged_versions.py` found seven faults.
 Two things looked like faults and were the benchmark's. Its first 250 test rows were harder than
 average: a version reported at 0.164 +-0.027 scored 0.227 on them and 0.184 on 1,000 others. And sites
 of 20,000 patients repeat texts, so without privacy their held-out loss read up to 0.08 too low; those
-two runs served nothing above the limit, and are not in the table of the manual. On kernel
+two runs served nothing above the limit, and are not in the table. On kernel
 documentation, whose notes fill the window, the loss read 0.05 to 0.08 below that of each note's first
 256 tokens, where the first design read 0.4 to 0.55 above.
 
@@ -216,12 +233,15 @@ versions in every case, before and after, and no healthy run paused.
   for small text sites to 10%.
 - **An unmeasured version can be the true best.** The next measured one could then be 0.2 above the
   baseline and 0.3 above it. Its possible gain, d + sqrt(d), now narrows the limit: 10% fell to 1.2%.
-- **The four uncovered losses of 100-patient private sites were not chance.** They missed by 1.3 to 2.5
-  with errors of 0.3 to 0.4, all after rows had been added for training alone. Nine training units for
-  each held-out one still reach those rows at a site that happens to hold out 15%. The bound is now the
-  newest held-out unit.
+- **Four losses of 100-patient private sites had missed by 1.3 to 2.5,** with errors of 0.3 to 0.4, all
+  after rows were added for training alone. Nine training units for each held-out one still reach those
+  rows at a site that happens to hold out 15%. The bound is now the newest held-out unit. A new run then
+  missed by 1.31 +-0.53. It had read no wrong row, and without noise its reports equalled stock PEFT's
+  losses, so that was the noise. Those training units scored 4.42, and unseen rows 4.41.
 - **distilgpt2's miss of 0.07 was within the scorer's own error.** Its 800 rows were also whole documents
-  from the front of each topic. The benchmark now draws them like a site's own rows.
+  from the front of each topic. The benchmark now draws them like a site's own rows. On 2,500 rows the
+  largest miss was 0.029 for text and 0.049 for labels. The error of 1,000 held-out notes is 0.02 to 0.04,
+  so some versions will miss by more than 0.05.
 
 ## The first design
 
