@@ -173,7 +173,8 @@ Single runs at about 55% host CPU gave 88.2% on `consortium-private-faults` (`7e
 
 The route now changes region more often, for the sake of learning. The aims were 90% of the ceiling under
 `region_mixing=skewed`, 87% with the faults, and a loss of at most 2 points elsewhere.
-[benchmarks.md](../docs/benchmarks.md) describes the machines and has the other figures.
+These runs predate [the staggered spread](version-spread.md) and the longer first runs for short visits.
+[benchmarks.md](../docs/benchmarks.md) has the figures after them.
 
 | scenario and method | 0.3.0 (`a761831`) | 0.4.0 | links per update |
 |---|---|---|---|
