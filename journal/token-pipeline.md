@@ -97,7 +97,7 @@ work, and the rest short waits for results. The holder needs 3 ms of CPU before 
 
 ## Whole runs
 
-docs/lookahead.md has the table. The target of 1,000% was met only with the first margin of 4.15, which
+These runs precede [the second pass](#the-second-pass). The target of 1,000% was met only with the first margin of 4.15, which
 [the quality runs](lookahead.md) then lowered to 2.15 and to 1.6. While the depth is the limit, the number of steps
 goes with the square of the margin. A model in which an update takes the greater of 0.82 s / (depth + 1) and 54 ms gives:
 
@@ -178,6 +178,17 @@ That an earlier run leveled off at 13 a second, with one saturated machine, fits
   own setting gained nothing.
 - The nodes' profile is flat. No function has more than 8%, and about 45 sites handle every update.
 - Every site's privacy spending travels with the neighbors' statuses. It was in all four rows, and was not profiled by itself.
+
+### Whole runs at a margin of 4
+
+docs/lookahead.md has the table: 587% on five machines of 8 cores, and 566% with the faults on one of 32. The run with 1,032% had six machines
+of 8 cores, no preconditioner, no spending table, a depth of 3 from step 0 and a mean age above the depth.
+
+- **Five machines.** The token stays in a region, so its trainers and followers load one machine in bursts. The visits overran by
+  105, 144, 283, 815 and 79 ms on the five. Such sites yield: 0.33 yields per update against 0.18, which took 210 s of the last 610.
+- **A false lead.** The report gave an overhead p99 of 2.5 s, which read as 90 stalls. No gap between saves was that long after the first five minutes. The
+  report had subtracted saves in step order, and a receiver on 20 Mb/s saves 2.5 s after its successors. It now uses their order in time.
+- **Kills.** Two of 55 took more than 1.5 s on the overloaded machine. The 24 simulated kills after the fix took at most 0.9 s.
 
 ## What remains
 
