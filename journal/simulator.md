@@ -265,3 +265,24 @@ got no ledger rows and no versions any more. In 4 of 121 schedules aimed at this
 
 A limit remains. At 0.7 Mb/s in that case, a round is shorter than one transfer of complete weights. The fetches for the
 site's own saves then pile up, and its versions fall behind.
+
+## The second sweep
+
+At `c43f2b6`, 62,000 schedules had no failure, of the 300,000 that are the goal. The sweep ran out of machine time: a
+schedule costs 1.2 CPU-seconds. Its seeds start at 40,000,000, 41,000,000 and so on up to 45,000,000, with at most
+14,000 from each. They replay with Python 3.14, whose sums of floats differ from those of 3.11.
+
+| Attempt at a cheaper schedule | Gain |
+|---|---|
+| An optimized build of Python 3.14, instead of an unoptimized 3.11 | 23% |
+| Its JIT compiler | 14% slower |
+| Freezing the imported modules, for the collection after each schedule | 5% |
+| No collections during a schedule, or another allocator | none |
+
+The profile is flat. Polls take about half of the time, in twenty components of which none has more than 8%.
+
+Seed 44002475 looked like a livelock, and its batch was stopped and run again in parts. It passes after 508 CPU-seconds.
+A clock jumped during a visit that then failed, so the visit seemed to have taken minutes, and the site was suspended
+for the maximum of 600 s while the others made 24,000 updates. A machine that is suspended during a visit would do the
+same. Limiting the counted duration by the visit's deadline would mend that. It breaks no promise, and was left alone so
+that the sweep stays one of the shipped engine.
