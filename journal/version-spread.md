@@ -22,7 +22,8 @@ but they do share the token's links with the version.
 The first row compares single runs on a saturated machine, and only the second run had a raised priority.
 With both changes, on an idle machine, three complete rounds with three versions each had 89.9%, 90.4% and
 90.3%. In two of them no handoff took over 200 ms. The earlier commit was not run for a round on that machine,
-so the gain over its 86.5% on three smaller machines is not all due to the changes.
+so the gain over its 86.5% on three smaller machines is not all due to the changes. One run with the
+15 faults on a quiet machine had 88.2%: 12 of 1,306 handoffs took over 200 ms, 17 s in all.
 
 A spread's CPU time and bytes are nearly what they were. A version differs from the previous one in nearly
 every weight, by 4.5 bits, so 600 sites need 1.3 GB of it.
