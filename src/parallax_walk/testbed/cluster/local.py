@@ -261,17 +261,16 @@ class LocalCluster:
         self.nodes[site_id].send_signal(signal.SIGCONT)
 
     def wipe_state(self, site_id: str) -> None:
-        # The worker of a killed node may still be writing its copy of the budget.
         directory = self.get_state_directory(site_id)
-        shutil.rmtree(directory.rename(directory.with_suffix(".wiped")))
+        _remove_directory(directory)
         directory.mkdir()
 
     def reboot_machine(self, site_id: str) -> None:
         """Clear the volatile storage of a stopped site, as a power loss does."""
-        shutil.rmtree(self.get_site_directory(site_id) / RUNTIME_DIRECTORY_NAME)
+        _remove_directory(self.get_site_directory(site_id) / RUNTIME_DIRECTORY_NAME)
 
     def restore_state(self, site_id: str, snapshot_directory: Path) -> None:
-        shutil.rmtree(self.get_state_directory(site_id))
+        _remove_directory(self.get_state_directory(site_id))
         snapshot_directory.rename(self.get_state_directory(site_id))
 
     def set_disk_full(self, site_id: str, is_full: bool) -> None:
@@ -358,3 +357,8 @@ class LocalCluster:
             ),
         )
         write_node_config(self.get_config_path(site.id), self.options.edit_config(config))
+
+
+def _remove_directory(directory: Path) -> None:
+    """Rename first, since the worker of a killed node may still write its copy of the budget."""
+    shutil.rmtree(directory.rename(directory.with_suffix(".removed")))
