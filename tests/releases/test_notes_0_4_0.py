@@ -1,0 +1,36 @@
+"""The notes, answers, merges, retractions and withdrawals that release 0.4.0 stored."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.notes.note_files import read_units, run_data_command, run_remove, run_unanswered
+
+
+@pytest.fixture
+def sites(tmp_path):
+    with tarfile.open(Path(__file__).with_name("notes_0_4_0.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return {path.name: path for path in tmp_path.iterdir()}
+
+
+def read_expected_units(site):
+    expected = json.loads((site / "expected.json").read_text())
+    return {split: list(map(frozenset, units)) for split, units in expected.items()}
+
+
+def test_every_unit_keeps_its_split_and_index(sites):
+    for site in sites.values():
+        assert read_units(site) == read_expected_units(site)
+        assert run_data_command("erase", site / "out")["error"] is None
+        assert read_units(site) == read_expected_units(site)
+
+
+def test_answers_and_merges_are_kept(sites):
+    site = sites["nightly"]
+    report = run_unanswered(site, "night.csv", None)
+    assert (report["error"], report["duplicate_count"], report["draft_count"]) == (None, 4, 1)
+    assert read_units(site) == read_expected_units(site)
+    assert run_remove(site, "--patient=103")["removed_count"] == 3

@@ -1,0 +1,122 @@
+"""Writes the notes of several sites with release 0.4.0. Run it with that release on PYTHONPATH:
+
+    python write_notes_fixture_0_4_0.py OUTPUT.tar.xz
+
+Each site has its exports, the directory `out`, any list of withdrawals, and `expected.json`, which
+holds the units that the release itself reads from the result.
+"""
+
+import json
+import shlex
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pyarrow
+import pyarrow.parquet
+from write_notes_fixture import run_data_command
+
+from parallax_walk.notes.store import NoteStore
+
+
+def build_spelling_site(name, patient_format, note_format, options=""):
+    """Patient 48211 and note 70002 are removed, and note 70003 is retracted."""
+    rows = [
+        f"{patient_format.format(48210 + index)},{note_format.format(70000 + index)},"
+        f"{'entered-in-error' if index == 3 else 'final'},<note {index}>"
+        for index in range(8)
+    ]
+    requests = f"--patient={patient_format.format(48211)} --note-id={note_format.format(70002)}"
+    if name.endswith(".parquet"):
+        requests = f"--patient={b'48211'.hex()} --note-id={b'70002'.hex()}"
+    return {name: ["mrn,note_id,status,text", *rows]}, [
+        f"prepare {name} -o out --status-column=status {options}",
+        f"remove out {requests} {options}",
+    ]
+
+
+HEADER = "PAT,DOC,STATE,EDITED,WARD,BODY"
+# The files and the commands of each site.
+SITES = {
+    "nightly": (
+        {
+            "history.csv": [
+                HEADER,
+                *(f"{100 + i % 40},{i},signed,12282026,x,<note {i}>" for i in range(120)),
+                "105,200,signed,12282026,x,<note 5>",
+                "150,,signed,12282026,x,<fie\u0300vre>",
+                "151,,signed,12282026,x,<oede\u0300me>",
+            ],
+            "night.csv": [
+                HEADER,
+                "101,1,signed,12292026,x,<amended>",
+                "102,2,void,12292026,x,",
+                "102,300,unsigned,12292026,x,<draft>",
+                *(f"900,{i},signed,12292026,x,<note {i}>" for i in (3, 43, 83)),
+            ],
+            "removal.csv": [HEADER, "151,,signed,12282026,x,<oede\u0300me>"],
+        },
+        [
+            "prepare history.csv -o out --patient-column=PAT --note-id-column=DOC "
+            "--text-column=BODY --status-column=STATE --current-status=signed "
+            "--retracted-status=void --draft-status=unsigned --version-column=EDITED "
+            "--version-format=%m%d%Y --ignore-other-columns --trust-note-ids "
+            "--same-text=other-patient --patient-system=urn:mrn",
+            "prepare night.csv -o out",
+            "remove out --patient=107 --note-id=8 --note-id=200 --notes=removal.csv",
+        ],
+    ),
+    "two_systems": (
+        {
+            "ward.csv": ["mrn,note_id,ACTIVE,text", "1,1,Y,<ward>"],
+            "radiology.csv": ["patient_id,document_id,DELETED,text", "2,2,N,<radiology>"],
+        },
+        [
+            "prepare ward.csv -o out --status-column=ACTIVE --current-status=Y",
+            "prepare radiology.csv -o out --status-column=DELETED --current-status=N "
+            "--retracted-status=Y",
+        ],
+    ),
+    "defaults": ({"a.csv": ["mrn,note_id,text", "1,1,<note>"]}, ["prepare a.csv -o out"]),
+    "decimal": build_spelling_site("a.csv", "{}.00", "{}.00"),
+    "binary": build_spelling_site("a.parquet", "{}", "{}"),
+    "prefix": build_spelling_site("a.csv", "{}", "00{}", "--note-id-prefix=lab"),
+}
+
+
+def write_source(path, lines):
+    if path.suffix == ".csv":
+        path.write_text("\n".join(lines))
+        return
+    columns = zip(*(line.split(",") for line in lines), strict=True)
+    table = {
+        name: pyarrow.array(values, pyarrow.binary() if name in ("mrn", "note_id") else None)
+        for name, *values in columns
+    }
+    pyarrow.parquet.write_table(pyarrow.table(table), path)
+
+
+def write_site(directory, sources, commands):
+    for name, lines in sources.items():
+        write_source(directory / name, lines)
+    for command in commands:
+        run_data_command(directory, *shlex.split(command))
+    store = NoteStore(directory / "out")
+    expected = {
+        split: [
+            [store.read_note(split, index) for index in store.get_note_indices(split, unit)]
+            for unit in range(store.count_units(split))
+        ]
+        for split in ("training", "held_out")
+    }
+    store.close()
+    (directory / "expected.json").write_text(json.dumps(expected))
+
+
+if __name__ == "__main__":
+    with tarfile.open(sys.argv[1], "w:xz") as archive:
+        for site_name, site in SITES.items():
+            with tempfile.TemporaryDirectory() as temporary_directory:
+                write_site(Path(temporary_directory), *site)
+                archive.add(temporary_directory, site_name)
