@@ -29,7 +29,9 @@ def test_small_learning_rate_refines_the_grid_beyond_int16():
     difference = weights.values - parent.values.astype(np.int32) * 8192
     assert weights.values.dtype == np.int32
     assert np.count_nonzero(difference) / difference.size > 0.05 and np.abs(difference).max() < 20
-    assert replay_visit(weights, MODEL, SETTINGS, NOTES, 2, 8, 4).values.dtype == np.int16
+    child = replay_visit(weights, MODEL, SETTINGS, NOTES, 2, 8, 4)
+    assert child.grid_step == weights.grid_step
+    assert not ((child.values - weights.values) % 8192).any()
 
 
 def test_gram_step_is_the_whitened_gradient_with_normalized_columns():

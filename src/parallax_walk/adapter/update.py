@@ -24,7 +24,7 @@ BLOCKS_PER_PAGE = PAGE_LENGTH // BLOCK_LENGTH
 
 @dataclass(frozen=True, eq=False)
 class Update:
-    """The parent moves to the grid of `grid_step`, and then `deltas` are added.
+    """The parent moves to the grid of `grid_step`, and `deltas * delta_scale` are added.
 
     `block_indices` are ascending indexes of aligned blocks of BLOCK_LENGTH weights, and `deltas`
     is the concatenation of those blocks, of which the array's last may be short. None means
@@ -34,6 +34,7 @@ class Update:
     deltas: IntegerArray
     grid_step: float
     block_indices: IntegerArray | None = None
+    delta_scale: int = 1
 
 
 class ChangedPages(NamedTuple):
@@ -77,19 +78,28 @@ def scatter_blocks(values: NDArray[Any], block_indices: IntegerArray, source: ND
 
 def apply_update(parent: Weights, update: Update) -> Weights:
     dtype = select_sum_type(parent, update.grid_step, get_delta_bound(update))
-    builder = WeightsBuilder(parent, update.grid_step, dtype)
+    builder = WeightsBuilder(parent, update.grid_step, dtype, delta_scale=update.delta_scale)
     for deltas, block_indices in split_update(update, parent.parameter_count):
         builder.add_segment(deltas, block_indices)
     return builder.get_result()
 
 
-def refine_update(update: Update, ratio: int) -> Update:
-    """Return the same change on a grid that is `ratio` times as fine."""
-    return Update(update.deltas * np.int64(ratio), update.grid_step / ratio, update.block_indices)
+def refine_update(update: Update, grid_step: float) -> Update:
+    """Return the same change on the grid of `grid_step`, or `update` unless that grid is finer."""
+    if grid_step >= update.grid_step:
+        return update
+    delta_scale = round(update.delta_scale * update.grid_step / grid_step)
+    return Update(update.deltas, grid_step, update.block_indices, delta_scale)
+
+
+def scale_deltas(deltas: IntegerArray, delta_scale: int) -> IntegerArray:
+    """Return the changes in grid steps."""
+    return deltas if delta_scale == 1 else deltas * np.int64(delta_scale)
 
 
 def get_delta_bound(update: Update) -> int:
-    return 128 if update.deltas.itemsize == 1 else get_magnitude(update.deltas)
+    bound = 128 if update.deltas.itemsize == 1 else get_magnitude(update.deltas)
+    return bound * update.delta_scale
 
 
 def select_sum_type(parent: Weights, grid_step: float, delta_bound: int) -> np.dtype:
@@ -121,13 +131,19 @@ class WeightsBuilder:
     """Adds deltas to `parent` by segments, and hashes the changed pages while they are in cache."""
 
     def __init__(
-        self, parent: Weights, grid_step: float, dtype: np.dtype, segment_length: int = CHUNK_LENGTH
+        self,
+        parent: Weights,
+        grid_step: float,
+        dtype: np.dtype,
+        segment_length: int = CHUNK_LENGTH,
+        delta_scale: int = 1,
     ) -> None:
         self.dtype = dtype
         self.segment_count = 0
         self._segment_length = segment_length
         self._parent = parent
         self._grid_step = grid_step
+        self._delta_scale = delta_scale
         self._pages = parent.pages.copy()
         self._digests = parent.page_digests.copy()
         self._magnitude_bound = self._changed_count = 0
@@ -137,6 +153,7 @@ class WeightsBuilder:
         parent, start = self._parent, self.segment_count * self._segment_length
         self.segment_count += 1
         first_page = start // PAGE_LENGTH
+        deltas = scale_deltas(deltas, self._delta_scale)
         if block_indices is not None and parent.grid_step == self._grid_step:
             self._change_pages(first_page, deltas, block_indices)
             return

@@ -10,6 +10,7 @@ from parallax_walk.adapter.update import (
     count_blocks,
     gather_blocks,
     get_delta_bound,
+    scale_deltas,
     scatter_blocks,
 )
 from parallax_walk.adapter.update_codec import decode_deltas
@@ -29,7 +30,9 @@ def apply_encoded_updates(parent: Weights, streams: Iterable[bytes]) -> Weights:
         if bound >= 2**15:
             sums = sums.astype(np.int64, copy=False)
         changed = gather_blocks(sums, update.block_indices)
-        np.add(changed, update.deltas, out=changed, casting="unsafe")
+        np.add(
+            changed, scale_deltas(update.deltas, update.delta_scale), out=changed, casting="unsafe"
+        )
         scatter_blocks(sums, update.block_indices, changed)
         is_changed[update.block_indices] = True
     indices = np.flatnonzero(is_changed)

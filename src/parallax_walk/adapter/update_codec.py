@@ -51,6 +51,13 @@ class _Header(msgspec.Struct, array_like=True):
     segment_length: Annotated[int, msgspec.Meta(gt=0, multiple_of=CHUNK_LENGTH)] = CHUNK_LENGTH
     # Set if the update is detached. `item_size` is then that of the deltas alone.
     delta_bound: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    delta_scale: Annotated[int, msgspec.Meta(gt=0, lt=2**31)] = 1
+
+    def encode_prefix(self) -> bytes:
+        """Return the start of a stream. A `delta_scale` of 1 is omitted."""
+        fields = msgspec.structs.astuple(self)
+        frame = _encode_frame(fields[:-1] if self.delta_scale == 1 else fields)
+        return bytes([UPDATE_FORMAT_VERSION]) + frame
 
     @property
     def dtype(self) -> np.dtype:
@@ -74,11 +81,11 @@ class UpdateEncoder:
         dtype = select_sum_type(parent, update.grid_step, get_delta_bound(update))
         length = _select_segment_length(update, count)
         self._segments = list(split_update(update, count, length))
-        self._builder = WeightsBuilder(parent, update.grid_step, dtype, length)
+        self._builder = WeightsBuilder(parent, update.grid_step, dtype, length, update.delta_scale)
         self._encoded_count = 0
         self._parts: list[bytes] = []
-        self._header = _Header(count, dtype.itemsize, update.grid_step, length)  # type: ignore[arg-type]
-        self._prefix = bytes([UPDATE_FORMAT_VERSION]) + _encode_frame(self._header)
+        self._header = _create_header(update, count, dtype.itemsize, length, None)
+        self._prefix = self._header.encode_prefix()
 
     def can_encode(self, ready_count: int) -> bool:
         """Return whether there is a next segment within the first `ready_count` deltas."""
@@ -121,10 +128,10 @@ def encode_detached_update(update: Update, parameter_count: int) -> bytes:
     """Return a stream that applies to any parent. Whoever decodes it must verify the result."""
     length, bound = _select_segment_length(update, parameter_count), get_delta_bound(update)
     item_size = max(2, update.deltas.itemsize)
-    header = _Header(parameter_count, item_size, update.grid_step, length, bound)  # type: ignore[arg-type]
+    header = _create_header(update, parameter_count, item_size, length, bound)
     segments = enumerate(split_update(update, parameter_count, length))
     frames = (_encode_segment(header, index, *segment) for index, segment in segments)
-    return b"".join([bytes([UPDATE_FORMAT_VERSION]), _encode_frame(header), *frames])
+    return b"".join([header.encode_prefix(), *frames])
 
 
 class UpdateDecoder:
@@ -178,7 +185,9 @@ class UpdateDecoder:
             dtype = header.dtype
             if header.delta_bound is not None:
                 dtype = select_sum_type(parent, header.grid_step, header.delta_bound)
-            self._builder = WeightsBuilder(parent, header.grid_step, dtype, header.segment_length)
+            self._builder = WeightsBuilder(
+                parent, header.grid_step, dtype, header.segment_length, header.delta_scale
+            )
         elif (length := header.get_segment_length(builder.segment_count)) > 0:
             builder.add_segment(*_decode_segment(frame, length, header.dtype))
         else:
@@ -204,7 +213,15 @@ def decode_deltas(stream: bytes, max_delta_count: int) -> Update | None:
         indices.append(block_indices + count_blocks(start))
         if (max_delta_count := max_delta_count - deltas.size) <= 0:
             break
-    return Update(np.concatenate(parts), header.grid_step, np.concatenate(indices))
+    return Update(
+        np.concatenate(parts), header.grid_step, np.concatenate(indices), header.delta_scale
+    )
+
+
+def _create_header(
+    update: Update, count: int, item_size: int, length: int, bound: int | None
+) -> _Header:
+    return _Header(count, item_size, update.grid_step, length, bound, update.delta_scale)  # type: ignore[arg-type]
 
 
 def _select_segment_length(update: Update, parameter_count: int) -> int:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from parallax_walk.adapter.update import Update, apply_update
+from parallax_walk.adapter.update import Update, apply_update, refine_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig
@@ -59,7 +59,7 @@ def replay_record(
     base, age = earlier_weights[ancestor.weights_hash], ancestor.max_age
     inputs = (ancestor.step + age, visit.data_position, visit.step_count)
     update = _replay_update(base, model, settings, notes_config, *inputs, age)
-    weights = apply_update(parent, update)
+    weights = apply_update(parent, refine_update(update, parent.grid_step))
     return weights.match_hash(record.weights_hash) or weights
 
 

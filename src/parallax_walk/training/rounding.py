@@ -10,6 +10,7 @@ import torch
 from numpy.typing import NDArray
 
 from parallax_walk.adapter.chunk_codec import CHUNK_LENGTH
+from parallax_walk.adapter.grid import check_magnitude
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, get_magnitude
 from parallax_walk.errors import WorkerError
@@ -21,8 +22,6 @@ _GPU_SLICE_LENGTH = 1 << 24
 _SAMPLE_SIZE = 4096
 # Below this fraction of a grid step, an update cannot be told from float32 rounding error.
 _MIN_THRESHOLD = 0.05
-# float32 represents every grid point below this value.
-_VALUE_LIMIT = 2**24
 # On a grid so coarse that no weight changes by this many grid steps, the nearest points would
 # erase the step. It is then rounded at random, without bias.
 _MIN_ROUNDED_MAGNITUDE = 0.8
@@ -34,27 +33,31 @@ def round_update(
     parent: IntegerArray,
     max_size: float,
     report_deltas: DeltasCallback | None = None,
+    delta_scale: int = 1,
 ) -> IntegerArray:
     """Return the rounded difference of `weights` from `parent`, and overwrite `weights`.
 
     Raises WorkerError if the update is not finite, or its root mean square exceeds `max_size`.
-    `parent`, `max_size` and the result are in grid steps. A CPU is slow enough at this that
-    `report_deltas` lets the first segments leave while the others are rounded.
+    `parent` is in grid steps, and `max_size` and the result in units of `delta_scale` grid steps.
+    A CPU is slow enough at this that `report_deltas` lets the first segments leave while the
+    others are rounded.
     """
     with warnings.catch_warnings(action="ignore", category=UserWarning):
         # torch warns about read-only arrays, but this one is only read.
         origins = torch.from_numpy(parent).to(weights.device)
     indices = _get_sample_indices(len(weights), weights.device)
-    sample = weights[indices].div_(grid_step).sub_(origins[indices])
+    sample = weights[indices].div_(grid_step).sub_(origins[indices]).div_(delta_scale)
     magnitudes = sample.abs_().nan_to_num_(0, 0).cpu().numpy()
     threshold = _select_threshold(magnitudes)
     # Changes too rare to be in the sample are clamped: listing them slows the codec by a half.
     limit = max(1.0, float(np.floor(magnitudes.max() + np.float32(1 - threshold))))
     deltas = torch.empty_like(weights, dtype=_select_type(limit))
     squared_norm = torch.zeros((), device=weights.device)
-    slices = _stream_slices(deltas, grid_step, None, report_deltas, weights, origins)
+    slices = _stream_slices(deltas, grid_step, delta_scale, None, report_deltas, weights, origins)
     for update, origin, output in slices:
         update.div_(grid_step).sub_(origin)
+        if delta_scale != 1:
+            update.div_(delta_scale)
         squared_norm += update.dot(update)
         # The conversion to integers truncates, several times faster than `trunc_`.
         output.copy_(update.add_(update.sign(), alpha=1 - threshold).clamp_(-limit, limit))
@@ -64,12 +67,8 @@ def round_update(
             f"the update is refused: its root mean square is {size:.3g} grid steps, "
             f"and the limit is {max_size:.3g}"
         )
-    magnitude = limit + (2**15 if parent.itemsize == 2 else get_magnitude(parent))
-    if magnitude >= _VALUE_LIMIT:
-        raise WorkerError(
-            f"a weight is {magnitude:.3g} grid steps from zero, and the limit is "
-            f"{_VALUE_LIMIT}; raise training.learning_rate"
-        )
+    magnitude = 2**15 if parent.itemsize == 2 else get_magnitude(parent)
+    check_magnitude(limit + magnitude / delta_scale)
     return deltas.cpu().numpy()
 
 
@@ -78,18 +77,21 @@ def round_change(
     grid_step: float,
     block_indices: IntegerArray | None,
     report_deltas: DeltasCallback | None = None,
+    delta_scale: int = 1,
 ) -> Update:
-    """Round a private step to the nearest grid points, and overwrite `change`."""
-    magnitude = max(bound.abs().item() for bound in change.aminmax()) / grid_step
+    """Round a private step to multiples of `delta_scale` grid steps, and overwrite `change`."""
+    delta_step = grid_step * delta_scale
+    magnitude = max(bound.abs().item() for bound in change.aminmax()) / delta_step
     if not magnitude < 2**31:
         raise WorkerError(f"the update is refused: a weight changes by {magnitude} grid steps")
     deltas = torch.empty_like(change, dtype=_select_type(magnitude + 1))
-    for part, output in _stream_slices(deltas, grid_step, block_indices, report_deltas, change):
-        part.div_(grid_step)
+    slices = _stream_slices(deltas, grid_step, delta_scale, block_indices, report_deltas, change)
+    for part, output in slices:
+        part.div_(delta_step)
         if magnitude < _MIN_ROUNDED_MAGNITUDE:
             part.add_(torch.rand_like(part).sub_(0.5))
         output.copy_(part.round_())
-    return Update(deltas.cpu().numpy(), grid_step, block_indices)
+    return Update(deltas.cpu().numpy(), grid_step, block_indices, delta_scale)
 
 
 def split_slices(*tensors: torch.Tensor) -> Iterator[tuple[torch.Tensor, ...]]:
@@ -101,6 +103,7 @@ def split_slices(*tensors: torch.Tensor) -> Iterator[tuple[torch.Tensor, ...]]:
 def _stream_slices(
     deltas: torch.Tensor,
     grid_step: float,
+    delta_scale: int,
     block_indices: IntegerArray | None,
     report_deltas: DeltasCallback | None,
     *inputs: torch.Tensor,
@@ -110,7 +113,9 @@ def _stream_slices(
     for index, slices in enumerate(split_slices(*inputs, deltas)):
         ready_count = index * _CPU_SLICE_LENGTH
         if report_deltas and is_streamed and index and ready_count % CHUNK_LENGTH == 0:
-            report_deltas(Update(deltas.numpy(), grid_step, block_indices), ready_count)
+            report_deltas(
+                Update(deltas.numpy(), grid_step, block_indices, delta_scale), ready_count
+            )
         yield slices
 
 

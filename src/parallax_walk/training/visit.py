@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 import torch
 
+from parallax_walk.adapter.grid import select_update_grid
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.weights import IntegerArray, change_grid
 from parallax_walk.config.model import TrainingSettings
@@ -87,8 +88,9 @@ class VisitState:
         age: int = 0,
     ) -> None:
         factor = settings.get_schedule_factor(step)
-        self.grid_step = settings.peak_grid_step * factor
-        self.grid_step *= settings.depth_factor
+        delta_step = settings.peak_grid_step * factor * settings.depth_factor
+        self._grid = select_update_grid(model.spec, values, grid_step, delta_step)
+        self.grid_step = self._grid.grid_step
         self.step_count = 0
         self._model = model
         self._learning_rate = settings.learning_rate * factor * step_scale
@@ -117,11 +119,12 @@ class VisitState:
         """Raise WorkerError for a non-finite or oversized update."""
         self._model.clear_gradients()
         # Step t of the optimizer has a root mean square of at most sqrt(t) * learning_rate.
-        max_size = 2 * self._learning_rate * self.step_count**1.5 / self.grid_step
+        max_size = 2 * self._learning_rate * self.step_count**1.5 / self._grid.delta_step
+        scale = self._grid.delta_scale
         deltas = round_update(
-            self._model.flat_weights, self.grid_step, self._parent, max_size, report_deltas
+            self._model.flat_weights, self.grid_step, self._parent, max_size, report_deltas, scale
         )
-        return Update(deltas, self.grid_step)
+        return Update(deltas, self.grid_step, delta_scale=scale)
 
 
 def warm_up_training(model: AdapterModel, settings: TrainingSettings) -> None:

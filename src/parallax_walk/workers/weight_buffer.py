@@ -30,6 +30,7 @@ class SharedUpdate(msgspec.Struct, frozen=True, array_like=True):
     delta_count: int
     grid_step: float
     blocks: bytes | None
+    delta_scale: int
 
 
 def encode_indices(indices: IntegerArray | None) -> bytes | None:
@@ -91,13 +92,15 @@ class WeightBuffer:
     def get_update(self, shared: SharedUpdate) -> Update:
         """Return a view, which is valid until the next `write_update`."""
         deltas = self._get_deltas(shared.item_size, shared.delta_count)
-        return Update(deltas, shared.grid_step, decode_indices(shared.blocks))
+        return Update(deltas, shared.grid_step, decode_indices(shared.blocks), shared.delta_scale)
 
     def write_update(self, update: Update, start: int, end: int) -> SharedUpdate:
         """Write the deltas from index `start` up to `end`."""
         deltas, blocks = update.deltas, encode_indices(update.block_indices)
         self._get_deltas(deltas.itemsize, deltas.size)[start:end] = deltas[start:end]
-        return SharedUpdate(deltas.itemsize, deltas.size, update.grid_step, blocks)
+        return SharedUpdate(
+            deltas.itemsize, deltas.size, update.grid_step, blocks, update.delta_scale
+        )
 
     def prefault_pages(self) -> None:
         """Map the pages of int16 weights and int8 deltas, without changing their contents."""

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.linear_hash import add_hashes, has_grid, hash_deltas
-from parallax_walk.adapter.update import Update, refine_update
+from parallax_walk.adapter.update import Update, refine_update, scale_deltas
 from parallax_walk.adapter.update_codec import encode_detached_update
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.weights.cache import CachedWeights, UnappliedDiff
@@ -30,11 +30,18 @@ class EarlyUpdate:
         return UnappliedDiff(weights_hash, parent.weights_hash, self.diff) if weights_hash else None
 
     def refine_grid(self, parent: Record) -> "EarlyUpdate":
-        """A late update must not move the weights back to the coarser grid of its ancestor."""
-        count = self.parameter_count
-        if not has_grid(_get_linear_hash(parent), self.update.grid_step / GRID_RATIO, count):
+        """Follow a halving of the grid, which the name of the weights of `parent` shows."""
+        grid_step = self.update.grid_step / GRID_RATIO
+        if not has_grid(_get_linear_hash(parent), grid_step, self.parameter_count):
             return self
-        return encode_early_update(refine_update(self.update, GRID_RATIO), self.visit, count)
+        return self.refine_to_grid(grid_step)
+
+    def refine_to_grid(self, grid_step: float) -> "EarlyUpdate":
+        """A late update must not move the weights back to the coarser grid of its ancestor."""
+        update = refine_update(self.update, grid_step)
+        if update is self.update:
+            return self
+        return encode_early_update(update, self.visit, self.parameter_count)
 
     def apply_to_weights(self, parent: Weights) -> tuple[CachedWeights, CachedWeights]:
         """Return the result under its linear hash, and under its cryptographic hash."""
@@ -47,9 +54,8 @@ class EarlyUpdate:
 
 def encode_early_update(update: Update, visit: Visit, parameter_count: int) -> EarlyUpdate:
     diff = encode_detached_update(update, parameter_count)
-    deltas_hash = hash_deltas(
-        update.deltas, update.block_indices, update.grid_step, parameter_count
-    )
+    deltas = scale_deltas(update.deltas, update.delta_scale)
+    deltas_hash = hash_deltas(deltas, update.block_indices, update.grid_step, parameter_count)
     visit = replace(visit, diff_hash=compute_hash(diff))
     return EarlyUpdate(update, visit, parameter_count, diff, deltas_hash)
 

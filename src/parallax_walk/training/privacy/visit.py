@@ -8,6 +8,7 @@ from typing import NamedTuple
 import torch
 from msgspec.structs import replace
 
+from parallax_walk.adapter.grid import select_update_grid
 from parallax_walk.adapter.update import BLOCK_LENGTH
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
@@ -112,6 +113,8 @@ class PrivateTrainer:
     def run_visit(self, request: VisitRequest, timer: PassTimer) -> VisitResult:
         plan = self._take_plan(request)
         settings = plan.settings
+        delta_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
+        grid = select_update_grid(self._model.spec, request.values, request.grid_step, delta_step)
         if not request.is_loaded:
             self._model.load_values(request.values, request.grid_step)
         rate = plan.size.rate * step_size.get_rate_factor(
@@ -133,9 +136,10 @@ class PrivateTrainer:
             changes.append(direction.mul_(rate))
             if not request.has_time_for_step(start):
                 break
-        grid_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
         change = sum(changes[1:], changes[0])
-        update = round_change(change, grid_step, plan.block_indices, request.report_deltas)
+        update = round_change(
+            change, grid.grid_step, plan.block_indices, request.report_deltas, grid.delta_scale
+        )
         visit = Visit(request.data_position, len(changes), planned_count, timer.train_s, None, None)
         contribution = replace(
             describe_plan(settings, plan.site, plan.size.scale, spent),
