@@ -36,7 +36,7 @@ class Completion:
             str(request.prompt) if is_text else self._tokenizer.decode_tokens(self.prompt_tokens)
         )
         self._echoed_text = prompt_text if request.echoes_prompt else ""
-        self._follows_text = bool(prompt_text)
+        self._previous_tokens = self.prompt_tokens if prompt_text else []
         # The tokens since all text was last sent, and the length of their text that has been sent.
         self._pending_tokens: list[int] = []
         self._sent_length = 0
@@ -65,14 +65,16 @@ class Completion:
             text, reason = text[: min(matches)], "stop"
         elif reason is None:
             # One invalid byte changes the text of a whole run of byte fallback tokens.
-            text = "" if self._is_in_byte_run else text.rstrip("\N{REPLACEMENT CHARACTER}")
+            is_unstable = self._is_in_byte_run or self._tokenizer.decodes_whole_text
+            text = "" if is_unstable else text.rstrip("\N{REPLACEMENT CHARACTER}")
             for index in range(len(text)):
                 if any(stop.startswith(text[index:]) for stop in stops):
                     text = text[:index]
                     break
         self._sent_length += len(text)
         if text and text == unsent_text:
-            self._pending_tokens, self._sent_length, self._follows_text = [], 0, True
+            self._previous_tokens = self._pending_tokens
+            self._pending_tokens, self._sent_length = [], 0
         return self.create_chunk(text, reason)
 
     def create_chunk(self, text: str, reason: FinishReason | None) -> GenerationChunk:
@@ -83,8 +85,8 @@ class Completion:
         return GenerationChunk(text, reason, len(self.prompt_tokens), self._token_count, logprobs)
 
     def _decode_pending_tokens(self) -> str:
-        if self._follows_text:
-            return decode_continuation(self._tokenizer, self._pending_tokens)
+        if self._previous_tokens:
+            return decode_continuation(self._tokenizer, self._pending_tokens, self._previous_tokens)
         return self._tokenizer.decode_tokens(self._pending_tokens)
 
 

@@ -5,7 +5,7 @@ import codecs
 import torch
 
 from parallax_walk.inference.types import GenerationRequest, TokenLogprob
-from parallax_walk.model.tokenizer import Tokenizer, decode_continuation
+from parallax_walk.model.tokenizer import Tokenizer, decode_continuation, is_inside_word
 
 # JSON has no infinity.
 _MIN_LOGPROB = -9999.0
@@ -27,11 +27,14 @@ class LogprobRecorder:
         self._entries: list[TokenLogprob] = []
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
         self._text_offset = 0
+        self._is_inside_word = False
         # The number of tokens at the end of the prompt that need a log-probability.
         self.scored_prompt_token_count = 0
         if request.echoes_prompt and prompt_tokens:
             self.scored_prompt_token_count = len(prompt_tokens) - 1
             self._append_entry(prompt_tokens[0], None, [], not prompt_text.startswith(" "))
+        elif prompt_tokens:
+            self._is_inside_word = is_inside_word(tokenizer, prompt_tokens[-1])
         self._is_in_prompt = True
 
     def record_tokens(self, logits: torch.Tensor, tokens: torch.Tensor, is_prompt: bool) -> None:
@@ -44,7 +47,7 @@ class LogprobRecorder:
         top_logprobs, top_tokens = (part.tolist() for part in logprobs.topk(self._top_count))
         selected = logprobs.gather(1, tokens[:, None])[:, 0].tolist()
         for row, token in enumerate(tokens.tolist()):
-            top_bytes = map(self._tokenizer.get_token_bytes, top_tokens[row])
+            top_bytes = map(self._get_token_bytes, top_tokens[row])
             top = list(zip(top_bytes, top_logprobs[row], strict=True))
             self._append_entry(token, selected[row], top)
 
@@ -60,7 +63,7 @@ class LogprobRecorder:
         strips_space: bool = False,
     ) -> None:
         """`strips_space` removes the space that SentencePiece puts before a text."""
-        token_bytes = self._tokenizer.get_token_bytes(token)
+        token_bytes = self._get_token_bytes(token)
         if strips_space:
             token_bytes = token_bytes.removeprefix(b" ")
         is_stop_token = token in self._tokenizer.stop_tokens
@@ -70,3 +73,8 @@ class LogprobRecorder:
         # A special token has no text.
         if decode_continuation(self._tokenizer, [token]):
             self._text_offset += len(self._decoder.decode(token_bytes))
+            self._is_inside_word = is_inside_word(self._tokenizer, token)
+
+    def _get_token_bytes(self, token: int) -> bytes:
+        token_bytes = self._tokenizer.get_token_bytes(token)
+        return token_bytes.removeprefix(b" ") if self._is_inside_word else token_bytes

@@ -1,9 +1,12 @@
 """Finds the files of a Hugging Face model, and compares them with the manifest's hashes."""
 
 import contextlib
+import tempfile
+from collections.abc import Iterator, Sequence
 from fnmatch import fnmatch
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 from huggingface_hub import constants, snapshot_download
 from huggingface_hub.errors import LocalEntryNotFoundError
@@ -12,12 +15,13 @@ from parallax_walk.config.git_lfs import check_not_lfs_pointer
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 
-# The files that determine a model's outputs. Pickled weights (*.bin) are never loaded.
+_INDEX_NAME = "model.safetensors.index.json"
+# With the shards that the index names, these are the only files that loading can read.
 _PINNED_PATTERNS = (
     "config.json",
     "generation_config.json",
     "model*.safetensors",
-    "model.safetensors.index.json",
+    _INDEX_NAME,
     "tokenizer*",
     "special_tokens_map.json",
     "added_tokens.json",
@@ -26,6 +30,10 @@ _PINNED_PATTERNS = (
     "merges.txt",
     "*.model",
 )
+
+
+class _ShardIndex(msgspec.Struct):
+    weight_map: dict[str, str]
 
 
 def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
@@ -52,23 +60,63 @@ def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
 
 
 def _download_snapshot(spec: ModelSpec, local_files_only: bool) -> Path:
-    return Path(
-        snapshot_download(
-            spec.name,
-            revision=spec.revision,
-            allow_patterns=list(_PINNED_PATTERNS),
-            ignore_patterns="*/*",
-            local_files_only=local_files_only,
+    def download_files(patterns: Sequence[str]) -> Path:
+        return Path(
+            snapshot_download(
+                spec.name,
+                revision=spec.revision,
+                allow_patterns=list(patterns),
+                ignore_patterns="*/*",
+                local_files_only=local_files_only,
+            )
         )
-    )
+
+    directory = download_files(_PINNED_PATTERNS)
+    missing = [name for name in _list_shard_names(directory) if not (directory / name).exists()]
+    return download_files(missing) if missing else directory
+
+
+def _list_shard_names(directory: Path) -> list[str]:
+    path = directory / _INDEX_NAME
+    # transformers prefers a single file to the index.
+    if not path.exists() or (directory / "model.safetensors").exists():
+        return []
+    check_not_lfs_pointer(path)
+    try:
+        index = msgspec.json.decode(path.read_bytes(), type=_ShardIndex)
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"{path} is not an index of shards: {error}") from None
+    names = sorted(set(index.weight_map.values()))
+    for name in names:
+        if Path(name).name != name or not name.endswith(".safetensors"):
+            raise ConfigurationError(
+                f"{path} names the shard {name}, which is no safetensors file of that directory; "
+                "pickled weights are not loaded"
+            )
+    return names
+
+
+def _list_pinned_files(directory: Path) -> list[Path]:
+    shard_names = _list_shard_names(directory)
+    return [
+        path
+        for path in sorted(directory.iterdir())
+        if path.name in shard_names or any(fnmatch(path.name, item) for item in _PINNED_PATTERNS)
+        if path.is_file()
+    ]
+
+
+@contextlib.contextmanager
+def link_pinned_files(directory: Path) -> Iterator[Path]:
+    """Yield a directory of links to the pinned files, so that loading can read no other file."""
+    with tempfile.TemporaryDirectory(prefix="parallax-model-") as name:
+        for path in _list_pinned_files(directory):
+            Path(name, path.name).symlink_to(path.resolve())
+        yield Path(name)
 
 
 def compute_file_hashes(directory: Path) -> dict[str, str]:
-    paths = [
-        path
-        for path in sorted(directory.iterdir())
-        if path.is_file() and any(fnmatch(path.name, pattern) for pattern in _PINNED_PATTERNS)
-    ]
+    paths = _list_pinned_files(directory)
     for path in paths:
         check_not_lfs_pointer(path)
     return {path.name: blake3().update_mmap(path).hexdigest() for path in paths}

@@ -23,7 +23,7 @@ from parallax_walk.config.quantization import NF4_OPTIONS
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.chat_template import ChatTemplate
-from parallax_walk.model.files import find_model_directory, verify_file_hashes
+from parallax_walk.model.files import find_model_directory, link_pinned_files, verify_file_hashes
 from parallax_walk.model.hub_kernels import disable_hub_kernels
 from parallax_walk.model.tokenizer import decode_continuation, encode_continuation, join_messages
 
@@ -61,6 +61,11 @@ class PretrainedTokenizer:
             stop_tokens.append(self._tokenizer.get_vocab()[self._answer_frame.stop_text])
         self.stop_tokens = frozenset(stop_tokens)
         self._token_bytes: dict[int, bytes] = {}
+        # A Python tokenizer that marks word ends, such as BioGPT's, joins words by rules that
+        # depend on the words that follow.
+        self.decodes_whole_text = not self._tokenizer.is_fast and any(
+            piece.endswith("</w>") for piece in self._tokenizer.get_vocab()
+        )
 
     def find_max_text_token(self) -> int:
         """Return the highest id that a note can contain, including its start and end tokens."""
@@ -142,18 +147,26 @@ def load_pretrained_model(
 
 def load_tokenizer(directory: Path) -> PretrainedTokenizer:
     """Return the tokenizer that `load_checkpoint` does, without reading the weights."""
-    if (directory / "generation_config.json").exists():
-        generation_config = GenerationConfig.from_pretrained(directory)
-    else:
-        config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
-        generation_config = GenerationConfig.from_model_config(config)
-    return PretrainedTokenizer(directory, generation_config.eos_token_id)
+    with link_pinned_files(directory) as pinned_directory:
+        if (pinned_directory / "generation_config.json").exists():
+            generation_config = GenerationConfig.from_pretrained(pinned_directory)
+        else:
+            config = AutoConfig.from_pretrained(pinned_directory, trust_remote_code=False)
+            generation_config = GenerationConfig.from_model_config(config)
+        return PretrainedTokenizer(pinned_directory, generation_config.eos_token_id)
 
 
 def load_checkpoint(
     spec: ModelSpec, directory: Path, device: torch.device
 ) -> tuple[Any, PretrainedTokenizer]:
-    """Raise a ConfigurationError unless the files in `directory` determine every weight."""
+    """Raise a ConfigurationError unless the pinned files in `directory` determine every weight."""
+    with link_pinned_files(directory) as pinned_directory:
+        return _load_directory(spec, pinned_directory, device)
+
+
+def _load_directory(
+    spec: ModelSpec, directory: Path, device: torch.device
+) -> tuple[Any, PretrainedTokenizer]:
     disable_hub_kernels()
     config = AutoConfig.from_pretrained(directory, trust_remote_code=False)
     model, loading_info = _select_model_class(config).from_pretrained(

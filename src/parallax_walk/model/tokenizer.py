@@ -1,6 +1,7 @@
 """The tokenizer interface, and the byte-level tokenizer of the built-in model."""
 
 import functools
+import os
 from collections.abc import Callable, Hashable, Sequence
 from typing import Protocol
 
@@ -17,6 +18,8 @@ class Tokenizer(Hashable, Protocol):
     end_tokens: list[int]
     stop_tokens: frozenset[int]
     has_chat_template: bool
+    # True if any later token can change the text of earlier ones.
+    decodes_whole_text: bool
 
     def encode_text(self, text: str) -> list[int]:
         """Return the tokens of `text`, in which nothing is interpreted as a special token."""
@@ -63,16 +66,34 @@ def encode_continuation(
     raise ConfigurationError("the tokenizer cannot separate an answer from its prompt")
 
 
-def decode_continuation(tokenizer: Tokenizer, tokens: Sequence[int]) -> str:
-    """Return the text of `tokens` after other text. Alone, they could lose a leading space."""
-    prefix_tokens, prefix_length = _encode_prefix(tokenizer)
-    return tokenizer.decode_tokens([*prefix_tokens, *tokens])[prefix_length:]
+def decode_continuation(
+    tokenizer: Tokenizer, tokens: Sequence[int], previous_tokens: Sequence[int] = ()
+) -> str:
+    """Return the text of `tokens` after other text. Alone, they could lose a leading space.
+
+    Where a vocabulary marks the ends of words, the last of `previous_tokens` decides on that space.
+    """
+    prefix_tokens = _encode_prefix(tokenizer)
+    for token in reversed(previous_tokens):
+        if text := decode_continuation(tokenizer, [token]):
+            # Bytes of the previous text must not combine with those of `tokens`.
+            if "\N{REPLACEMENT CHARACTER}" not in text and not tokenizer.is_byte_fallback(token):
+                prefix_tokens = [*prefix_tokens, token]
+            break
+    prefix = tokenizer.decode_tokens(prefix_tokens)
+    text = tokenizer.decode_tokens([*prefix_tokens, *tokens])
+    return text[len(os.path.commonprefix([prefix, text])) :]  # noqa: RUF071
+
+
+def is_inside_word(tokenizer: Tokenizer, token: int) -> bool:
+    """Return whether the token after `token` loses the space that `get_token_bytes` gives it."""
+    word = _encode_prefix(tokenizer)
+    return decode_continuation(tokenizer, word, [token]) != decode_continuation(tokenizer, word)
 
 
 @functools.lru_cache(maxsize=1)
-def _encode_prefix(tokenizer: Tokenizer) -> tuple[list[int], int]:
-    tokens = tokenizer.encode_text("a")
-    return tokens, len(tokenizer.decode_tokens(tokens))
+def _encode_prefix(tokenizer: Tokenizer) -> list[int]:
+    return tokenizer.encode_text("a")
 
 
 class ByteTokenizer:
@@ -80,6 +101,7 @@ class ByteTokenizer:
 
     VOCABULARY_SIZE = 258
     has_chat_template = False
+    decodes_whole_text = False
 
     def __init__(self) -> None:
         self.start_tokens = [256]
