@@ -4,12 +4,16 @@ import hashlib
 import random
 import shutil
 import tarfile
-import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from parallax_walk.errors import StorageError
+from parallax_walk.notes.formats.rows import ReadOptions
+from parallax_walk.notes.prepare import StoreOptions, prepare_notes
+from parallax_walk.notes.removal import remove_notes
 from tests.notes.note_files import (
     encode_csv,
     encode_rows,
@@ -114,19 +118,25 @@ def test_request_without_a_match_fails_and_applies_once_the_patient_is_known(tmp
 
 def test_visit_keeps_its_snapshot_during_an_import_and_a_removal(tmp_path):
     run_prepare(tmp_path, "a.csv", encode_rows(HEADER, *ROWS[:200]))
-    dataset, reports = open_prepared(tmp_path), []
-    patients = [f"--patient={row[0]}" for row in ROWS[:50]]
-    removal = threading.Thread(target=lambda: reports.append(run_remove(tmp_path, *patients)))
-    with dataset.hold_snapshot():
+    dataset, patient_ids = open_prepared(tmp_path), [row[0] for row in ROWS[:50]]
+    (tmp_path / "b.csv").write_bytes(encode_rows(HEADER, *ROWS))
+
+    def start_command(expected_count, *arguments):
+        future = executor.submit(*arguments)
+        while not future.done() and len(read_splits(tmp_path)) != expected_count:
+            time.sleep(0.01)
+        return future
+
+    with ThreadPoolExecutor() as executor, dataset.hold_snapshot():
         notes = list(map(dataset.get_training_note, range(dataset.training_note_count)))
-        run_prepare(tmp_path, "b.csv", encode_rows(HEADER, *ROWS))
-        removal.start()
-        while removal.is_alive() and len(read_splits(tmp_path)) != 150:
-            removal.join(0.01)
+        sources, directory = [tmp_path / "b.csv"], tmp_path / "out"
+        addition = start_command(
+            300, prepare_notes, sources, directory, ReadOptions(), StoreOptions()
+        )
+        removal = start_command(150, remove_notes, directory, patient_ids, (), ())
         dataset.refresh_counts()
         assert list(map(dataset.get_training_note, range(dataset.training_note_count))) == notes
-    removal.join()
-    assert reports[0]["removed_count"] == 150
+    assert (addition.result().error, removal.result().removed_count) == (None, 150)
     assert b"<001>" not in read_directory_bytes(tmp_path / "out")
 
 

@@ -28,6 +28,9 @@ from parallax_walk.notes.prepare import StoreOptions, prepare_notes
 from parallax_walk.notes.reading import MAX_LISTED_PROBLEM_COUNT, SourceReader
 from parallax_walk.notes.removal import erase_directory, remove_notes
 
+# Of an import that is committed, and that `data erase` must finish.
+INCOMPLETE_EXIT_STATUS = 3
+
 data_app = typer.Typer(help="Prepare and withdraw this site's notes.", no_args_is_help=True)
 
 NotesDirectory = Annotated[Path, typer.Argument(help="A prepared notes directory.")]
@@ -87,14 +90,16 @@ def prepare_data(
         Path | None,
         typer.Option(
             "--previous",
-            help="The notes directory that a new --output replaces. Default: the one beside it.",
+            help="The notes directory that a new --output replaces. "
+            "Default: the one in node.toml, else the only one beside --output.",
         ),
     ] = None,
     has_no_previous: Annotated[
         bool, typer.Option("--no-previous", help="A new --output replaces no directory.")
     ] = False,
     restores_withdrawn: Annotated[
-        bool, typer.Option("--restore-withdrawn", help="Undo `data remove` for these notes.")
+        bool,
+        typer.Option("--restore-withdrawn", help="Undo the removal or retraction of these notes."),
     ] = False,
     sequence_length: Annotated[
         int, typer.Option(min=1, help="training.sequence_length, for the report on long notes.")
@@ -128,7 +133,8 @@ def prepare_data(
     if report.is_committed:
         lines += format_import(report.reading, report.counts, sequence_length)
     fields = asdict(report.reading) | asdict(report.counts)
-    _print_result(output_directory, lines, fields, report.error, as_json)
+    error_status = INCOMPLETE_EXIT_STATUS if report.is_committed else 1
+    _print_result(output_directory, lines, fields, report.error, as_json, error_status)
 
 
 @data_app.command("remove")
@@ -222,7 +228,12 @@ def _read_patient_ids(path: Path | None, read_options: ReadOptions) -> list[str]
 
 
 def _print_result(
-    directory: Path, lines: Iterable[str], fields: dict[str, Any], error: str | None, as_json: bool
+    directory: Path,
+    lines: Iterable[str],
+    fields: dict[str, Any],
+    error: str | None,
+    as_json: bool,
+    error_status: int = 1,
 ) -> None:
     counts = read_store_counts(directory)
     if as_json:
@@ -233,4 +244,4 @@ def _print_result(
         print(*lines, format_store_counts(counts), sep="\n")
         if error:
             print(f"error: {error}", file=sys.stderr)
-    raise typer.Exit(1 if error else 0)
+    raise typer.Exit(error_status if error else 0)

@@ -60,10 +60,13 @@ class NotesDatabase:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._path = directory / DATABASE_NAME
+        self._open_connection()
+
+    def _open_connection(self) -> None:
         if not self._path.exists():
             raise ConfigurationError(
-                f"{directory} has no prepared notes; "
-                f"run `parallax data prepare SOURCE --output {directory}`"
+                f"{self.directory} has no prepared notes; "
+                f"run `parallax data prepare SOURCE --output {self.directory}`"
             )
         with self._translate_errors():
             self._connection = sqlite3.connect(
@@ -101,6 +104,15 @@ class NotesDatabase:
         if self.read_format_version() < 3:
             return default
         return dict(self.read_rows("SELECT * FROM settings")).get(name, default)
+
+    def _truncate_log(self, timeout_s: float) -> bool:
+        """Move the write-ahead log into the database file. Return whether the log is empty."""
+        with self._translate_errors():
+            self._connection.execute(f"PRAGMA busy_timeout = {timeout_s * 1000:.0f}")
+            try:
+                return not self.read_integer("PRAGMA wal_checkpoint(TRUNCATE)")
+            finally:
+                self._connection.execute(f"PRAGMA busy_timeout = {BUSY_TIMEOUT_S * 1000:.0f}")
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

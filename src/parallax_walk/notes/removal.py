@@ -83,6 +83,7 @@ def complete_removal(writer: StoreWriter, list_path: Path) -> str | None:
         errors.append(f"{error}; repeat the command with --config naming the site's node.toml")
     try:
         writer.erase_deleted_notes()
+        writer.checkpoint_database()
     except StorageError as error:
         errors.append(str(error))
     return "; ".join(errors) or None

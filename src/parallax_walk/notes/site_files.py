@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import stat
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +9,11 @@ from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ParallaxError
 from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
-from parallax_walk.notes.withdrawal_list import get_withdrawals_path
+from parallax_walk.notes.withdrawal_list import (
+    CONFIG_FILE_NAME,
+    get_withdrawals_path,
+    list_site_directories,
+)
 
 
 class Site(NamedTuple):
@@ -20,16 +23,13 @@ class Site(NamedTuple):
 
 def find_site(directory: Path, config_file: Path | None) -> Site:
     """Use `config_file`, else the nearest `node.toml` or list above `directory`."""
-    directory = directory.absolute()
+    directory = Path(os.path.abspath(directory))
     if config_file is not None:
         return _load_site(config_file)
     default_path = get_withdrawals_path(NotesConfig(str(directory)))
-    for parent in directory.parents:
-        # The files in a shared directory such as /tmp need not belong to this site.
-        if parent.exists() and parent.stat().st_mode & stat.S_ISVTX:
-            break
-        if (parent / "node.toml").is_file():
-            return _load_site(parent / "node.toml")
+    for parent in list_site_directories(directory):
+        if (parent / CONFIG_FILE_NAME).is_file():
+            return _load_site(parent / CONFIG_FILE_NAME)
         if (path := parent / default_path.name).is_file():
             return Site(path)
     return Site(default_path)

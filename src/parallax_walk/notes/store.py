@@ -7,9 +7,9 @@ from typing import Any
 
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.corpus import SPLITS, Corpus, Split
-from parallax_walk.notes.database import NotesDatabase
+from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.note import Note, decode_note, decode_note_start
-from parallax_walk.notes.withdrawal_list import is_synchronized, synchronize_directory
+from parallax_walk.notes.withdrawal_list import find_local_lists, merge_lists, synchronize_store
 
 # The start of a condition on the number of a note or a unit within each split.
 _NUMBERS = {split: f"is_held_out = {index} AND number" for index, split in enumerate(SPLITS)}
@@ -40,14 +40,19 @@ class NoteStore(NotesDatabase, Corpus):
     max_read_s, large_note_read_s = 0.25, 2e-4
 
     def __init__(self, directory: Path, withdrawals_path: Path | None = None) -> None:
+        self._file_state = _read_file_state(directory / DATABASE_NAME)
+        self._reopen_count = 0
         super().__init__(directory)
         self._withdrawals_path = withdrawals_path
         self._synchronized_state: object = None
 
     @contextlib.contextmanager
     def hold_snapshot(self) -> Iterator[None]:
-        if self._withdrawals_path is not None and not self._connection.in_transaction:
-            self._enforce_withdrawals(self._withdrawals_path)
+        if not self._connection.in_transaction:
+            self._reopen_changed_file()
+            if self._withdrawals_path is not None:
+                self._enforce_withdrawals(self._withdrawals_path)
+                self._checkpoint_remaining_log()
         with self._translate_errors():
             self._connection.execute("SAVEPOINT snapshot")
             try:
@@ -58,7 +63,8 @@ class NoteStore(NotesDatabase, Corpus):
                 self._connection.execute("RELEASE snapshot")
 
     def read_revision(self) -> int:
-        return self.read_integer("PRAGMA data_version")
+        # Each connection has its own 32-bit counter.
+        return (self._reopen_count << 32) + self.read_integer("PRAGMA data_version")
 
     def count_notes(self, split: Split) -> int:
         return self._count_rows("notes", split)
@@ -133,13 +139,29 @@ class NoteStore(NotesDatabase, Corpus):
             f"SELECT max(number) + 1 FROM {table} WHERE {_NUMBERS[split]} IS NOT NULL"
         )
 
+    def _reopen_changed_file(self) -> None:
+        """A connection keeps reading a file that was deleted or replaced at its path."""
+        state = _read_file_state(self._path)
+        if state != self._file_state:
+            previous_connection = self._connection
+            self._open_connection()
+            previous_connection.close()
+            self._file_state = state
+            self._reopen_count += 1
+
     def _enforce_withdrawals(self, path: Path) -> None:
-        status = path.stat() if path.exists() else None
-        state = (self.read_revision(), status and (status.st_ino, status.st_ctime_ns))
+        local_paths = find_local_lists(self.directory)
+        state = (self.read_revision(), *map(_read_file_state, (path, *local_paths)))
         if state != self._synchronized_state:
-            if not is_synchronized(self, path):
-                synchronize_directory(self.directory, path)
+            merge_lists(local_paths, path)
+            synchronize_store(self, path)
             self._synchronized_state = state
+
+    def _checkpoint_remaining_log(self) -> None:
+        """Empty the log that the node or an interrupted command left. Each snapshot retries it."""
+        with contextlib.suppress(OSError, StorageError):
+            if Path(f"{self._path}-wal").stat().st_size:
+                self._truncate_log(timeout_s=0)
 
     def _read_row(self, query: str, split: Split, index: int) -> tuple[Any, ...]:
         with self._translate_errors():
@@ -147,3 +169,11 @@ class NoteStore(NotesDatabase, Corpus):
         if row is None:
             raise StorageError(f"{self._path} has no row {index} in the {split} split")
         return row
+
+
+def _read_file_state(path: Path) -> tuple[int, ...] | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_dev, status.st_ino, status.st_ctime_ns

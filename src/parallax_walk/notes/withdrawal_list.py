@@ -1,8 +1,10 @@
 """The site's list of withdrawals, which outlives its notes directories and applies to each."""
 
 import contextlib
+import os
 import sqlite3
-from collections.abc import Iterator
+import stat
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
@@ -12,6 +14,9 @@ from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.withdrawals import Withdrawals
 from parallax_walk.notes.writer import StoreWriter
 
+CONFIG_FILE_NAME = "node.toml"
+# A visit that must apply the list fails after this time, instead of waiting for a long import.
+NODE_LOCK_TIMEOUT_S = 5.0
 _SELECT_ENTRIES = "SELECT * FROM withdrawal_entries"
 # Equal for two tables with the same entries, whatever their keys.
 _SUMMARIZE_ENTRIES = "SELECT count(*), sum(changed_ms % 1000000007) FROM withdrawal_entries"
@@ -25,6 +30,42 @@ def get_withdrawals_path(config: NotesConfig) -> Path:
     """The list is beside the budget file. A relative path starts beside the notes directory."""
     budget_path = Path(config.directory or ".").absolute().parent / config.privacy_budget_file
     return budget_path.with_suffix(".withdrawals.sqlite")
+
+
+def list_site_directories(directory: Path) -> Iterator[Path]:
+    """Yield the ancestors of `directory` that may hold its site's files, nearest first."""
+    for parent in Path(os.path.abspath(directory)).parents:
+        # The files in a shared directory such as /tmp need not belong to this site.
+        if parent.exists() and parent.stat().st_mode & stat.S_ISVTX:
+            return
+        yield parent
+        if (parent / CONFIG_FILE_NAME).is_file():
+            return
+
+
+def find_local_lists(directory: Path) -> list[Path]:
+    """Return the lists that commands on `directory` have used when they found no `node.toml`."""
+    name = get_withdrawals_path(NotesConfig()).name
+    parents = {
+        parent
+        for path in (Path(os.path.abspath(directory)), directory.resolve())
+        for parent in (path.parent, *list_site_directories(path))
+    }
+    return sorted(
+        parent / name
+        for parent in parents
+        if (parent / name).is_file() and not (parent / CONFIG_FILE_NAME).is_file()
+    )
+
+
+def merge_lists(source_paths: Iterable[Path], target_path: Path) -> None:
+    """Copy the newer entries of each list in `source_paths` into the list at `target_path`."""
+    for path in source_paths:
+        if path.resolve() != target_path.resolve():
+            with _open_list(path) as source:
+                entries = source.execute(_SELECT_ENTRIES).fetchall()
+            with _open_list(target_path) as target:
+                target.executemany(_MERGE_ENTRY, entries)
 
 
 def is_synchronized(store: NotesDatabase, path: Path) -> bool:
@@ -42,6 +83,7 @@ def is_synchronized(store: NotesDatabase, path: Path) -> bool:
 def apply_list(withdrawals: Withdrawals, path: Path) -> None:
     """Copy the list's newer entries into the store, and delete what they withdraw."""
     tables = withdrawals.tables
+    merge_lists(find_local_lists(tables.writer.directory), path)
     if not path.exists() or is_synchronized(tables.writer, path):
         return
     with _open_list(path) as connection:
@@ -68,9 +110,13 @@ def update_list(store: NotesDatabase, path: Path) -> None:
         )
 
 
-def synchronize_directory(directory: Path, path: Path) -> None:
+def synchronize_store(store: NotesDatabase, path: Path) -> None:
     """Exchange entries with the list. Erasing waits for visits, so it is left to `data erase`."""
-    with contextlib.closing(StoreWriter(directory)) as writer:
+    if store.read_format_version() > 2:
+        update_list(store, path)
+    if is_synchronized(store, path):
+        return
+    with contextlib.closing(StoreWriter(store.directory, NODE_LOCK_TIMEOUT_S)) as writer:
         with writer.open_transaction():
             tables = open_tables(writer)
             apply_list(Withdrawals(tables), path)

@@ -1,6 +1,9 @@
 """Changes a store in transactions, and erases the text of deleted notes from its files."""
 
 import contextlib
+import fcntl
+import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,8 +13,9 @@ from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
 WRITER_CACHE_KIB = 128 * 1024
 # VACUUM has a cache of this size for each database that it opens, and for sorting.
 REWRITE_CACHE_KIB = 8 * 1024
-# Each attempt waits for BUSY_TIMEOUT_S.
-CHECKPOINT_ATTEMPT_COUNT = 10
+CHECKPOINT_ATTEMPT_COUNT = 2400
+CHECKPOINT_TIMEOUT_S, CHECKPOINT_INTERVAL_S = 0.2, 0.05
+COMMAND_LOCK_TIMEOUT_S, LOCK_INTERVAL_S = 3600.0, 0.01
 
 
 def create_database_file(directory: Path) -> None:
@@ -24,7 +28,8 @@ def create_database_file(directory: Path) -> None:
 class StoreWriter(NotesDatabase):
     """`execute` is valid within `open_transaction`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, lock_timeout_s: float = COMMAND_LOCK_TIMEOUT_S) -> None:
+        self._lock_timeout_s = lock_timeout_s
         super().__init__(directory)
         self.execute = self._connection.execute
         self.execute_many = self._connection.executemany
@@ -40,7 +45,7 @@ class StoreWriter(NotesDatabase):
     @contextlib.contextmanager
     def open_transaction(self) -> Iterator[None]:
         """Commit unless the block raises."""
-        with self._translate_errors():
+        with self._lock_directory(), self._translate_errors():
             # The first import has no reader, and without a write-ahead log writes each page once.
             if self.read_format_version() > 0:
                 self.execute("PRAGMA journal_mode = WAL").fetchall()
@@ -63,13 +68,13 @@ class StoreWriter(NotesDatabase):
         if deleted_count == self.read_setting("erased_count"):
             return
         try:
-            with self._translate_errors():
+            with self._lock_directory(), self._translate_errors():
                 # An earlier format left copies of texts in free pages.
                 needs_rewrite = self.read_setting("needs_rewrite")
                 if needs_rewrite:
                     self.execute(f"PRAGMA cache_size = -{REWRITE_CACHE_KIB}")
                     self.execute("VACUUM")
-                self._empty_log()
+            self._empty_log()
             with self.open_transaction():
                 erased_count = max(deleted_count, self.read_setting("erased_count"))
                 self.write_setting("erased_count", erased_count)
@@ -80,9 +85,45 @@ class StoreWriter(NotesDatabase):
                 f"finish with `parallax data erase {self.directory}`"
             ) from None
 
+    def checkpoint_database(self) -> None:
+        """Make the database file complete without its write-ahead log, or raise StorageError.
+
+        A backup copies only that file, and SQLite would apply a remaining log to a restored one.
+        """
+        try:
+            self._empty_log()
+        except StorageError as error:
+            raise StorageError(
+                f"the changes are in use, but a backup of {DATABASE_NAME} lacks them: {error}; "
+                f"finish with `parallax data erase {self.directory}`"
+            ) from None
+
     def _empty_log(self) -> None:
         for _ in range(CHECKPOINT_ATTEMPT_COUNT):
-            is_blocked, _, _ = self.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
-            if not is_blocked:
-                return
-        raise StorageError("a running visit still reads it")
+            with self._lock_directory():
+                if self._truncate_log(CHECKPOINT_TIMEOUT_S):
+                    return
+            time.sleep(CHECKPOINT_INTERVAL_S)
+        raise StorageError("a running visit still reads the earlier notes")
+
+    @contextlib.contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        """Exclude other writers. SQLite fails a concurrent checkpoint instead of waiting."""
+        deadline = time.monotonic() + self._lock_timeout_s
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            while not _acquire_lock(descriptor):
+                if time.monotonic() >= deadline:
+                    raise StorageError(f"another command is still changing {self.directory}")
+                time.sleep(LOCK_INTERVAL_S)
+            yield
+        finally:
+            os.close(descriptor)
+
+
+def _acquire_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

@@ -1,0 +1,124 @@
+"""A notes directory is copied, restored and replaced while a node has it open."""
+
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
+
+import pytest
+from typer.testing import CliRunner
+
+from parallax_walk.cli.data import data_app
+from parallax_walk.errors import ConfigurationError, StorageError
+from parallax_walk.notes import withdrawal_list, writer
+from parallax_walk.notes.removal import remove_notes
+from tests.notes.note_files import (
+    open_prepared,
+    read_all_notes,
+    run_data_command,
+    run_prepare,
+    run_remove,
+)
+from tests.notes.test_withdrawals import EXPORT, open_site_notes, read_training_notes
+
+NIGHT = b"mrn,note_id,text\n3,3,<new>\n"
+
+
+def prepare_export(directory, content=EXPORT):
+    assert run_prepare(directory, "a.csv", content, "--held-out-fraction=0")["error"] is None
+
+
+def copy_backup_files(source_directory, target_directory):
+    target_directory.mkdir(parents=True, exist_ok=True)
+    for name in ("notes.sqlite", "digest.key"):
+        # Closing a file in this process would release SQLite's locks on it.
+        subprocess.run(["cp", source_directory / name, target_directory], check=True)
+
+
+@pytest.fixture
+def running_node(tmp_path):
+    prepare_export(tmp_path)
+    return open_site_notes(tmp_path, "out")
+
+
+def test_database_file_has_every_confirmed_change(tmp_path, running_node):
+    prepare_export(tmp_path, NIGHT)
+    copy_backup_files(tmp_path / "out", tmp_path / "backup/out")
+    assert read_all_notes(tmp_path / "backup") == ["<kept>", "<new>", "<withdrawn>"]
+    run_remove(tmp_path, "--patient=eAbC3")
+    assert (tmp_path / "out/notes.sqlite-wal").stat().st_size == 0
+
+
+def test_node_leaves_no_log_for_a_restored_file_after_applying_the_list(tmp_path, running_node):
+    run_prepare(tmp_path, "a.csv", None, output="other")
+    run_data_command("remove", tmp_path / "other", "--patient=eAbC3")
+    assert read_training_notes(running_node) == ["<kept>"]
+    assert (tmp_path / "out/notes.sqlite-wal").stat().st_size == 0
+
+
+def test_import_that_cannot_empty_the_log_exits_3(tmp_path, running_node, monkeypatch):
+    monkeypatch.setattr(writer, "CHECKPOINT_ATTEMPT_COUNT", 1)
+    (tmp_path / "a.csv").write_bytes(NIGHT)
+    with running_node.hold_snapshot():
+        result = CliRunner().invoke(
+            data_app, ["prepare", f"{tmp_path}/a.csv", "-o", f"{tmp_path}/out"]
+        )
+    assert result.exit_code == 3 and "data erase" in result.stderr
+    assert "<new>" in read_training_notes(running_node)
+
+
+def test_node_follows_a_directory_that_is_rebuilt_at_its_path(tmp_path, running_node):
+    revision = running_node.revision
+    shutil.rmtree(tmp_path / "out")
+    with pytest.raises(ConfigurationError, match="no prepared notes"):
+        read_training_notes(running_node)
+    prepare_export(tmp_path)
+    run_remove(tmp_path, "--patient=eAbC3")
+    assert read_training_notes(running_node) == ["<kept>"]
+    assert running_node.revision != revision
+
+
+@pytest.mark.parametrize("reader", ["node", "node with a symbolic link", "command"])
+def test_list_beside_the_notes_holds_after_a_restore(tmp_path, reader):
+    site, volume = tmp_path / "site", tmp_path / "volume"
+    site.mkdir()
+    volume.mkdir()
+    prepare_export(volume)
+    open_site_notes(site, volume / "out")
+    copy_backup_files(volume / "out", tmp_path / "backup")
+    run_remove(volume, "--patient=eAbC3")
+    shutil.rmtree(volume / "out")
+    copy_backup_files(tmp_path / "backup", volume / "out")
+    (site / "link").symlink_to(volume / "out")
+    if reader == "command":
+        run_data_command("erase", volume / "out", "--config", site / "node.toml")
+    else:
+        open_site_notes(site, volume / "out" if reader == "node" else "link")
+    assert read_all_notes(volume) == ["<kept>"]
+
+
+def test_concurrent_removals_wait_for_each_other_and_for_a_visit(tmp_path, running_node):
+    with ThreadPoolExecutor() as executor, running_node.hold_snapshot():
+        futures = [
+            executor.submit(remove_notes, tmp_path / "out", [patient_id], (), ())
+            for patient_id in ("eAbC3", "eaBc3") * 2
+        ]
+        for _ in range(3000):
+            if not read_training_notes(open_prepared(tmp_path)):
+                break
+            wait(futures, 0.01)
+        assert read_all_notes(tmp_path) == []
+    assert [future.result().error for future in futures] == [None] * 4
+
+
+def test_node_does_not_wait_for_a_long_import(tmp_path, running_node, monkeypatch):
+    monkeypatch.setattr(withdrawal_list, "NODE_LOCK_TIMEOUT_S", 0)
+    run_prepare(tmp_path, "a.csv", None, output="other")
+    run_remove(tmp_path, "--patient=eAbC3")
+    (tmp_path / "privacy-budget.withdrawals.sqlite").unlink()
+    with closing(writer.StoreWriter(tmp_path / "out")) as importer, importer.open_transaction():
+        assert read_training_notes(running_node) == ["<kept>"]
+        run_data_command("remove", tmp_path / "other", "--patient=eaBc3")
+        with pytest.raises(StorageError, match="another command"):
+            read_training_notes(running_node)
+    assert read_training_notes(running_node) == []
