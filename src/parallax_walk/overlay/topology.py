@@ -79,7 +79,8 @@ class Topology:
         return holder.site in self.get_view().reachable and self.get_holder(holder.site) == holder
 
     def is_present(self, voter: Voter) -> bool:
-        return voter.site in self.get_view().reachable and self.get_voter(voter.site) == voter
+        is_advertised = voter.voter_id != 0 and self.get_voter(voter.site) == voter
+        return is_advertised and voter.site in self.get_view().reachable
 
     def get_holder(self, site: int) -> Holder:
         return Holder(site, self.advertisements[site].boot_id)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from parallax_walk.protocol import surveys
 from parallax_walk.protocol.candidate import select_promised_chain
 from parallax_walk.protocol.chain import Chain, Proposal, get_term_id
+from parallax_walk.protocol.committees import is_committee_too_small
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.holder import send_proposal
 from parallax_walk.protocol.learning import learn_chain
@@ -97,7 +98,13 @@ def select_elected_chain(
     committed, plan, promises = state.committed, state.candidacy.plan, state.candidacy.promises
     unobtainable_hashes = unobtainable_hashes - {committed.anchor.hash}
     if plan is not None:
-        return select_resumed_chain(committed, plan, promises, unobtainable_hashes)
+        refused_hashes = {
+            entry.record.hash
+            for report in plan.reports.values()
+            for entry in report.latest.chain.entries[1:]
+            if is_committee_too_small(entry.record, environment)
+        } - {committed.anchor.hash}
+        return select_resumed_chain(committed, plan, promises, refused_hashes | unobtainable_hashes)
     reachable = environment.get_membership().reachable
     avoided_voters = {
         voter

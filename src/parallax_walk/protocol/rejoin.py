@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
 from parallax_walk.protocol.records import Holder, Position, Voter
 
 # The number of former ids that are kept although no known committee names them.
@@ -98,6 +99,9 @@ def get_continuity(
     voter: Voter, identity: Identity, accepted_position: Position, certified: Iterable[Chain]
 ) -> Continuity:
     """Return the continuity of a site's disk since a committee named it as `voter`."""
-    if voter.voter_id not in list_intact_ids(voter.site, identity, accepted_position, certified):
+    intact_ids = list_intact_ids(voter.site, identity, accepted_position, certified)
+    if voter.voter_id == UNKNOWN_VOTER_ID and len(intact_ids) == len(identity.voter_ids):
+        return Continuity.REBOOTED
+    if voter.voter_id not in intact_ids:
         return Continuity.RESTORED
     return Continuity.CONTINUOUS if voter.voter_id == identity.voter_id else Continuity.REBOOTED

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from parallax_walk.protocol.acceptor import accept_proposal, promise_ballot
 from parallax_walk.protocol.chain import Proposal, get_term_id
+from parallax_walk.protocol.committees import is_committee_too_small
 from parallax_walk.protocol.environment import Environment
 from parallax_walk.protocol.learning import learn_chain
 from parallax_walk.protocol.messages import Commit, Promise, PromiseRequest, Reject
@@ -52,7 +53,12 @@ def accept_latest(ready: Ready, environment: Environment) -> None:
     if not may_vote(ready.state, proposal.ballot) or not can_answer(ready.state, environment):
         return
     for index in range(proposal.chain.uncommitted_count, 0, -1):
-        if not environment.has_stored_weights(proposal.chain.entries[index].record.weights_hash):
+        record = proposal.chain.entries[index].record
+        if not environment.has_stored_weights(record.weights_hash):
+            continue
+        # A later ballot adopts such a record only if an acceptor has accepted it, as releases up
+        # to 0.4.0 did. It may then be committed, and no other record can have its slot.
+        if record.ballot == proposal.ballot and is_committee_too_small(record, environment):
             continue
         acceptor = accept_proposal(old, proposal, index)
         if acceptor is old:

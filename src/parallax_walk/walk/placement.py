@@ -6,9 +6,9 @@ from collections.abc import Iterable, Sequence
 from random import Random
 
 from parallax_walk.config.manifest import Placement
+from parallax_walk.protocol.committees import get_committee_size
 from parallax_walk.walk.view import NetworkView
 
-COMMITTEE_SIZE = 7
 MAX_ACCEPTORS_PER_REGION = 2
 SPREAD_ROTATION_SLOTS = 64
 SPREAD_REBALANCE_SLOTS = 8
@@ -40,7 +40,7 @@ def choose_next_acceptors(
         selected = list(dict.fromkeys(upcoming + kept))
         committee = _fill_committee(view, selected, current, Random(seed))
     elif not is_complete:
-        committee = _fill_committee(view, kept, current, Random(seed))
+        committee = complete_committee(view, current, seed)
     elif slots_in_term >= SPREAD_ROTATION_SLOTS:
         max_load = max(MAX_ACCEPTORS_PER_REGION, _get_max_region_load(view, kept))
         committee = _replace_oldest(view, kept, max_load, Random(seed))
@@ -51,8 +51,14 @@ def choose_next_acceptors(
     return None if set(committee) == set(current) else committee
 
 
+def complete_committee(view: NetworkView, current: Sequence[int], seed: bytes) -> list[int]:
+    """Return a committee of full size. Only durable sites replace the members in `current`."""
+    kept = [site for site in current if site in view.durable]
+    return _fill_committee(view, kept, current, Random(seed))
+
+
 def _get_committee_size(view: NetworkView) -> int:
-    return min(COMMITTEE_SIZE, len(view.members))
+    return get_committee_size(len(view.members))
 
 
 def _get_max_region_load(view: NetworkView, committee: Iterable[int]) -> int:

@@ -4,13 +4,13 @@ from dataclasses import replace
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.visits.record_builder import create_committee
+from parallax_walk.engine.visits.record_builder import create_committee, create_next_committee
 from parallax_walk.engine.visits.region_mixing import plan_run_limits
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Entry, Kind
+from parallax_walk.protocol.records import Committee, Entry, Kind, Record
 from parallax_walk.protocol.state import Candidacy
-from parallax_walk.walk.placement import choose_next_acceptors
+from parallax_walk.walk.placement import complete_committee
 from parallax_walk.walk.policies import repair_walk
 from parallax_walk.walk.readiness import select_receiver
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
@@ -45,23 +45,43 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
     return walk and select_receiver(walk, (), limit)
 
 
+def plan_repaired_committee(context: Context, parent: Record) -> Committee | None:
+    """Return a committee with more usable voters, if `parent` names no holder to choose one."""
+    if parent.next_holder is not None:
+        return None
+    topology, durable = context.topology, context.topology.get_view().durable
+
+    def count_usable_voters(committee: Committee) -> int:
+        return sum(voter.site in durable and topology.is_present(voter) for voter in committee)
+
+    successors = create_next_committee(context, _choose_sites(context, parent), parent)
+    if successors and count_usable_voters(successors) > count_usable_voters(parent.child_acceptors):
+        return successors
+    return None
+
+
+def _choose_sites(context: Context, parent: Record) -> list[int]:
+    current = [voter.site for voter in parent.child_acceptors]
+    return complete_committee(context.topology.get_view(), current, parent.hash)
+
+
 def create_elected_entry(
     context: Context, chain: Chain, candidacy: Candidacy, stall_s: float
 ) -> tuple[Entry, tuple[int, ...]] | None:
-    """Return the child of the tail of `chain` and its route, or None if no site can hold."""
+    """Return the child of the tail of `chain` and its route, or None if nothing is due."""
     topology, parent, walk_state = context.topology, chain.tail, chain.entries[-1].walk_state
     route: tuple[int, ...] = ()
     changes: dict[str, object]
     if candidacy.plan is not None:
         # The next term elects the holder, so reads resume even if no site can train.
-        kept = [voter.site for voter in candidacy.plan.participants]
-        sites = choose_next_acceptors(topology.get_view(), kept, (), "spread", 0, parent.hash)
-        committee = create_committee(context, sites or kept, parent)
+        committee = create_committee(context, _choose_sites(context, parent), parent)
         changes = {"next_holder": None, "next_acceptors": committee}
     elif walk := plan_repaired_walk(context, chain, stall_s):
         route, walk_state = walk.route, encode_walk_state(walk)
         path = context.network.get_path(route[0], parent.diff_size)
         changes = {"next_holder": topology.get_holder(route[0]), "hop_count": len(path or ())}
+    elif successors := plan_repaired_committee(context, parent):
+        changes = {"next_acceptors": successors}
     else:
         return None
     entry = create_child(

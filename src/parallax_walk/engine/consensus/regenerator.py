@@ -119,7 +119,12 @@ class Regenerator:
             return None
         # Planning is CPU-bound, so only the acceptor whose rank delay has passed does it.
         stall_s = context.get_time() - self._replica.committed_at
-        if elected_records.plan_repaired_walk(context, self._replica.latest.chain, stall_s) is None:
+        chain = self._replica.latest.chain
+        if not (
+            elected_records.plan_repaired_walk(context, chain, stall_s)
+            or elected_records.plan_repaired_committee(context, chain.tail)
+            or (chain.closes_term and chain.tail.next_holder is None)
+        ):
             self._suspicious_since = None
             return None
         self._attempt = Attempt(context.create_id(), get_term_id(anchor), now)

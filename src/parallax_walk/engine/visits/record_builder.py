@@ -12,8 +12,17 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.publisher import Publisher, VersionFields, get_version_fields
 from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.committees import UNKNOWN_VOTER_ID
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Committee, Entry, Kind, Record, Visit
+from parallax_walk.protocol.records import (
+    Committee,
+    Entry,
+    Kind,
+    Record,
+    Visit,
+    Voter,
+    get_quorum_size,
+)
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import choose_next_acceptors
@@ -80,17 +89,18 @@ class RecordBuilder:
         has_lookahead = context.manifest.training.get_lookahead_depth(parent.step) > 0
         size = 0 if has_lookahead else changes.get("diff_size", parent.diff_size)
         path = context.network.get_path(receiver, size)
+        serial = context.manifest.serial if kind is Kind.MEMBERSHIP else parent.manifest_serial
+        # A committee consists of members of the manifest that its record names.
+        is_manifest_current = serial == context.manifest.serial
         return create_child(
             parent,
             kind,
             context.site,
             encode_walk_state(walk),
-            next_acceptors=self._choose_acceptors(chain, walk),
+            next_acceptors=self._choose_acceptors(chain, walk) if is_manifest_current else None,
             next_holder=context.topology.get_holder(receiver),
             weights_hash=current.weights_hash,
-            manifest_serial=context.manifest.serial
-            if kind is Kind.MEMBERSHIP
-            else parent.manifest_serial,
+            manifest_serial=serial,
             walk_time_ms=walk_time_ms,
             visit=visit,
             hop_count=len(path or ()),
@@ -139,36 +149,43 @@ class RecordBuilder:
         context, parent = self._context, chain.tail
         if parent.child_term != chain.anchor.child_term:
             return None
-        topology, committee = context.topology, parent.child_acceptors
-        known = topology.advertisements
-        usable = {
-            voter.site: voter
-            for voter in committee
-            if voter.site not in known or topology.get_voter(voter.site) == voter
-        }
+        topology = context.topology
+        usable = [
+            site
+            for site, voter_id in parent.child_acceptors
+            if topology.get_voter(site).voter_id in (voter_id, UNKNOWN_VOTER_ID)
+        ]
         placement = context.manifest.walk.placement
         slot_count = 1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot
         if placement == "spread":
             # A new acceptor fetches complete weights, so a faster walk has longer terms.
             slot_count //= 1 + context.manifest.training.get_lookahead_depth(parent.step) // 2
         sites = choose_next_acceptors(
-            topology.get_view(), list(usable), walk.route, placement, slot_count, parent.hash
+            topology.get_view(), usable, walk.route, placement, slot_count, parent.hash
         )
-        if sites is None:
-            return None
-        successors = create_committee(context, sites, parent)
-        return None if set(successors) == set(committee) else successors
+        return None if sites is None else create_next_committee(context, sites, parent)
 
 
 def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:
-    """A site that has not been heard keeps its id, or is left out if it has none.
+    """Return a voter for each of `sites`. One that advertises no id keeps its id in `parent`.
 
     Under any other id, its return would look like a restore.
     """
-    topology = context.topology
-    unheard = {v.site: v for v in parent.child_acceptors if v.site not in topology.advertisements}
-    voters = (unheard.get(site) or topology.get_voter(site) for site in sites)
-    return tuple(voter for voter in voters if voter.voter_id)
+    previous_ids = dict(parent.child_acceptors)
+    return tuple(
+        Voter(site, voter_id or previous_ids.get(site, UNKNOWN_VOTER_ID))
+        for site, voter_id in map(context.topology.get_voter, sites)
+    )
+
+
+def create_next_committee(
+    context: Context, sites: Iterable[int], parent: Record
+) -> Committee | None:
+    """Return the committee of `sites`, or None if it is unchanged or too few of them can vote."""
+    committee = create_committee(context, sites, parent)
+    voter_count = sum(voter.voter_id != UNKNOWN_VOTER_ID for voter in committee)
+    is_changed = set(committee) != set(parent.child_acceptors)
+    return committee if is_changed and voter_count >= get_quorum_size(len(committee)) else None
 
 
 def _estimate_interval_ms(parent: Record, interval_ms: int) -> int:

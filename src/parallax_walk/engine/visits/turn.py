@@ -1,5 +1,6 @@
 """What the holder does with one token: train a visit, carry out an order, skip or yield."""
 
+import dataclasses
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -88,6 +89,8 @@ class Turn:
         self.parent = entry.record
         self.walk = decode_walk_state(entry.walk_state)
         self.received_at = context.get_time()
+        # A record that ends the turn names this manifest, and its receivers may have no newer one.
+        self._members = context.topology.static_view.members
         # Set when the turn cannot produce a child, so that the holder must resign.
         self.failure: str | None = None
         self._is_ended = self._is_working = self._is_visit_logged = False
@@ -105,10 +108,10 @@ class Turn:
     def choose_work(self, chain: Chain) -> None:
         """Start what is due, while the turn is idle. `chain` ends in the parent."""
         context, parent = self._context, self.parent
-        if context.is_draining:
-            self._outcome = Outcome(Kind.SKIP)
-        elif context.manifest.serial > parent.manifest_serial:
+        if context.manifest.serial > parent.manifest_serial:
             self._outcome = Outcome(Kind.MEMBERSHIP)
+        elif context.is_draining:
+            self._outcome = Outcome(Kind.SKIP)
         elif rollback := self._publisher.get_pending_rollback(parent):
             self._start_rollback(rollback)
         elif self._publisher.is_walk_idle(parent):
@@ -143,7 +146,8 @@ class Turn:
             return None
         # The holder keeps its turn after an order, and after an update that no site can follow.
         ends_turn = outcome.kind is Kind.SKIP or (
-            outcome.kind is Kind.UPDATE and bool(context.topology.get_view().trainable)
+            outcome.kind is Kind.UPDATE
+            and not self._members.isdisjoint(context.topology.get_view().trainable)
         )
         walk = self._plan_walk() if ends_turn else outcome.walk or self.walk
         if walk is None or (outcome.kind is Kind.SKIP and walk.route[0] == context.site):
@@ -328,6 +332,9 @@ class Turn:
         context, parent = self._context, self.parent
         view = context.topology.get_view()
         if self._planned_view is not view:
+            self._planned_view = view
+            if view.members is not self._members:
+                view = dataclasses.replace(view, trainable=view.trainable & self._members)
             policy, depth = context.manifest.walk.policy, self._get_depth()
             limits = plan_run_limits(context.manifest, view, self.walk, parent)
             # With lookahead, no handoff waits for a diff.
@@ -338,5 +345,5 @@ class Turn:
             if walk is not None and walk.late_sites:
                 limit = context.manifest.training.get_max_overtaken_count(parent.step)
                 walk = select_receiver(walk, self._lookahead.ready_sites.list_ready(walk), limit)
-            self._planned_view, self._planned_walk = view, walk
+            self._planned_walk = walk
         return self._planned_walk

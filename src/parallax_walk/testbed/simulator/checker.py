@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import get_term_id
 from parallax_walk.protocol.records import Ballot, Certificate, Kind, LedgerRow, Record, Voter
@@ -126,6 +127,7 @@ class Checker:
         if len(voters) >= get_required_vote_count(record.acceptors):
             with self._catch_exempt_conflicts():
                 for child in self.history.choose_record(record):
+                    self._check_committee_size(child)
                     if child.kind is Kind.UPDATE:
                         self.last_update_positions[child.author] = child.position
                         self._check_age(child)
@@ -189,10 +191,20 @@ class Checker:
                     *(record for record in recoveries if record.generation > generation),
                 )
 
-    def _check_age(self, record: Record) -> None:
+    def _get_manifest(self, record: Record) -> Manifest:
         manifests = self._simulation.manifests.values()
-        manifest = next(item for item in manifests if item.serial == record.manifest_serial)
-        for violation in check_age_limits(record, manifest):
+        return next(item for item in manifests if item.serial == record.manifest_serial)
+
+    def _check_committee_size(self, record: Record) -> None:
+        if record.next_acceptors is not None:
+            member_count = sum(not site.removed for site in self._get_manifest(record).sites)
+            if (size := len(dict(record.next_acceptors))) < min(7, member_count):
+                raise ViolationError(
+                    f"P2: slot {record.slot} names {size} acceptors for {member_count} members"
+                )
+
+    def _check_age(self, record: Record) -> None:
+        for violation in check_age_limits(record, self._get_manifest(record)):
             raise ViolationError(violation)
 
     def _is_lost(self, record: Record, generation: int) -> bool:
@@ -208,6 +220,7 @@ class Checker:
         """Start the generation of `plan`, and return whether it loses a saved update."""
         if self.is_exempt:
             return True
+        self._check_committee_size(plan.entry.record)
         previous = self.history.newest
         lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
         self.plans.append(plan)

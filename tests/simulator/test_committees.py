@@ -1,0 +1,148 @@
+"""A committee keeps the size that the membership requires, and a record names only known sites."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.engine.messages import ManifestUpdate
+from parallax_walk.engine.visits import record_builder
+from parallax_walk.protocol import voting
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.schedule import Schedule
+from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
+from parallax_walk.walk.state import decode_walk_state
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def reboot_with_slow_disks(simulation, sites):
+    simulation.stop_sites(sites)
+    for site in sites:
+        simulation.machines[site].reboot()
+        simulation.machines[site].disk_slowdown = 3000
+    simulation.start_sites(sites)
+    simulation.loop.run_for(2)
+    for site in sites:
+        simulation.machines[site].disk_slowdown = 1
+
+
+@pytest.fixture
+def spare_site(monkeypatch):
+    """Leave the last site out of the first manifest."""
+    monkeypatch.setattr(Schedule, "spare_site_count", 1)
+
+
+def list_committee_sizes(simulation):
+    return {len(record.child_acceptors) for record in simulation.checker.chosen}
+
+
+def test_four_of_five_sites_that_reboot_with_slow_disks_stay_acceptors():
+    simulation = ScriptedSimulation(5)
+    holder = simulation.checker.chosen[-1].next_holder.site
+    reboot_with_slow_disks(simulation, simulation.list_others([holder]))
+    simulation.expect_resumption()
+    assert list_committee_sizes(simulation) == {5}
+
+
+def test_four_healthy_sites_of_five_continue_after_a_reboot_with_a_slow_disk():
+    simulation = ScriptedSimulation(5)
+    reboot_with_slow_disks(simulation, [4])
+    simulation.stop_sites([3])
+    simulation.expect_resumption()
+    assert list_committee_sizes(simulation) == {5}
+
+
+def propose_one_small_committee(monkeypatch):
+    def choose_acceptors(builder, chain, walk):
+        monkeypatch.setattr(record_builder.RecordBuilder, "_choose_acceptors", original)
+        return chain.tail.child_acceptors[:4]
+
+    original = record_builder.RecordBuilder._choose_acceptors
+    monkeypatch.setattr(record_builder.RecordBuilder, "_choose_acceptors", choose_acceptors)
+
+
+@pytest.mark.parametrize("has_blackout", [False, True])
+def test_acceptors_refuse_a_holders_small_committee(monkeypatch, has_blackout):
+    simulation = ScriptedSimulation(5)
+    propose_one_small_committee(monkeypatch)
+    simulation.loop.run_for(1)
+    assert any(len(item.child_acceptors) == 4 for item in simulation.checker.proposed.values())
+    if has_blackout:
+        simulation.cut_power(simulation.sites)
+        simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+    assert list_committee_sizes(simulation) == {5}
+
+
+def test_checker_finds_a_small_committee(monkeypatch):
+    simulation = ScriptedSimulation(5)
+    propose_one_small_committee(monkeypatch)
+    monkeypatch.setattr(voting, "is_committee_too_small", lambda *arguments: False)
+    with pytest.raises(ViolationError, match="4 acceptors for 5 members"):
+        simulation.wait_for_saves(3)
+
+
+@pytest.mark.parametrize("site_count", [4, 6])
+def test_added_site_that_has_not_started_does_not_pause_the_walk(spare_site, site_count):
+    simulation = ScriptedSimulation(site_count)
+    simulation.authority.add_site()
+    simulation.stop_sites([site_count - 1])
+    simulation.wait_for_saves(8)
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()
+    assert len(simulation.list_acceptors()) == site_count
+
+
+@pytest.mark.parametrize("stopped_site", [0, 3])
+def test_walk_starts_without_one_of_the_first_four_sites(monkeypatch, stopped_site):
+    simulation = Simulation(ScriptedSimulation(7).schedule)
+    with monkeypatch.context() as patch:
+        patch.setattr(SimulatedTrainer, "is_ready", lambda trainer: False)
+        simulation.start()
+        for site in range(7):
+            simulation.stop_site(site, is_silent=False)
+            simulation.machines[site].reboot()
+        for sites in (range(4), range(4, 7)):
+            for site in sites:
+                simulation.start_site(site)
+            simulation.loop.run_for(10)
+        simulation.stop_site(stopped_site, is_silent=False)
+        slot = simulation.checker.chosen[-1].slot
+        simulation.loop.run_for(20)
+        assert simulation.checker.chosen[-1].slot == slot
+    assert simulation.loop.run_until(lambda: simulation.checker.saved, 30)
+
+
+def test_site_that_is_added_during_a_visit_is_not_on_the_route_of_that_update(spare_site):
+    simulation = ScriptedSimulation(6)
+    schedule = simulation.schedule
+    simulation.schedule = replace(schedule, scenario=replace(schedule.scenario, train_ms=15000.0))
+    simulation.wait_for_saves(1)
+    simulation.loop.run_for(1)
+    simulation.schedule = schedule
+    holder = simulation.checker.chosen[-1].next_holder.site
+    networks = [
+        simulation.hosts[site].engine.context.network for site in range(5) if site != holder
+    ]
+    handlers = [network._handlers[ManifestUpdate].pop() for network in networks]
+    changes = {"serial": 2, "sites": simulation.all_sites, "links": simulation.all_links}
+    simulation.sign_manifest(replace(simulation.manifest, **changes))
+    simulation.install_newest_manifest(holder)
+    simulation.add_machine()
+    simulation.start_site(5)
+    proposal_count = simulation.event_counts["proposed"]
+    assert simulation.loop.run_until(
+        lambda: simulation.event_counts["proposed"] > proposal_count, 30
+    )
+    engine = simulation.hosts[holder].engine
+    assert 5 in engine.context.topology.get_view().trainable
+    entry = engine.replica.state.authored.chain.entries[-1]
+    assert entry.record.manifest_serial == 1
+    assert 5 not in {
+        *decode_walk_state(entry.walk_state).route,
+        *dict(entry.record.child_acceptors),
+    }
+    simulation.wait_for_saves(1)
+    for network, handler in zip(networks, handlers, strict=True):
+        network.subscribe(ManifestUpdate, handler)
+    assert simulation.loop.run_until(lambda: simulation.checker.last_update_positions[5][1], 60)
