@@ -45,7 +45,7 @@ def test_chat_converts_roles_and_content_parts(start_server):
     message = answer.choices[0].message
     assert (message.role, message.content, answer.step) == ("assistant", "10:hello", 10)
     (request,) = server.inference.requests
-    assert request.messages == [ChatMessage("system", "rules"), ChatMessage("user", "hello")]
+    assert request.messages == [ChatMessage("developer", "rules"), ChatMessage("user", "hello")]
     assert request.max_tokens == 9
 
 

@@ -121,7 +121,8 @@ class ChatTemplate:
     def _render_messages(self, messages: Sequence[ChatMessage], is_prompt: bool) -> str:
         items = [
             {
-                "role": message.role,
+                # Most templates know the instructions only as "system".
+                "role": "system" if message.role in _INSTRUCTION_ROLES else message.role,
                 "content": [{"type": "text", "text": message.content}]
                 if self._needs_parts
                 else message.content,

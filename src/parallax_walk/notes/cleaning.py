@@ -3,12 +3,12 @@
 import base64
 import re
 
+from parallax_walk.model.chat import normalize_line_endings
 from parallax_walk.notes.formats.rows import (
     MAX_NOTE_CHARACTERS,
     BadRow,
     SourceNote,
     is_missing,
-    normalize_line_endings,
 )
 from parallax_walk.notes.note import encode_note, get_note_text
 

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from parallax_walk.inference.types import GenerationRequest
-from parallax_walk.model.chat import ChatMessage
+from parallax_walk.model.chat import ChatMessage, create_message
 from parallax_walk.serving.responses import ApiError, parse_natural_number
 from parallax_walk.serving.wire import MODEL_NAME
 
@@ -161,8 +161,8 @@ def _decode_body(
 
 def _convert_message(message: MessageBody) -> ChatMessage:
     content = message.content
-    text = content if isinstance(content, str) else "\n".join(part.text for part in content)
-    return ChatMessage("system" if message.role == "developer" else message.role, text)
+    parts = [content] if isinstance(content, str) else [part.text for part in content]
+    return create_message(message.role, parts)
 
 
 def _list_prompts(prompt: str | list[Any]) -> list[str | list[int]]:

@@ -89,7 +89,7 @@ def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
         options.answers.add_table(names, present)
     if layout.completion is None and layout.messages is None:
         return layout
-    fields = {name.partition(".")[0]: index for index, name in enumerate(names)}
+    fields = {name.partition(".")[0].strip().casefold(): index for index, name in enumerate(names)}
     return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
 
 

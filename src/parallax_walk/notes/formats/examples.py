@@ -4,8 +4,7 @@ import json
 import re
 from typing import Any
 
-from parallax_walk.model.chat import ChatMessage
-from parallax_walk.notes.formats.rows import normalize_line_endings
+from parallax_walk.model.chat import ChatMessage, create_message, normalize_line_endings
 from parallax_walk.notes.note import Conversation, PromptCompletion, SupervisedExample
 
 _ROLES = ("system", "developer", "user", "assistant", "tool")
@@ -51,17 +50,18 @@ def _read_message(item: object, can_have_loss: bool) -> ChatMessage:
     if not isinstance(item, dict) or item.get("role") not in _ROLES:
         raise ValueError(f"a message has none of the roles {', '.join(_ROLES)}")
     content = item.get("content")
+    parts = [content] if isinstance(content, str) else None
     if isinstance(content, list) and all(map(_is_text_part, content)):
         for part in content:
             _check_field_names(part, ("type", "text"))
-        content = "".join(part["text"] for part in content)
-    if not isinstance(content, str) or item.get("tool_calls"):
+        parts = [part["text"] for part in content]
+    if parts is None or item.get("tool_calls"):
         raise ValueError("a message has content other than text, such as an image or a tool call")
     _check_field_names(item, ("role", "content", "weight"))
     weights = (None, 0, 1) if can_have_loss and item["role"] == "assistant" else (None, 0)
     if item.get("weight") not in weights:
         raise UnknownFieldError("weight must be 0 or 1 in an answer, and 0 in any other message")
-    return ChatMessage(item["role"], normalize_line_endings(content))
+    return create_message(item["role"], parts)
 
 
 def _is_text_part(part: object) -> bool:

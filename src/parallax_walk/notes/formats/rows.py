@@ -129,10 +129,6 @@ def is_missing(value: str) -> bool:
     return len(value) <= _MAX_MISSING_VALUE_LENGTH and value.lower() in _MISSING_VALUES
 
 
-def normalize_line_endings(text: str) -> str:
-    return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
-
-
 def decode_stream(stream: IO[bytes], encoding: str) -> IO[str]:
     """Invalid bytes become lone surrogates, so that the rows that hold them can be named."""
     return io.TextIOWrapper(stream, encoding, errors="surrogateescape")

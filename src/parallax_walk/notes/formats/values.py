@@ -131,9 +131,12 @@ def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
 
 def _check_example_fields(values: Sequence[Any], layout: Layout) -> None:
     for name in EXAMPLE_FIELDS:
-        value = str(_get_value(values, getattr(layout, name))).lower()
-        if name == "label" and value == "false":
-            raise UnknownFieldError("'label' is false, which marks the answer as undesirable")
+        value = str(_get_value(values, getattr(layout, name))).strip().lower()
+        if name == "label" and value not in ("none", "true", "t", "yes", "y", "1", "1.0"):
+            raise UnknownFieldError(
+                "'label' is not true, which marks the answer as undesirable; omit such rows, or "
+                "rename the column if it has another meaning"
+            )
         if name != "label" and value not in ("none", "[]", "{}"):
             raise UnknownFieldError(f"field {name!r} of an example cannot be trained")
 
