@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import tarfile
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -15,8 +17,10 @@ from parallax_walk.admin.authority import Authority
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.notes.store import NoteStore
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage import layout
 from parallax_walk.storage.ledger_reader import read_ledger, read_manifests
+from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
@@ -107,7 +111,20 @@ def test_authority_verifies_every_manifest_and_signs_a_successor(expected, tmp_p
     assert authority.load_manifest().serial == expected["manifest_serial"] + 1
 
 
+def test_extracted_backup_counts_as_a_restore(expected, tmp_path):
+    with closing(StateDirectory(tmp_path / "sites" / "s000" / "state")) as store:
+        assert store.continuity is Continuity.RESTORED
+
+
 def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
+    # Give the extracted files the times of files that a node created and then wrote.
+    modified_at = time.time() + 1
+    for path in (*tmp_path.glob("sites/*/state/weights"), *tmp_path.glob("sites/*/state/*/*")):
+        os.utime(path, (modified_at, modified_at))
+    for path in tmp_path.glob("sites/*/state/state.db*"):
+        if not path.with_name(MARKER_NAME).exists():
+            os.utime(path, (modified_at, modified_at))
+
     async def resume_cluster():
         cluster = StoredCluster(tmp_path)
         try:

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sqlite3
 import subprocess
 import time
 from contextlib import closing, contextmanager
@@ -10,8 +11,9 @@ import msgspec
 import pytest
 
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage import mounts
 from parallax_walk.storage.marker_files import COUNT_MARKER_PREFIX, MARKER_NAME, get_birth_time_ns
-from parallax_walk.storage.state_directory import WRITE_COUNT_NAME, StateDirectory
+from parallax_walk.storage.state_directory import WRITE_COUNT_NAME, StateDirectory, ensure_store_id
 from parallax_walk.testbed.faults.snapshots import restore_image
 
 # Shell commands, run beside `state`, its older copy `backup` and the archive `backup.tar`.
@@ -63,8 +65,8 @@ def run_shell(state, command):
     subprocess.run(command, shell=True, check=True, cwd=state.parent)
 
 
-def run_once(path):
-    with closing(StateDirectory(path)) as store:
+def run_once(path, *last_run_paths):
+    with closing(StateDirectory(path, last_run_paths=last_run_paths)) as store:
         store.mark_continuous()
         store.write_batch({"key": b"value"}, ())
         return store.continuity
@@ -184,14 +186,115 @@ def test_other_mount_point_is_no_restore(state):
     [
         ("true", Continuity.CONTINUOUS),
         ("rm -r run", Continuity.REBOOTED),
-        ("rm -r run && cp -a state copy && cp -a copy/. state", Continuity.RESTORED),
+        *(
+            (f"rm -r run && {command}", Continuity.REBOOTED)
+            for command in ORDINARY_OPERATIONS
+            if not command.startswith("touch")
+        ),
+        *(
+            (f"rm -r run && cp -a state copy && {command}", Continuity.RESTORED)
+            for command in (
+                "rm state/weights/old && cp -a copy/. state",
+                "touch state/weights/new && cp -a copy/. state",
+                "cp -r copy/. state",
+                "rm -r state && cp -a copy state",
+            )
+        ),
     ],
 )
 def test_markers_of_release_0_3_0_keep_their_meaning(state, command, expected):
     with closing(StateDirectory(state)) as store:
+        store.write_blob("old", b"weights")
         run_id = msgspec.msgpack.decode(store.read_value("marker"))[0]
         marker, count = os.stat(state / MARKER_NAME), os.stat(state / WRITE_COUNT_NAME)
         fingerprint = [marker.st_ino, marker.st_ctime_ns, count.st_ino]
         store.write_batch({"marker": msgspec.msgpack.encode((run_id, fingerprint))}, ())
     run_shell(state, f"rm state/{COUNT_MARKER_PREFIX}* && {command}")
     assert [run_once(state), run_once(state)] == [expected, Continuity.CONTINUOUS]
+
+
+def remove_fingerprint(state):
+    """Leave what a release before 0.3.0 stored, a second after it created the directory."""
+    with closing(sqlite3.connect(state / "state.db")) as database, database:
+        database.execute("DELETE FROM state WHERE key = 'marker'")
+    for path in state.glob(f"{MARKER_NAME}*"):
+        path.unlink()
+    time.sleep(1)
+    (state / WRITE_COUNT_NAME).touch()
+
+
+@pytest.mark.parametrize("has_fingerprint", [True, False])
+def test_copies_of_a_directory_without_a_run_are_restores(tmp_path, has_fingerprint):
+    state = tmp_path / "state"
+    ensure_store_id(state)
+    if not has_fingerprint:
+        remove_fingerprint(state)
+    run_shell(state, "cp -a state with_times && cp -r state without_times && chmod -R g+r state")
+    for name in ("with_times", "without_times"):
+        # A repeated `site init` must not turn the copy into an original.
+        ensure_store_id(tmp_path / name)
+        assert get_continuity(tmp_path / name) is Continuity.RESTORED
+    if get_birth_time_ns(state):
+        assert get_continuity(state) is Continuity.REBOOTED
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize(
+    ("command", "last_run_name"),
+    [("cp -a state moved", "last-run"), ("cp -a state moved", "other"), ("true", "last-run")],
+)
+def test_return_to_a_directory_that_the_site_left_is_a_restore(
+    state, command, last_run_name, is_rebooted
+):
+    last_run_path = state.parent / "last-run"
+    assert [run_once(state, last_run_path) for _ in range(2)] == [Continuity.CONTINUOUS] * 2
+    run_shell(state, command)
+    run_once(state.parent / "moved", state.parent / last_run_name)
+    if is_rebooted:
+        reboot_machine(state)
+    assert run_once(state, last_run_path) is Continuity.RESTORED
+    assert run_once(state, last_run_path) is Continuity.CONTINUOUS
+
+
+@pytest.mark.parametrize("command", ["rm last-run", "cp older last-run", "echo x > last-run"])
+def test_lost_or_older_record_of_the_last_run_is_no_restore(state, command):
+    run_once(state, state.parent / "last-run")
+    run_shell(state, "cp last-run older")
+    run_once(state, state.parent / "last-run")
+    run_shell(state, command)
+    assert run_once(state, state.parent / "last-run") is Continuity.CONTINUOUS
+
+
+def get_device_number(path):
+    return f"{os.major(path.stat().st_dev)}:{os.minor(path.stat().st_dev)}"
+
+
+def test_rollback_of_a_run_in_a_container_ends_the_voter_id(state, monkeypatch):
+    monkeypatch.setattr(mounts, "SYSFS_PATH", state.parent / "sys")
+    run_shell(state, "mkdir -p sys/dev/block sys/fs/ext4/sda")
+    (state.parent / "sys/dev/block" / get_device_number(state)).symlink_to("../../block/sda")
+    run_once(state)
+    assert run_once(state) is Continuity.CONTINUOUS
+    run_shell(state, "cp -a state image")
+    with enter_container(state):
+        run_once(state)
+    restore_image(state, state.parent / "image")
+    # Mounting the device again creates a new directory in sysfs.
+    run_shell(state, "mv sys/fs/ext4/sda unmounted && mkdir sys/fs/ext4/sda")
+    assert get_continuity(state) is Continuity.REBOOTED
+
+
+def test_file_system_that_rolls_back_while_mounted_is_never_continuous(state, monkeypatch):
+    table_path = state.parent / "mountinfo"
+    table_path.write_text(f"40 1 {get_device_number(state)} / /var/lib rw - zfs pool/lib rw\n")
+    monkeypatch.setattr(mounts, "MOUNT_TABLE_PATH", table_path)
+    assert [run_once(state), run_once(state)] == [Continuity.REBOOTED] * 2
+
+
+def test_marker_name_is_synced_before_a_vote_is_reported_as_stored(state, monkeypatch):
+    synced_names = []
+    with closing(StateDirectory(state)) as store:
+        monkeypatch.setattr(os, "fsync", lambda item: synced_names.extend(os.listdir(item)))
+        store.write_batch({"acceptor": b"vote"}, ())
+    (marker_path,) = state.glob(f"{COUNT_MARKER_PREFIX}*")
+    assert marker_path.name in synced_names

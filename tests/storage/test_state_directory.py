@@ -1,3 +1,4 @@
+import os
 import sqlite3
 import stat
 from contextlib import closing
@@ -31,6 +32,14 @@ def test_state_survives_reopening_and_is_private(tmp_path):
         assert (store.store_id, store.read_value("key")) == (store_id, b"value")
         assert (store.read_blob("blob"), store.read_rows(1, 100)) == (b"weights", ROWS)
         assert not any(stat.S_IMODE(path.stat().st_mode) & 0o077 for path in tmp_path.rglob("*"))
+
+
+def test_blobs_are_listed_oldest_first(tmp_path):
+    with closing(StateDirectory(tmp_path)) as store:
+        for modified_at, name in enumerate("bca"):
+            store.write_blob(name, b"weights")
+            os.utime(tmp_path / "weights" / name, (modified_at, modified_at))
+        assert store.list_blobs() == ["b", "c", "a"]
 
 
 def test_second_opener_is_refused(tmp_path):

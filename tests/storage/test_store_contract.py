@@ -46,7 +46,7 @@ def call_store(store, method, *arguments):
         result = getattr(store, method)(*arguments)
     except StorageError:
         result = StorageError
-    return result, store.get_ledger_end(), store.read_rows(1, SLOT_COUNT), store.list_blobs()
+    return result, store.get_ledger_end(), store.read_rows(1, SLOT_COUNT), set(store.list_blobs())
 
 
 @pytest.mark.parametrize("retention_slots", [None, 8])

@@ -18,6 +18,9 @@ from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
+from parallax_walk.storage.continuity import get_runtime_directory
+from parallax_walk.storage.last_run import get_last_run_name
+from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.storage.store import Store
 
 logger = logging.getLogger(__name__)
@@ -26,6 +29,13 @@ T = TypeVar("T")
 
 COMPUTE_THREAD_COUNT = 3
 LOG_LEVELS = {"info": logging.INFO, "warning": logging.WARNING, "error": logging.ERROR}
+
+
+def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
+    manifest = verify_manifest(signed_manifest, Path(config.ca_file).read_bytes())
+    name = get_last_run_name(manifest.genesis.hash, config.site_id)
+    paths = (Path(config.notes.privacy_budget_file).with_name(name), get_runtime_directory() / name)
+    return StateDirectory(Path(config.state_directory), config.ledger_retention_slots, paths)
 
 
 class ThreadedDisk:

@@ -13,7 +13,7 @@ import uvloop
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.engine import events
 from parallax_walk.engine.site import SiteEngine
-from parallax_walk.node.asyncio_host import AsyncioHost
+from parallax_walk.node.asyncio_host import AsyncioHost, open_store
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent, record_enrolment
@@ -23,7 +23,6 @@ from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.continuity import create_runtime_directory
-from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.allocator import configure_allocator, release_memory_when_idle
@@ -52,10 +51,9 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with AsyncExitStack() as stack:
-        store = StateDirectory(Path(config.state_directory), config.ledger_retention_slots)
-        stack.enter_context(closing(store))
-        host = stack.enter_context(closing(AsyncioHost(config, store)))
         signed_manifest = Path(config.manifest_file).read_bytes()
+        store = stack.enter_context(closing(open_store(config, signed_manifest)))
+        host = stack.enter_context(closing(AsyncioHost(config, store)))
         site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
         create_runtime_directory()

@@ -7,6 +7,7 @@ reboot leaves no trace here.
 
 import os
 import secrets
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,7 +16,9 @@ import msgspec
 from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage.last_run import LastRunFiles
 from parallax_walk.storage.marker_files import MarkerFiles
+from parallax_walk.storage.mounts import get_mount_identity
 
 KERNEL_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 RUN_ID_SIZE = 16
@@ -30,6 +33,14 @@ class Run(msgspec.Struct, frozen=True, array_like=True):
     fingerprint: list[int] | None
     # None if release 0.3.0 stored this value.
     runtime_directory: bytes | None = None
+    # Counts the site's runs in all of its state directories. 0 before the first one of 0.5.0.
+    run_number: int = 0
+    last_run_paths: list[bytes] = []
+    mount_identity: list[int] | None = None
+
+
+# The marker of a database that was rebuilt from salvaged values. No files match it.
+RESTORED_MARKER = msgspec.msgpack.encode(Run(b"", None))
 
 
 def get_runtime_directory() -> Path:
@@ -45,20 +56,25 @@ def create_runtime_directory() -> None:
 
 
 class ContinuityMarkers:
-    def __init__(self, state_directory: Path, count_path: Path, store_id: int) -> None:
-        self._files = MarkerFiles(state_directory, count_path)
+    def __init__(self, files: MarkerFiles, store_id: int, last_run_paths: Sequence[Path]) -> None:
+        self._files = files
+        self._last_run_files = LastRunFiles(last_run_paths)
+        self._mount_identity = get_mount_identity(files.directory)
         # The boot id ends the counter at a reboot even if its directory is on a disk.
-        key = KERNEL_BOOT_ID_PATH.read_bytes() + bytes(state_directory.resolve())
+        key = KERNEL_BOOT_ID_PATH.read_bytes() + bytes(files.directory.resolve())
         self._path_key = compute_hash(key)[:8].hex()
         self._counter_path = get_runtime_directory().absolute() / f"{store_id}-{self._path_key}"
         # The counter of the last run, which may have had another runtime directory.
         self._previous_counter_path = self._counter_path
         self._run_id = b""
+        self._run_number = 0
         self._counter_descriptor: int | None = None
 
     def check_continuity(self, marker: bytes | None, write_count: int) -> Continuity:
         """Judge a database that holds `write_count` and `marker`, a result of `create_marker`."""
         run = msgspec.msgpack.decode(marker, type=Run) if marker else Run(b"", None)
+        self._last_run_files.load_previous_files(run.last_run_paths)
+        self._run_number = run.run_number
         if run.runtime_directory is not None:
             directory = Path(os.fsdecode(run.runtime_directory))
             self._previous_counter_path = directory / self._counter_path.name
@@ -77,20 +93,30 @@ class ContinuityMarkers:
         )
         if run.runtime_directory is not None:
             is_original = self._files.check_fingerprint(run.fingerprint)
+        elif marker is None:
+            is_original = self._files.check_unmarked(write_count)
         else:
-            is_original = marker is None or is_counted or self._files.check_0_3_0(run.fingerprint)
-        if has_later_write or not is_original:
+            is_original = is_counted or self._files.check_0_3_0(run.fingerprint)
+        has_later_run = self._last_run_files.has_later_run(run.run_number, run.run_id)
+        if has_later_write or has_later_run or not is_original:
             # The result must not change if this process stops before it has acted on it.
             self._files.delete_files()
             if counters:
                 create_runtime_directory()
                 self._counter_path.write_bytes(_RESTORED_COUNTER)
             return Continuity.RESTORED
-        if not is_counted:
+        # A run that could not see the counter may have been rolled back, unless that is impossible.
+        is_same_mount = run.run_number == 0 or run.mount_identity == self._mount_identity
+        if not is_counted or not is_same_mount or self._mount_identity is None:
             return Continuity.REBOOTED
         self._run_id = run.run_id
         self._open_counter(self._previous_counter_path, write_count)
         return Continuity.CONTINUOUS
+
+    def create_initial_marker(self, write_count: int) -> bytes:
+        """Return the value that tells a database on which no node has run from its copies."""
+        fingerprint = self._files.create_files(write_count)
+        return msgspec.msgpack.encode(Run(b"", fingerprint, os.fsencode(self._counter_path.parent)))
 
     def create_marker(self, write_count: int) -> bytes:
         """Start a run, and return the value that the database must store for it."""
@@ -100,9 +126,16 @@ class ContinuityMarkers:
         for counter_path in self._counter_path.parent.glob(f"*-{self._path_key}"):
             counter_path.write_bytes(_RESTORED_COUNTER)
         self._run_id = secrets.token_bytes(RUN_ID_SIZE)
-        fingerprint = self._files.create_files(write_count)
-        directory = os.fsencode(self._counter_path.parent)
-        return msgspec.msgpack.encode(Run(self._run_id, fingerprint, directory))
+        self._run_number = max(self._run_number, self._last_run_files.get_max_run_number()) + 1
+        run = Run(
+            self._run_id,
+            self._files.create_files(write_count),
+            os.fsencode(self._counter_path.parent),
+            self._run_number,
+            [os.fsencode(path) for path in self._last_run_files.paths],
+            self._mount_identity,
+        )
+        return msgspec.msgpack.encode(run)
 
     def start_counting(self, write_count: int) -> None:
         """Count the writes of the run whose marker the database has stored."""
@@ -111,6 +144,7 @@ class ContinuityMarkers:
             self._open_counter(self._previous_counter_path, write_count)
         create_runtime_directory()
         self._open_counter(self._counter_path, write_count)
+        self._last_run_files.record_run(self._run_number, self._run_id)
 
     def record_write_count(self, write_count: int) -> None:
         self._files.record_write_count(write_count)

@@ -13,20 +13,35 @@ from pathlib import Path
 import msgspec
 
 from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
-from parallax_walk.protocol.records import LedgerRow, compute_hash
-from parallax_walk.storage.continuity import ContinuityMarkers
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.protocol.rejoin import Continuity
+from parallax_walk.storage import layout, salvage
+from parallax_walk.storage.checksums import (
+    CHECKSUMMED_COLUMNS,
+    append_checksum,
+    get_table_query,
+    has_valid_checksum,
+)
+from parallax_walk.storage.continuity import RESTORED_MARKER, ContinuityMarkers
 from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
+from parallax_walk.storage.marker_files import MarkerFiles
+from parallax_walk.storage.store import MissingBlobError
 
 logger = logging.getLogger(__name__)
 
-STATE_FORMAT_VERSION = 2
+# The header has no checksum. Every format version is one byte with an odd number of set bits, so
+# that no flipped bit turns one into another.
+STATE_FORMAT_VERSION = 7
+_READABLE_FORMAT_VERSIONS = (1, 2, STATE_FORMAT_VERSION)
 DATABASE_NAME = "state.db"
 BLOB_DIRECTORY_NAME = "weights"
 # SQLite silently drops the transactions after a damaged frame of its write-ahead log. This file
 # counts them too. It is written after each commit without fsync, so it may lag but never lead.
 WRITE_COUNT_NAME = f"{DATABASE_NAME}-count"
 _MARKER_KEY = "marker"
+# SQLite opens a database as read-only if this byte of its header is above 2.
+_WRITE_VERSION_OFFSET = 18
 # Errors of the machine. Any other error while a database is opened means that it is damaged.
 _ENVIRONMENT_ERROR_CODES = {
     getattr(sqlite3, f"SQLITE_{name}")
@@ -45,11 +60,6 @@ CREATE TABLE ledger (
     checksum BLOB NOT NULL
 );
 """
-_CHECKSUMMED_COLUMNS = {
-    "identity": "store_id, ledger_end, write_count",
-    "state": "key, value",
-    "ledger": "slot, generation, hash, row",
-}
 
 
 def decode_row(slot: int, record_hash: bytes, data: bytes) -> LedgerRow:
@@ -62,19 +72,18 @@ def decode_row(slot: int, record_hash: bytes, data: bytes) -> LedgerRow:
     return row
 
 
-def append_checksum(*columns: object) -> tuple[object, ...]:
-    return (*columns, compute_hash(msgspec.msgpack.encode(columns))[:8])
-
-
 def check_format_version(database: sqlite3.Connection, path: Path) -> int:
     """Return the database's format version, which is 0 before initialization."""
     version: int = database.execute("PRAGMA user_version").fetchone()[0]
-    if version > STATE_FORMAT_VERSION:
-        raise ConfigurationError(
-            f"{path} has state format {version}, and this release reads up to "
-            f"{STATE_FORMAT_VERSION}; upgrade parallax-walk"
-        )
-    return version
+    if version == 0 or version in _READABLE_FORMAT_VERSIONS:
+        return version
+    is_flipped = any((version ^ known).bit_count() == 1 for known in _READABLE_FORMAT_VERSIONS)
+    if is_flipped or not STATE_FORMAT_VERSION < version < 256:
+        raise CorruptDataError(f"{path} has the invalid state format {version}")
+    raise ConfigurationError(
+        f"{path} has state format {version}, and this release reads up to "
+        f"{STATE_FORMAT_VERSION}; upgrade parallax-walk"
+    )
 
 
 def ensure_store_id(state_directory: Path) -> int:
@@ -90,7 +99,12 @@ class StateDirectory:
     _ledger_end: int
     _write_count: int
 
-    def __init__(self, path: Path, ledger_retention_slots: int | None = None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        ledger_retention_slots: int | None = None,
+        last_run_paths: Sequence[Path] = (),
+    ) -> None:
         self._path = path
         self._blob_directory = path / BLOB_DIRECTORY_NAME
         self._retention_slots = ledger_retention_slots
@@ -103,19 +117,20 @@ class StateDirectory:
             except BlockingIOError:
                 os.close(self._directory_descriptor)
                 raise StorageError(f"state directory {path} is in use by another process") from None
-            for partial_file in self._blob_directory.glob("*.partial"):
+            partial_copies = path.glob(f".{salvage.VALUES_COPY_NAME}.*")
+            for partial_file in (*self._blob_directory.glob("*.partial"), *partial_copies):
                 partial_file.unlink()
             try:
-                self._open_database()
-            except (sqlite3.DatabaseError, CorruptDataError, UnicodeDecodeError) as error:
-                if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES:
-                    raise
-                self._quarantine_database(error)
-                self._open_database()
-            self._markers = ContinuityMarkers(path, path / WRITE_COUNT_NAME, self.store_id)
-            self.continuity = self._markers.check_continuity(
-                self.read_value(_MARKER_KEY), self._write_count
-            )
+                self._load_state(last_run_paths)
+            except BaseException:
+                os.close(self._directory_descriptor)
+                raise
+
+    def mark_original(self) -> None:
+        """Declare these files the originals of a directory on which no node has run."""
+        with self._translate_errors():
+            marker = self._markers.create_initial_marker(self._write_count)
+            self.write_batch({_MARKER_KEY: marker}, ())
 
     def mark_continuous(self) -> None:
         with self._translate_errors():
@@ -140,7 +155,7 @@ class StateDirectory:
                 [append_checksum(key, value) for key, value in values.items()],
             )
             self._database.executemany(
-                "INSERT INTO ledger VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
+                "INSERT INTO ledger VALUES (?, ?, ?, ?, ?) ON CONFLICT (slot) DO UPDATE SET "
                 "generation = excluded.generation, hash = excluded.hash, row = excluded.row, "
                 "checksum = excluded.checksum WHERE excluded.generation > generation",
                 [
@@ -158,6 +173,12 @@ class StateDirectory:
                 horizon = max(row.record.slot for row in rows) - self._retention_slots
                 self._database.execute("DELETE FROM ledger WHERE slot <= ?", (horizon,))
                 self._raise_ledger_end(horizon)
+        with self._translate_errors():
+            if values:
+                # A backup from before a vote must not match the marker after a power loss.
+                self._marker_files.sync_write_count()
+            if layout.VERSIONS_KEY in values:
+                self._copy_values()
         return self._ledger_end
 
     def get_ledger_end(self) -> int:
@@ -220,8 +241,17 @@ class StateDirectory:
             os.fsync(self._directory_descriptor)
 
     def read_blob(self, name: str) -> bytes:
-        with self._translate_errors(), open(self._get_blob_path(name), "rb") as file:
-            return file.read()
+        path = self._get_blob_path(name)
+        try:
+            with open(path, "rb") as file:
+                return file.read()
+        except OSError as error:
+            # Every file seems to be missing while its volume is detached.
+            is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(
+                self._blob_directory
+            )
+            error_type = MissingBlobError if is_missing else StorageError
+            raise error_type(f"cannot read {path}: {error.strerror}") from error
 
     def delete_blobs(self, names: Sequence[str]) -> None:
         with self._translate_errors():
@@ -231,7 +261,8 @@ class StateDirectory:
 
     def list_blobs(self) -> list[str]:
         with self._translate_errors():
-            return sorted(os.listdir(self._blob_directory))
+            names = sorted(os.listdir(self._blob_directory))
+            return sorted(names, key=lambda name: os.lstat(self._get_blob_path(name)).st_mtime_ns)
 
     def _get_blob_path(self, name: str) -> str:
         """Return a string, because pathlib would intern every new `name`, which grows the heap."""
@@ -240,10 +271,42 @@ class StateDirectory:
     def _raise_ledger_end(self, slot: int) -> None:
         self._database.execute("UPDATE identity SET ledger_end = max(ledger_end, ?)", (slot,))
 
-    def _open_database(self) -> None:
+    def _load_state(self, last_run_paths: Sequence[Path]) -> None:
         path = self._path / DATABASE_NAME
-        if not path.exists():
-            path.touch(mode=0o600)
+        # SQLite reports some failed reads as damage, so only a repeated finding counts.
+        cause = _find_damage(path) and _find_damage(path)
+        damaged_path = self._quarantine_database(cause) if cause else None
+        is_new = self._open_database()
+        self._marker_files = MarkerFiles(path, self._path / WRITE_COUNT_NAME, self._blob_directory)
+        self._markers = ContinuityMarkers(self._marker_files, self.store_id, last_run_paths)
+        if self.read_value(layout.ACCEPTOR_KEY) is None and (
+            state := salvage.salvage_state(self._path, damaged_path)
+        ):
+            self._store_salvaged_state(state)
+        elif is_new:
+            self.mark_original()
+            self.continuity = Continuity.REBOOTED
+            return
+        marker = self.read_value(_MARKER_KEY)
+        self.continuity = self._markers.check_continuity(marker, self._write_count)
+
+    def _store_salvaged_state(self, state: salvage.SalvagedState) -> None:
+        self.write_batch({**state.values, _MARKER_KEY: RESTORED_MARKER}, ())
+        with self._update_ledger_end():
+            rows = salvage.salvage_ledger_rows(state)
+            self._database.executemany("REPLACE INTO ledger VALUES (?, ?, ?, ?, ?)", rows)
+
+    def _copy_values(self) -> None:
+        query = "SELECT key, value FROM state WHERE key NOT LIKE ?"
+        values = dict(self._database.execute(query, (f"{layout.MANIFEST_HISTORY_PREFIX}%",)))
+        salvage.write_values_copy(self._path, self._write_count, values)
+
+    def _open_database(self) -> bool:
+        """Load the identity, and return whether the database had to be created."""
+        path = self._path / DATABASE_NAME
+        for file in (path, self._path / WRITE_COUNT_NAME):
+            if not file.exists():
+                file.touch(mode=0o600)
         self._database = database = sqlite3.connect(path, check_same_thread=False)
         version = check_format_version(database, path)
         database.execute("PRAGMA journal_mode = WAL")
@@ -254,7 +317,8 @@ class StateDirectory:
                 database.executescript(f"BEGIN; {_SCHEMA}")
                 self._write_identity(secrets.randbits(53), 0, 0)
                 database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
-        self._verify_database()
+        query = "SELECT store_id, ledger_end, write_count FROM identity"
+        self.store_id, self._ledger_end, self._write_count = database.execute(query).fetchone()
         if 0 < version < STATE_FORMAT_VERSION:
             # The stored rows stay as they are. An older release could not read the new ones.
             database.execute(f"PRAGMA user_version = {STATE_FORMAT_VERSION}")
@@ -265,25 +329,7 @@ class StateDirectory:
             descriptor = os.open(directory, os.O_RDONLY)
             os.fsync(descriptor)
             os.close(descriptor)
-
-    def _verify_database(self) -> None:
-        """Load the identity, or raise CorruptDataError if any stored byte or commit is lost."""
-        database, count_path = self._database, self._path / WRITE_COUNT_NAME
-        (result,) = database.execute("PRAGMA integrity_check(1)").fetchone()
-        if result != "ok":
-            raise CorruptDataError(f"the integrity check reports: {result}")
-        for table, columns in _CHECKSUMMED_COLUMNS.items():
-            with closing(database.execute(f"SELECT {columns}, checksum FROM {table}")) as rows:
-                if any(row != append_checksum(*row[:-1]) for row in rows):
-                    raise CorruptDataError(f"a checksum in table {table} does not match")
-        query = "SELECT store_id, ledger_end, write_count FROM identity"
-        identity = database.execute(query).fetchone()
-        if not count_path.exists():
-            count_path.touch(mode=0o600)
-        expected_count = int.from_bytes(count_path.read_bytes())
-        if identity is None or identity[2] < expected_count:
-            raise CorruptDataError(f"the database lacks some of its {expected_count} transactions")
-        self.store_id, self._ledger_end, self._write_count = identity
+        return version == 0
 
     def _write_identity(self, store_id: int, ledger_end: int, write_count: int) -> None:
         self._database.execute(
@@ -292,14 +338,14 @@ class StateDirectory:
             append_checksum(store_id, ledger_end, write_count),
         )
 
-    def _quarantine_database(self, error: Exception) -> None:
-        """Move a damaged database aside. Its replacement votes under a new store id."""
-        self._database.close()
+    def _quarantine_database(self, cause: str) -> Path:
+        """Move a damaged database aside and return its path. The next one has a new store id."""
         destination = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path))
         for file in self._path.glob(f"{DATABASE_NAME}*"):
             file.rename(destination / file.name)
-        fields = {"cause": str(error), "moved_to": str(destination)}
+        fields = {"cause": cause, "moved_to": str(destination)}
         logger.error("state_database_corrupt", extra={"fields": fields})
+        return destination / DATABASE_NAME
 
     @contextmanager
     def _update_ledger_end(self) -> Iterator[None]:
@@ -325,3 +371,44 @@ class StateDirectory:
             yield
         except (OSError, sqlite3.Error) as error:
             raise StorageError(f"state directory {self._path}: {error}") from error
+
+
+def _find_damage(path: Path) -> str | None:
+    """Return what is damaged in the database at `path`. Errors of the machine are raised."""
+    # Only the first transaction has a rollback journal, which a read-only connection cannot apply.
+    if not path.exists() or path.with_name(f"{path.name}-journal").exists():
+        return None
+    try:
+        _verify_database(path)
+    except (sqlite3.DatabaseError, CorruptDataError, UnicodeDecodeError) as error:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES:
+            raise
+        # Raises OSError if the cause is a failed read.
+        for file_path in path.parent.glob(f"{path.name}*"):
+            with file_path.open("rb") as file:
+                while file.read(1 << 20):
+                    pass
+        return str(error)
+    return None
+
+
+def _verify_database(path: Path) -> None:
+    with path.open("rb") as file:
+        if os.pread(file.fileno(), 1, _WRITE_VERSION_OFFSET) > b"\x02":
+            raise CorruptDataError("the header has an invalid write version")
+    # A writable connection would merge a write-ahead log from another time into the file.
+    with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as database:
+        (table_count,) = database.execute("SELECT count(*) FROM sqlite_master").fetchone()
+        if check_format_version(database, path) == 0:
+            if table_count:
+                raise CorruptDataError("the database has tables but no state format")
+            return
+        (result,) = database.execute("PRAGMA integrity_check(1)").fetchone()
+        if result != "ok":
+            raise CorruptDataError(f"the integrity check reports: {result}")
+        for table in CHECKSUMMED_COLUMNS:
+            with closing(database.execute(get_table_query(table))) as rows:
+                if not all(map(has_valid_checksum, rows)):
+                    raise CorruptDataError(f"a checksum in table {table} does not match")
+        if database.execute("SELECT count(*) FROM identity").fetchone() != (1,):
+            raise CorruptDataError("the database has no identity")

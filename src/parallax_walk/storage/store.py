@@ -3,15 +3,20 @@
 from collections.abc import Mapping, Sequence
 from typing import Protocol
 
+from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.rejoin import Continuity
+
+
+class MissingBlobError(StorageError):
+    """The blob does not exist. After any other error of a read, it may be intact."""
 
 
 class Store(Protocol):
     """Every write is durable when it returns. Failures raise StorageError.
 
-    Values are never returned damaged: a store that finds damage starts empty, with a new
-    `store_id`. Blobs may be damaged, and their readers check the hash.
+    Values are never returned damaged: a store that finds damage starts as `RESTORED`, or empty
+    under a new `store_id`. Blobs may be damaged, and their readers check the hash.
     """
 
     store_id: int
@@ -50,4 +55,5 @@ class Store(Protocol):
 
     def delete_blobs(self, names: Sequence[str]) -> None: ...
 
-    def list_blobs(self) -> list[str]: ...
+    def list_blobs(self) -> list[str]:
+        """Return the names of all blobs, in the order in which they were written."""

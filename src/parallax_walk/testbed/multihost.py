@@ -8,6 +8,7 @@ import asyncio
 import math
 import time
 from collections.abc import Sequence
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,8 @@ import msgspec
 from parallax_walk.admin.authority import Authority
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage.layout import ACCEPTOR_KEY
+from parallax_walk.storage.state_directory import StateDirectory
 from parallax_walk.testbed.bench import write_results
 from parallax_walk.testbed.checks.evaluation import measure_losses
 from parallax_walk.testbed.checks.history import FiredFault, Read, create_history
@@ -23,7 +26,7 @@ from parallax_walk.testbed.checks.ledger import MergedLedger, combine_ledgers, m
 from parallax_walk.testbed.cluster.consortium import SCENARIO_FILE_NAME
 from parallax_walk.testbed.cluster.events import Event
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
-from parallax_walk.testbed.cluster.network import HostGroup
+from parallax_walk.testbed.cluster.network import HostGroup, assign_hosts
 from parallax_walk.testbed.cluster.usage import Usage, UsageMeter
 from parallax_walk.testbed.readers import run_readers
 from parallax_walk.testbed.scenario import load_scenario
@@ -41,6 +44,13 @@ class HostResult(msgspec.Struct):
     reads: list[Read]
     usage: Usage | None
     losses: dict[str, Any]
+
+
+def _adopt_prepared_directory(state_directory: Path) -> None:
+    """Keep a copied `state_directory` on which no node has run from counting as a restore."""
+    with closing(StateDirectory(state_directory)) as store:
+        if store.read_value(ACCEPTOR_KEY) is None:
+            store.mark_original()
 
 
 async def run_host_until(
@@ -65,6 +75,9 @@ async def run_host(
         raise ConfigurationError(f"host index {hosts.index} is outside the list of hosts")
     output_directory.mkdir(parents=True, exist_ok=True)
     cluster = LocalCluster(scenario, directory, ClusterOptions(hosts=hosts, is_enrolled=True))
+    for site_id, host_index in assign_hosts(scenario, len(hosts.addresses)).items():
+        if host_index == hosts.index:
+            _adopt_prepared_directory(cluster.get_state_directory(site_id))
     reads: list[Read] = []
     usage = None
     with cluster.log.append_to_file(output_directory / "events.jsonl"):

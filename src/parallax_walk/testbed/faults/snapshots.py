@@ -6,6 +6,7 @@ import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
 
+from parallax_walk.storage.last_run import LAST_RUN_PREFIX
 from parallax_walk.storage.marker_files import COUNT_MARKER_PREFIX, MARKER_NAME
 from parallax_walk.storage.state_directory import (
     BLOB_DIRECTORY_NAME,
@@ -42,6 +43,9 @@ def link_weight_files(state_directory: Path, snapshot_directory: Path) -> None:
 
 def restore_image(state_directory: Path, image_directory: Path) -> None:
     """Put back a copy of `state_directory` under the inodes that identify it, as an image does."""
+    # An image of the machine has no trace of a later run.
+    for path in state_directory.parent.glob(f"{LAST_RUN_PREFIX}*"):
+        path.unlink()
     (marker_path,) = state_directory.glob(f"{COUNT_MARKER_PREFIX}*")
     (image_marker_path,) = image_directory.glob(f"{COUNT_MARKER_PREFIX}*")
     marker_path.rename(state_directory / image_marker_path.name)

@@ -8,6 +8,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage.ledger_gaps import find_gaps
+from parallax_walk.storage.store import MissingBlobError
 
 # Sees each batch before it is written, and returns the rows to store in place of equal ones.
 BatchObserver = Callable[[Mapping[str, bytes], Sequence[LedgerRow]], Sequence[LedgerRow]]
@@ -156,7 +157,7 @@ class SimulatedDisk:
 
     def read_blob(self, name: str) -> bytes:
         if name not in self.blobs:
-            raise StorageError(f"blob {name} does not exist")
+            raise MissingBlobError(f"blob {name} does not exist")
         return self.blobs[name]
 
     def delete_blobs(self, names: Sequence[str]) -> None:
@@ -164,7 +165,7 @@ class SimulatedDisk:
             self.blobs.pop(name, None)
 
     def list_blobs(self) -> list[str]:
-        return sorted(self.blobs)
+        return list(self.blobs)
 
     def _check_space(self) -> None:
         if self.is_full:

@@ -1,0 +1,58 @@
+"""Files outside the state directory that name a site's newest run.
+
+A directory that the site has left has all of its own writes. Only these files show that the site
+has since voted from another one.
+"""
+
+import os
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from parallax_walk.protocol.records import compute_hash
+from parallax_walk.storage.files import write_file
+
+LAST_RUN_PREFIX = "last-run."
+
+
+def get_last_run_name(genesis_hash: bytes, site_id: str) -> str:
+    return LAST_RUN_PREFIX + compute_hash(genesis_hash + site_id.encode())[:8].hex()
+
+
+class LastRunFiles:
+    """Each file holds a run's number and id. It may lag the database, but never lead it."""
+
+    def __init__(self, paths: Sequence[Path]) -> None:
+        self.paths = [path.absolute() for path in paths]
+        self._runs: dict[Path, tuple[int, bytes]] = {}
+        for path in self.paths:
+            with suppress(FileNotFoundError):
+                self._load_run(path)
+
+    def load_previous_files(self, paths: Iterable[bytes]) -> None:
+        """Also read, and later update, those `paths` of the last run that are still accessible."""
+        for path in paths:
+            with suppress(OSError):
+                self._load_run(Path(os.fsdecode(path)))
+
+    def has_later_run(self, run_number: int, run_id: bytes) -> bool:
+        runs = self._runs.values()
+        return any(run[0] >= run_number and run != (run_number, run_id) for run in runs)
+
+    def get_max_run_number(self) -> int:
+        return max((run_number for run_number, _ in self._runs.values()), default=0)
+
+    def record_run(self, run_number: int, run_id: bytes) -> None:
+        data = msgspec.json.encode((run_number, run_id))
+        for path in self.paths:
+            write_file(path, data, mode=0o600)
+        # A move of all of the site's files leaves these behind, possibly on a read-only volume.
+        for path in self._runs.keys() - set(self.paths):
+            with suppress(OSError):
+                write_file(path, data, mode=0o600)
+
+    def _load_run(self, path: Path) -> None:
+        with suppress(msgspec.DecodeError):
+            self._runs[path] = msgspec.json.decode(path.read_bytes(), type=tuple[int, bytes])
