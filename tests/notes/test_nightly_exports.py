@@ -70,7 +70,8 @@ def test_amendment_replaces_the_note_in_its_unit_and_split(tmp_path, first_colum
     splits = []
     for dose in ("50 mg", "5 mg"):
         rows = [(index, index, f"{index}: {dose}")[first_column:] for index in range(100)]
-        report = prepare_rows(tmp_path, *rows, header=HEADER[first_column:])
+        options = ["--trust-note-ids"] * first_column
+        report = prepare_rows(tmp_path, *rows, header=HEADER[first_column:], options=options)
         splits.append({text.split(":")[0]: split for text, split in read_splits(tmp_path).items()})
     assert (report["amended_count"], report["added_count"]) == (100, 0) and splits[0] == splits[1]
     assert list_units(tmp_path) == sorted([f"{index}: 5 mg"] for index in range(100))

@@ -217,8 +217,8 @@ def test_rerun_after_a_crash_stores_every_note_once(tmp_path, stored_notes):
 
 def test_newer_format_version_is_refused(tmp_path):
     run_prepare(tmp_path, "a.csv", encode_csv(NOTES))
-    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 4")
-    with pytest.raises(ConfigurationError, match="format version 4"):
+    sqlite3.connect(tmp_path / "out/notes.sqlite").execute("PRAGMA user_version = 5")
+    with pytest.raises(ConfigurationError, match="format version 5"):
         open_prepared(tmp_path)
-    with pytest.raises(ConfigurationError, match="format version 4"):
+    with pytest.raises(ConfigurationError, match="format version 5"):
         run_prepare(tmp_path, "a.csv", None)

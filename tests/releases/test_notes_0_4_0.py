@@ -34,3 +34,17 @@ def test_answers_and_merges_are_kept(sites):
     assert (report["error"], report["duplicate_count"], report["draft_count"]) == (None, 4, 1)
     assert read_units(site) == read_expected_units(site)
     assert run_remove(site, "--patient=103")["removed_count"] == 3
+
+
+def test_statuses_that_two_systems_shared_are_asked_for_once(sites):
+    site = sites["two_systems"]
+    assert "--current-status" in run_unanswered(site, "ward.csv", None)["error"]
+    for options in (["--current-status=Y"], []):
+        assert run_unanswered(site, "ward.csv", None, *options)["error"] is None
+    assert read_units(site) == read_expected_units(site)
+
+
+@pytest.mark.parametrize("output", ["out", "new"])
+def test_first_export_after_the_upgrade_cannot_lose_its_patient_column(sites, output):
+    report = run_unanswered(sites["defaults"], "b.csv", b"note_id,text\n2,b\n", output=output)
+    assert "--patient-column" in report["error"]

@@ -1,6 +1,5 @@
 """`parallax data`: prepare a site's notes for training, and withdraw them."""
 
-import contextlib
 import json
 import sys
 from collections.abc import Iterable
@@ -20,7 +19,6 @@ from parallax_walk.cli.data_report import (
 )
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.notes.database import NotesDatabase
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
 from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import ReadOptions
@@ -76,6 +74,7 @@ def prepare_data(
     ignores_other_columns: options.IgnoresOtherColumns = False,
     trusts_note_ids: options.TrustsNoteIds = False,
     same_text: options.SameTextOption = None,
+    replaces_answers: options.ReplacesAnswers = False,
     allows_markup: Annotated[
         bool, typer.Option("--allow-markup", help="Store HTML, RTF and base64 as they are.")
     ] = False,
@@ -173,20 +172,17 @@ def remove_data(
 ) -> None:
     """Erase patients or notes, and exclude them from later imports. Safe while the node runs."""
     read_options = options.create_read_options(
-        locals() | {"allows_markup": True, "ignores_other_columns": True}
+        locals() | {"allows_markup": True, "ignores_other_columns": True, "is_removal": True}
     )
     patient_ids = [*(patient_ids or ()), *_read_patient_ids(patients_file, read_options)]
     if not (patient_ids or note_ids or sources):
         raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
-    with contextlib.closing(NotesDatabase(directory)) as database:
-        read_options.answers.inherit_answers(database.read_setting("answers", b"{}"))
-    # A note that is exported as a draft may have been stored before.
-    statuses = read_options.answers.statuses
-    statuses.update({name: False for name, meaning in statuses.items() if meaning is None})
     reader = SourceReader(sources or (), directory, read_options)
     records = reader.read_records() if sources else ()
     note_ids = [note_id_prefix + note_id for note_id in note_ids or ()]
-    report = remove_notes(directory, patient_ids, note_ids, records, config_file)
+    report = remove_notes(
+        directory, patient_ids, note_ids, records, config_file, read_options.answers
+    )
     lines = [
         *format_problems(reader.report),
         f"Removed: {report.removed_count:,}. The site's list is {report.withdrawals_file}.",

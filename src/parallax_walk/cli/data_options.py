@@ -5,8 +5,10 @@ from typing import Annotated, Any
 
 import typer
 
-from parallax_walk.notes.answers import Answers, SameText
+from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
+from parallax_walk.notes.note import NoteStatus
+from parallax_walk.notes.source_answers import Question, SameText
 
 
 def _create_option(name: str, description: str, **settings: Any) -> Any:
@@ -75,11 +77,14 @@ PatientSystem = Annotated[
 ]
 TrustsNoteIds = Annotated[
     bool,
-    _create_option("--trust-note-ids", "A note's patient and text may change at the same time."),
+    _create_option("--trust-note-ids", "An identifier always names the same note."),
 ]
 SameTextOption = Annotated[
     SameText | None,
     _create_option("--same-text", "Who a patient is whose texts are stored for another patient."),
+]
+ReplacesAnswers = Annotated[
+    bool, _create_option("--replace-answers", "This run's answers correct the remembered ones.")
 ]
 Format = Annotated[
     SourceFormat | None, _create_option("--format", "Default: from each file's suffix.")
@@ -106,10 +111,16 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
     values = {name: value for name, value in parameters.items() if name in names}
     if values["separator"] == r"\t":
         values["separator"] = "\t"
-    statuses = {
-        status.strip().casefold(): is_retracted
-        for kind, is_retracted in (("current", False), ("draft", None), ("retracted", True))
-        for status in parameters.get(f"{kind}_statuses") or ()
+    given = {
+        Question.STATUS + value.strip().casefold(): status.name
+        for status in (NoteStatus.CURRENT, NoteStatus.DRAFT, NoteStatus.RETRACTED)
+        for value in parameters.get(f"{status.name.lower()}_statuses") or ()
     }
-    answers = {name: parameters[name] for name in Answers.__struct_fields__ if name in parameters}
-    return ReadOptions(**values, answers=Answers(statuses=statuses, **answers))
+    given |= {
+        question: str(parameters[question])
+        for question in Question
+        if parameters.get(question) not in (None, False)
+    }
+    if values["note_id_column"] in ("", "id"):
+        given[Question.FHIR_NOTE_ID] = values["note_id_column"]
+    return ReadOptions(**values, answers=Answers(given, parameters.get("replaces_answers", False)))

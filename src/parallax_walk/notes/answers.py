@@ -1,11 +1,11 @@
 """What a site has said about its exports. A store keeps it, so that no question is asked twice."""
 
-from collections.abc import Iterable, Sequence
-from enum import StrEnum
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
 from parallax_walk.errors import ParallaxError
+from parallax_walk.notes.source_answers import SourceAnswers, SourceKey, StoredSource
 
 MAX_TABLE_COUNT = 1024
 
@@ -19,40 +19,73 @@ class UncertainSourcesError(ParallaxError):
         )
 
 
-class SameText(StrEnum):
-    SAME_PATIENT = "same-patient"
-    OTHER_PATIENT = "other-patient"
-
-
 class TableAnswer(msgspec.Struct):
     """`columns` has the name that was given for each role. The other `names` have no meaning."""
 
     names: frozenset[str]
     columns: dict[str, str]
+    # The roles whose column an option named. The others were found by their default names.
+    named_roles: frozenset[str] = frozenset()
 
     def has_roles_in(self, folded_names: frozenset[str]) -> bool:
         return fold_names(self.columns.values()) <= folded_names
 
+    def is_similar(self, folded_names: frozenset[str]) -> bool:
+        known_names = fold_names(self.names)
+        return has_most_names(folded_names, known_names) or (
+            len(folded_names & known_names) > 1 and self.has_roles_in(folded_names)
+        )
 
-class Answers(msgspec.Struct):
+
+class StoredAnswers(msgspec.Struct):
     tables: list[TableAnswer] = []
-    # Whether a value of a status column means that the note is retracted. None is a draft.
-    statuses: dict[str, bool | None] = {}
-    version_format: str | None = None
-    patient_system: str | None = None
-    same_text: SameText | None = None
-    trusts_note_ids: bool = False
+    sources: list[StoredSource] = []
+    # An earlier format did not store its sources, and every note that it stored has a patient.
+    had_only_patients: bool = False
+
+
+class Answers:
+    """`given` has this run's answers, by their `Question`."""
+
+    def __init__(
+        self, given: Mapping[str, str] | None = None, replaces_stored: bool = False
+    ) -> None:
+        self.given, self._replaces_stored = given or {}, replaces_stored
+        self.stored = StoredAnswers()
+        self._open_sources: dict[SourceKey, SourceAnswers] = {}
 
     def inherit_answers(self, encoded: bytes) -> None:
-        """Add the stored answers to those of this run, which prevail."""
-        stored = msgspec.json.decode(encoded, type=Answers)
-        self.tables = stored.tables
-        self.statuses = stored.statuses | self.statuses
-        self.trusts_note_ids |= stored.trusts_note_ids
-        self.version_format = self.version_format or stored.version_format
-        self.same_text = self.same_text or stored.same_text
-        if self.patient_system is None:
-            self.patient_system = stored.patient_system
+        self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
+
+    def open_source(self, key: SourceKey) -> SourceAnswers:
+        if key not in self._open_sources:
+            stored = next((source for source in self.stored.sources if source.key == key), None)
+            source = SourceAnswers(stored or self._create_source(key), self.given)
+            if stored is None and any(map(source.is_contradicted, self.given)):
+                # The similar table is from another system.
+                source.stored.values.clear()
+            others = [other for other in self.stored.sources if other is not stored]
+            self.stored.sources = [*others, source.stored][-MAX_TABLE_COUNT:]
+            self._open_sources[key] = source
+        return self._open_sources[key]
+
+    def encode_answers(self) -> bytes:
+        """Add this run's answers to the sources that they were given for, and return all."""
+        for question, answer in self.given.items():
+            for source in self._list_answered_sources(question):
+                values = source.stored.values
+                earlier_answers = () if self._replaces_stored else values.get(question, ())
+                values[question] = sorted({*earlier_answers, answer})
+        return msgspec.json.encode(self.stored)
+
+    def has_patient_source(self, names: Sequence[str]) -> bool:
+        """Whether `names` may be a version of a table that had a patient column."""
+        name_set = fold_names(names)
+        return any(
+            source.key.patient_column is not None
+            and (name_set <= source.key.names or has_most_names(name_set, source.key.names))
+            for source in self.stored.sources
+        )
 
     def find_table(self, names: Sequence[str]) -> TableAnswer | None:
         """Return the table of which `names` are most likely a version, the newest if several are.
@@ -60,15 +93,8 @@ class Answers(msgspec.Struct):
         An export may gain, lose or rename columns, and a JSON object may lack fields.
         """
         name_set = fold_names(names)
-
-        def is_similar(table: TableAnswer) -> bool:
-            shared_count, known = len(name_set & fold_names(table.names)), fold_names(table.names)
-            if shared_count < min(2, len(name_set | known)):
-                return False
-            return 2 * shared_count > len(known) or table.has_roles_in(name_set)
-
         return min(
-            filter(is_similar, reversed(self.tables)),
+            (table for table in reversed(self.stored.tables) if table.is_similar(name_set)),
             key=lambda table: (
                 not table.has_roles_in(name_set),
                 len(name_set ^ fold_names(table.names)),
@@ -76,9 +102,47 @@ class Answers(msgspec.Struct):
             default=None,
         )
 
-    def add_table(self, names: Sequence[str], columns: dict[str, str]) -> None:
-        others = [table for table in self.tables if table.names != frozenset(names)]
-        self.tables = [*others, TableAnswer(frozenset(names), columns)][-MAX_TABLE_COUNT:]
+    def add_table(self, table: TableAnswer) -> None:
+        others = [other for other in self.stored.tables if other.names != table.names]
+        self.stored.tables = [*others, table][-MAX_TABLE_COUNT:]
+
+    def _create_source(self, key: SourceKey) -> StoredSource:
+        """Take the answers of all tables that `key` may be a version of. They may disagree."""
+        values: dict[str, list[str]] = {}
+        for source in self.stored.sources:
+            known_names = source.key.names
+            is_similar = has_most_names(key.names, known_names) or has_most_names(
+                known_names, key.names
+            )
+            if is_similar and source.key.note_id_prefix in (key.note_id_prefix, None):
+                for question, answers in source.values.items():
+                    if key.shares_question(question, source.key):
+                        values[question] = (
+                            answers if values.get(question, answers) == answers else []
+                        )
+        return StoredSource(key, values)
+
+    def _list_answered_sources(self, question: str) -> list[SourceAnswers]:
+        """In a run of several systems, an answer is only for the sources that needed it."""
+        keys = [key for key in self._open_sources if key.has_question(question)]
+        sources = [self._open_sources[key] for key in keys]
+        all_names = frozenset().union(*(key.names for key in keys))
+        # The objects of one JSON export may each omit some fields.
+        kinds = {(bool(key.names), key.status_column) for key in keys}
+        if len(kinds) == 1 and any(key.names == all_names for key in keys):
+            return sources
+        sources = [source for source in sources if question in source.used_questions]
+        if any(source.is_contradicted(question) for source in sources):
+            raise UncertainSourcesError(
+                "an option that contradicts the remembered answer of one of several tables",
+                "import the export that the option is meant for in a separate run",
+            )
+        return sources
+
+
+def has_most_names(names: frozenset[str], known_names: frozenset[str]) -> bool:
+    shared_count = len(names & known_names)
+    return names == known_names or (shared_count > 1 and 2 * shared_count > len(known_names))
 
 
 def fold_names(names: Iterable[str]) -> frozenset[str]:

@@ -10,7 +10,7 @@ from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.digests import DigestKey, load_digest_key
 
 DATABASE_NAME = "notes.sqlite"
-NOTES_FORMAT_VERSION = 3
+NOTES_FORMAT_VERSION = 4
 BUSY_TIMEOUT_S = 60.0
 # Of a store's `withdrawal_entries`, and of the site's list. The greater `changed_ms` prevails.
 WITHDRAWAL_COLUMNS = """(
@@ -21,6 +21,7 @@ NUMBER_INDICES = {
     "notes_by_unit": "CREATE INDEX notes_by_unit ON notes (unit_id, ordinal)",
     "notes_by_number": "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
 }
+VERSION_4_SCHEMA = (f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",)
 SCHEMA = (
     "CREATE TABLE IF NOT EXISTS digest_key (fingerprint BLOB NOT NULL)",
     "CREATE TABLE settings (name TEXT PRIMARY KEY, value) WITHOUT ROWID",
@@ -50,7 +51,7 @@ SCHEMA = (
     # The notes that the previous directory withheld. Their split is not that of their patient.
     "CREATE TABLE withheld_texts (text_digest BLOB PRIMARY KEY) WITHOUT ROWID",
     f"CREATE TABLE withdrawal_entries {WITHDRAWAL_COLUMNS}",
-    f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",
+    *VERSION_4_SCHEMA,
 )
 
 

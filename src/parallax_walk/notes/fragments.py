@@ -7,6 +7,7 @@ from pathlib import Path
 
 from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS, BadRow, SourceNote
 from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.source_answers import SourceAnswers
 
 
 class FragmentTable:
@@ -14,6 +15,7 @@ class FragmentTable:
 
     def __init__(self) -> None:
         self._paths: list[Path] = []
+        self._answers: dict[Path, SourceAnswers] = {}
         self._connection = sqlite3.connect("")
         self._connection.execute(
             """CREATE TABLE fragments (
@@ -26,6 +28,7 @@ class FragmentTable:
     def add_row(self, path: Path, row: SourceNote) -> None:
         if not self._paths or self._paths[-1] is not path:
             self._paths.append(path)
+            self._answers[path] = row.answers
         note_id, patient_id, text = (
             (value or "").encode(errors="surrogatepass")
             for value in (row.note_id, row.patient_id, get_note_text(row.note))
@@ -61,4 +64,14 @@ class FragmentTable:
                 value.decode(errors="surrogatepass")
                 for value in (b"\n".join(lines.values()), note_id, patient_id)
             )
-            yield path, SourceNote(position, note, patient_id or None, note_id, version=version)
+            yield (
+                path,
+                SourceNote(
+                    position,
+                    note,
+                    patient_id or None,
+                    note_id,
+                    version=version,
+                    answers=self._answers[path],
+                ),
+            )

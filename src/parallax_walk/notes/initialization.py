@@ -5,10 +5,18 @@ import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
+
 from parallax_walk.notes.corpus import SPLITS
-from parallax_walk.notes.database import SCHEMA, NotesDatabase
+from parallax_walk.notes.database import (
+    NOTES_FORMAT_VERSION,
+    SCHEMA,
+    VERSION_4_SCHEMA,
+    NotesDatabase,
+)
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME, DigestKey, hash_text
 from parallax_walk.notes.tables import NoteTables
+from parallax_walk.notes.version_3_answers import convert_answers
 from parallax_walk.notes.withdrawals import Kind
 from parallax_walk.notes.writer import StoreWriter
 from parallax_walk.storage.files import write_file
@@ -23,6 +31,10 @@ def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> 
     format_version = writer.read_format_version()
     if format_version == 2:
         return _migrate_version_2(writer)
+    if format_version == 3:
+        for statement in VERSION_4_SCHEMA:
+            writer.execute(statement)
+        _convert_earlier_state(writer, writer)
     if format_version > 2:
         return NoteTables(writer, writer.load_key())
     for statement in SCHEMA:
@@ -32,6 +44,8 @@ def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> 
         with contextlib.closing(NotesDatabase(previous_directory)) as previous:
             key = previous.load_key() if previous.read_format_version() > 1 else key
             _inherit_state(writer, key, previous)
+            if previous.read_format_version() < NOTES_FORMAT_VERSION:
+                _convert_earlier_state(writer, previous)
     write_file(writer.directory / KEY_FILE_NAME, key.key, mode=0o600)
     writer.execute("INSERT INTO digest_key VALUES (?)", (key.fingerprint,))
     tables = NoteTables(writer, key)
@@ -75,6 +89,16 @@ def _finish_migration(tables: NoteTables, old_tables: list[str]) -> None:
     for table in old_tables:
         tables.execute(f"DROP TABLE {table}")
     tables.writer.write_setting("needs_rewrite", 1)
+    _convert_earlier_state(tables.writer, tables.writer)
+
+
+def _convert_earlier_state(writer: StoreWriter, origin: NotesDatabase) -> None:
+    """Convert what `writer` has from `origin`, a store of format version 3 or earlier."""
+    answers = convert_answers(writer.read_setting("answers", b"{}"))
+    if origin.read_format_version() > 1:
+        query = "SELECT min(is_patient) FROM units WHERE unit_id IN (SELECT unit_id FROM notes)"
+        answers.had_only_patients = bool(origin.read_integer(query))
+    writer.write_setting("answers", msgspec.json.encode(answers))
 
 
 def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase) -> None:

@@ -53,10 +53,6 @@ class NoteImporter:
         self._counts = InsertionCounts()
         self._file: str | None = None
         self._last_note_id_before_file = self._last_old_note_id = self._tables.last_note_id
-        self._answers = answers
-        # Of the amendments that name no patient, by whether they resemble the stored text.
-        self._similar_count = self._unrelated_count = 0
-        self._unrelated_location: str | None = None
 
     def import_records(self, records: Iterable[NoteRecord | PatientLink]) -> InsertionCounts:
         """Raise UncertainSourcesError if a note or a patient cannot be identified."""
@@ -67,13 +63,6 @@ class NoteImporter:
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
-        if self._unrelated_count > max(1, self._similar_count):
-            raise UncertainSourcesError(
-                self._unrelated_location,
-                "most notes with a stored identifier and no patient have an unrelated text; pass "
-                "--trust-note-ids if they replace the stored notes, or --note-id-column '' if "
-                "each export numbers its notes anew",
-            )
         self._counts.merged_patient_count = self._patients.resolve_patients()
         self._counts.withheld_count = self._tables.publish_changes()
         self._counts.removed_count = self._withdrawals.removed_count
@@ -236,14 +225,18 @@ class NoteImporter:
                 "--line-column NAME to join them, --version-column NAME to keep the latest, or "
                 "--note-id-column '' if they are separate notes",
             )
-        if record.patient_id is None and not self._answers.trusts_note_ids:
-            # Without a patient, only the text shows that an identifier was used for another note.
-            old, new = (set(text.split()) for text in (self._tables.read_text(stored), record.text))
-            if len(old & new) >= _MIN_SHARED_WORD_SHARE * min(len(old), len(new)):
-                self._similar_count += 1
-            else:
-                self._unrelated_count += 1
-                self._unrelated_location = self._unrelated_location or record.format_location()
+        # Without a patient, nothing shows that an identifier was used again for another note.
+        if (
+            record.patient_id is None
+            and not is_from_this_file
+            and not record.answers.trusts_note_ids
+        ):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "a note with a stored identifier and no patient has another text; pass "
+                "--trust-note-ids if such rows replace the stored notes, or --note-id-column '' if "
+                "each export numbers its notes anew",
+            )
 
     def _retract_note(
         self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes

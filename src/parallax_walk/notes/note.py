@@ -6,6 +6,7 @@ import msgspec
 
 from parallax_walk.errors import CorruptDataError
 from parallax_walk.model.chat import ChatMessage
+from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 
 
 class PromptCompletion(msgspec.Struct, frozen=True, omit_defaults=True, tag="prompt_completion"):
@@ -52,6 +53,7 @@ class NoteRecord(msgspec.Struct, gc=False):
     status: NoteStatus = NoteStatus.CURRENT
     file: str = ""
     position: str = ""
+    answers: SourceAnswers = NO_ANSWERS
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -3,9 +3,10 @@
 import functools
 from collections.abc import Iterator
 
-from parallax_walk.notes.answers import Answers, SameText, UncertainSourcesError
+from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, is_hash_held_out
 from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -53,6 +54,7 @@ class PatientTracker:
         self._read_integer = self._tables.writer.read_integer
         self._last_old_unit_id = self._read_integer("SELECT max(unit_id) FROM units")
         self._last_old_note_id = self._tables.last_note_id
+        self._answers_by_location: dict[str, SourceAnswers] = {}
         for table in _TEMPORARY_TABLES:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
         # An identifier keeps its unit until `resolve_patients`.
@@ -108,11 +110,11 @@ class PatientTracker:
         if source.is_patient and not is_sibling:
             if is_amended:
                 self.record_conflict(record, source, target)
-            if not is_amended or self._answers.trusts_note_ids:
+            if not is_amended or record.answers.trusts_note_ids:
                 self._add_evidence("move", source.unit_id, target.unit_id, record)
 
     def record_conflict(self, record: NoteRecord, source: Unit, target: Unit | None) -> None:
-        if not self._answers.trusts_note_ids:
+        if not record.answers.trusts_note_ids:
             self._add_evidence("conflict", source.unit_id, target.unit_id if target else -1, record)
 
     def compare_text(
@@ -136,7 +138,7 @@ class PatientTracker:
         withdrawals = self._withdrawals
         entry = (Kind.TEXT_WITHOUT_PATIENT, self._tables.key.encrypt_hashes(text_hash))
         patient = self.find_patient(record.patient_id)
-        if not (withdrawals.is_withdrawn(entry) or self._answers.trusts_note_ids):
+        if not (withdrawals.is_withdrawn(entry) or record.answers.trusts_note_ids):
             self._add_withdrawn_conflict(record, self.register_patient(record.patient_id))
         elif patient is None or patient.unit_id > self._last_old_unit_id:
             withdrawals.withdraw_entries(withdrawals.list_patient_entries(record.patient_id or ""))
@@ -153,7 +155,7 @@ class PatientTracker:
         is_same_text = stored.text_digest == self._tables.key.digest_hash(text_hash)
         if not owner.is_patient:
             self._withdrawals.withdraw_unit(owner)
-        elif is_same_text or self._answers.trusts_note_ids:
+        elif is_same_text or record.answers.trusts_note_ids:
             self._add_shared_note(record, owner, stored.id_digest, self._count_notes(owner.unit_id))
             self._withdrawals.withdraw_notes("note_id = ?", stored.note_id)
         else:
@@ -222,15 +224,16 @@ class PatientTracker:
             withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)], is_withdrawn=False)
 
     def _is_same_patient(self, location: str) -> bool:
-        """Return the site's answer, or raise UncertainSourcesError if it has given none."""
-        if self._answers.same_text is None:
+        """Return the answer for the row's source, or raise UncertainSourcesError without one."""
+        answer = self._answers_by_location[location].get_answer(Question.SAME_TEXT)
+        if answer is None:
             raise UncertainSourcesError(
                 location,
                 "this patient has notes whose text is that of another or a withdrawn patient; pass "
                 "--same-text same-patient if the record number has changed, or --same-text "
                 "other-patient if different patients have such texts or the notes were misfiled",
             )
-        return self._answers.same_text == SameText.SAME_PATIENT
+        return answer == SameText.SAME_PATIENT
 
     def _check_conflict(self, source: int, target: int, _: int, location: str) -> None:
         """A conflict is settled if other notes of the import show that the patients are one."""
@@ -309,15 +312,20 @@ class PatientTracker:
     def _add_shared_note(
         self, record: NoteRecord, unit: Unit, id_digest: bytes | None, total_count: int
     ) -> None:
-        row = (unit.unit_id, id_digest, total_count, record.format_location())
+        row = (unit.unit_id, id_digest, total_count, self._register_location(record))
         self._tables.execute("INSERT INTO shared_notes VALUES (?, ?, ?, ?)", row)
 
     def _add_evidence(self, kind: str, source: int, target: int, record: NoteRecord) -> None:
         self._tables.execute(
             """INSERT INTO evidence VALUES (?, ?, ?, 1, ?) ON CONFLICT (kind, source, target)
             DO UPDATE SET note_count = note_count + 1""",
-            (kind, source, target, record.format_location()),
+            (kind, source, target, self._register_location(record)),
         )
+
+    def _register_location(self, record: NoteRecord) -> str:
+        location = record.format_location()
+        self._answers_by_location[location] = record.answers
+        return location
 
     def _list_evidence(self, kind: str) -> Iterator[tuple[int, int, int, str]]:
         query = "SELECT source, target, note_count, location FROM evidence WHERE kind = ?"

@@ -5,8 +5,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
-
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
@@ -77,7 +75,7 @@ def prepare_notes(
                 report.counts = NoteImporter(
                     withdrawals, answers, options.held_out_fraction, options.restores_withdrawn
                 ).import_records(records)
-                writer.write_setting("answers", msgspec.json.encode(answers))
+                writer.write_setting("answers", answers.encode_answers())
         except UncertainSourcesError as error:
             report.error = str(error)
             return report

@@ -10,6 +10,7 @@ from typing import IO
 
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.cleaning import clean_note
+from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import (
     BadRow,
     Notice,
@@ -103,6 +104,8 @@ class SourceReader:
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
     ) -> Iterator[NoteRecord | PatientLink]:
         position = None
+        partitions = (name.partition("=")[0] for name in path.parent.parts if "=" in name)
+        has_patient_partition = any(is_patient_column(name, self._options) for name in partitions)
         try:
             with open_source_file(path) as file:
                 for row_index, row in enumerate(read_source(path, file, self._options)):
@@ -116,6 +119,8 @@ class SourceReader:
                         yield row
                         continue
                     position = row.position
+                    if has_patient_partition and isinstance(row, SourceNote):
+                        _check_partitioned_row(row)
                     if isinstance(row, SourceNote) and row.line_number is not None:
                         self.report.joined_row_count += 1
                         fragments.add_row(path, row)
@@ -156,7 +161,7 @@ class SourceReader:
     ) -> NoteRecord:
         note_id = row.note_id and self._options.note_id_prefix + row.note_id
         return NoteRecord(
-            text, row.patient_id, note_id, row.version, status, str(path), row.position
+            text, row.patient_id, note_id, row.version, status, str(path), row.position, row.answers
         )
 
     def _count_note(self, row: SourceNote) -> None:
@@ -180,6 +185,15 @@ class SourceReader:
             self.report.first_problems.append(problem)
         if is_fatal and self._first_cause is None:
             self._first_cause = (f"{str(path)!r}, {position}", reason)
+
+
+def _check_partitioned_row(row: SourceNote) -> None:
+    if row.patient_id is None and row.status == NoteStatus.CURRENT:
+        raise SourceFileError(
+            "the patient column is only in the name of a directory; export the table without "
+            "partitioning by it, or pass --patient-column '' if the notes belong to no patient",
+            row.position,
+        )
 
 
 def _open_private_file(path: str, flags: int) -> int:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from parallax_walk.errors import StorageError
+from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink
@@ -35,14 +36,20 @@ def remove_notes(
     note_ids: Sequence[str],
     records: Iterable[NoteRecord | PatientLink],
     config_file: Path | None = None,
+    answers: Answers | None = None,
 ) -> RemovalReport:
-    """Erase the matching notes. A record without a patient matches by text alone."""
+    """Erase the matching notes. A record without a patient matches by text alone.
+
+    `answers` receives those of the store before `records` is read.
+    """
     list_path = find_site(directory, config_file).withdrawals_path
     report = RemovalReport(str(list_path))
     with contextlib.closing(StoreWriter(directory)) as writer:
         with writer.open_transaction():
             withdrawals = Withdrawals(open_tables(writer))
             apply_list(withdrawals, list_path)
+            if answers is not None:
+                answers.inherit_answers(writer.read_setting("answers", b"{}"))
             matches = {
                 "patient": (
                     withdrawals.withdraw_entries(withdrawals.list_patient_entries(patient_id))

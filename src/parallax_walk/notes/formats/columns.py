@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from parallax_walk.notes.answers import TableAnswer, fold_names
 from parallax_walk.notes.formats.rows import ReadOptions, SourceFileError
+from parallax_walk.notes.source_answers import SourceAnswers, SourceKey
 
 # In lower case, without punctuation or spaces. The meaning of any other column is asked for.
 _DEFAULT_NAMES = {
@@ -58,7 +59,7 @@ def is_patient_column(name: str, options: ReadOptions) -> bool:
     return bool(_match_role([name], "patient", options.patient_column))
 
 
-def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
+def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool = True) -> Layout:
     """`names` must satisfy `has_note_column`. Raise SourceFileError unless each is explained."""
     columns = _get_named_columns(names, options)
     indices = {role: _find_column(names, role, columns.get(role)) for role in _ROLES}
@@ -79,18 +80,50 @@ def find_layout(names: Sequence[str], options: ReadOptions) -> Layout:
     if not options.ignores_other_columns:
         _check_explained(names, layout, table)
     if table is not None:
-        _check_roles_kept(table, indices, columns)
+        _check_roles_kept(table, indices, columns, options)
+    if (
+        checks_patient
+        and not options.is_removal
+        and layout.patient is None
+        and "patient" not in columns
+    ):
+        _check_patient_absence(names, table, options)
     if columns or options.ignores_other_columns:
         present = {role: "" for role, name in columns.items() if not name} | {
             role: names[index]
             for role, index in indices.items()
             if index is not None and (role in columns or role not in _CONTENT_ROLES)
         }
-        options.answers.add_table(names, present)
+        option_roles = frozenset(role for role in _ROLES if getattr(options, f"{role}_column"))
+        option_roles |= table.named_roles if table else frozenset()
+        options.answers.add_table(TableAnswer(frozenset(names), present, option_roles))
     if layout.completion is None and layout.messages is None:
         return layout
     fields = {name.partition(".")[0].strip().casefold(): index for index, name in enumerate(names)}
     return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
+
+
+def open_table_source(names: Sequence[str], layout: Layout, options: ReadOptions) -> SourceAnswers:
+    columns = (
+        None if index is None else names[index].strip().casefold()
+        for index in (layout.patient, layout.status, layout.version)
+    )
+    return options.answers.open_source(
+        SourceKey(fold_names(names), options.note_id_prefix, *columns)
+    )
+
+
+def _check_patient_absence(
+    names: Sequence[str], table: TableAnswer | None, options: ReadOptions
+) -> None:
+    """Without its patient, a note is a unit of privacy, and escapes the patient's withdrawal."""
+    answers = options.answers
+    if answers.has_patient_source(names) or (table is None and answers.stored.had_only_patients):
+        raise SourceFileError(
+            "earlier exports had a patient column, and this table has none; correct the export, "
+            "pass --patient-column NAME, or import notes that belong to no patient in a separate "
+            "run with --patient-column ''"
+        )
 
 
 def _check_explained(names: Sequence[str], layout: Layout, table: TableAnswer | None) -> None:
@@ -114,12 +147,16 @@ def _check_explained(names: Sequence[str], layout: Layout, table: TableAnswer | 
 
 
 def _check_roles_kept(
-    table: TableAnswer, indices: dict[str, int | None], columns: dict[str, str]
+    table: TableAnswer,
+    indices: dict[str, int | None],
+    columns: dict[str, str],
+    options: ReadOptions,
 ) -> None:
     """Without this, `--ignore-other-columns` would ignore a patient column that was renamed."""
     for role, name in table.columns.items():
         is_lost = name and indices[role] is None and role not in (*columns, *_CONTENT_ROLES)
-        if is_lost and not _match_role([name], role, None):
+        is_required = role in table.named_roles and not options.is_removal
+        if is_lost and (is_required or not _match_role([name], role, None)):
             option = _format_option(role)
             raise SourceFileError(
                 f"earlier tables like this one had the column {name!r}; pass {option} NAME with "

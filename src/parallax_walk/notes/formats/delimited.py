@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from typing import IO
 
-from parallax_walk.notes.formats.columns import Layout, find_layout
+from parallax_walk.notes.formats.columns import Layout, find_layout, open_table_source
 from parallax_walk.notes.formats.header import MAX_HEADER_LINE_NUMBER, Header, require_header
 from parallax_walk.notes.formats.quoting import QUOTING_REMEDY, QuotingCheck
 from parallax_walk.notes.formats.rows import (
@@ -20,6 +20,7 @@ from parallax_walk.notes.formats.rows import (
     read_lines,
 )
 from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.source_answers import SourceAnswers
 
 # The underline and the row count that SQL clients print, and a spreadsheet's last row.
 _REPORT_DECORATION = re.compile(r"[-+= ]{3,}|\(?\d+ rows?( affected| selected)?\)?\.?|totals?:?")
@@ -34,6 +35,7 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         layout = find_layout(header.names, options)
     except SourceFileError as error:
         raise SourceFileError(str(error), f"line {header.line_number}") from None
+    answers = open_table_source(header.names, layout, options)
     if any(line.strip() for line in first_lines[: header.line_number - 1]):
         yield Notice(f"the header is line {header.line_number}; the lines above it are skipped.")
     # A space that starts a completion is part of it, unless the header is padded as well.
@@ -46,7 +48,7 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         if note_column_name in fields and _is_header(position, fields, header.names):
             yield BadRow(position, "repeats the header")
         elif any(map(str.strip, fields)):
-            yield _read_fields(position, fields, header.names, layout, options)
+            yield _read_fields(position, fields, header.names, layout, options, answers)
 
 
 def _take_lines(lines: Iterator[str], line_count: int) -> list[str]:
@@ -94,7 +96,12 @@ def _read_records(
 
 
 def _read_fields(
-    position: str, fields: list[str], names: Sequence[str], layout: Layout, options: ReadOptions
+    position: str,
+    fields: list[str],
+    names: Sequence[str],
+    layout: Layout,
+    options: ReadOptions,
+    answers: SourceAnswers,
 ) -> Row:
     while len(fields) > len(names) and not fields[-1].strip():
         fields.pop()
@@ -106,7 +113,7 @@ def _read_fields(
             "holds a separator or a line break"
         )
         return BadRow(position, reason, is_uncertain=True)
-    return read_values(position, fields, layout, options)
+    return read_values(position, fields, layout, options, answers)
 
 
 def _is_header(position: str, fields: list[str], names: list[str]) -> bool:

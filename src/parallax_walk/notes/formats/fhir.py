@@ -9,9 +9,16 @@ from urllib.parse import unquote
 
 import msgspec
 
-from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceNote
+from parallax_walk.notes.formats.rows import (
+    BadRow,
+    ReadOptions,
+    Row,
+    SourceNote,
+    get_settled_answer,
+)
 from parallax_walk.notes.formats.values import read_version
 from parallax_walk.notes.note import NoteStatus, PatientLink
+from parallax_walk.notes.source_answers import Question, SourceAnswers, SourceKey
 
 MAX_BUNDLE_DEPTH = 4
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
@@ -123,6 +130,21 @@ class Context(msgspec.Struct):
     depth: int = 0
 
 
+def open_fhir_source(options: ReadOptions) -> SourceAnswers:
+    return options.answers.open_source(SourceKey(note_id_prefix=options.note_id_prefix))
+
+
+def get_patient_system(options: ReadOptions) -> str | None:
+    return get_settled_answer(
+        open_fhir_source(options), Question.PATIENT_SYSTEM, "--patient-system"
+    )
+
+
+def has_note_ids(options: ReadOptions) -> bool:
+    option = "--note-id-column '' or --note-id-column id"
+    return get_settled_answer(open_fhir_source(options), Question.FHIR_NOTE_ID, option) != ""
+
+
 def read_resource(
     position: str, resource: dict[str, Any], options: ReadOptions, context: Context | None = None
 ) -> Iterator[Row]:
@@ -154,7 +176,7 @@ def _read_bundle(
             references = (entry.full_url or "", f"Patient/{patient.id}")
             # A server ignores the id of a POST, so the sender need not keep it between Bundles.
             is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
-            if is_doubtful and options.answers.patient_system is None:
+            if is_doubtful and get_patient_system(options) is None:
                 patient = Patient()
             patients |= dict.fromkeys(references, patient)
     for number, entry in enumerate(bundle.entry, 1):
@@ -171,7 +193,7 @@ def _read_links(
     position: str, patient: Patient, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
     """Every type of link between two Patient resources states that they are one person."""
-    system = options.answers.patient_system
+    system = get_patient_system(options)
     links = [link for link in patient.link if "RelatedPerson/" not in (link.other.reference or "")]
     links += [
         Link(Reference(identifier=Identifier(item.system, item.value)), "replaces")
@@ -204,6 +226,7 @@ def _read_document(
     position: str, document: DocumentReference, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
     row = SourceNote(position, "", note_id=_get_note_id(document, options))
+    row.answers = open_fhir_source(options)
     row.version = read_version(document.meta and document.meta.last_updated)
     row.status = _apply_restrictions(context.status, document, list(document.content), options)
     if "entered-in-error" in (document.status, document.doc_status):
@@ -257,7 +280,7 @@ def _read_attachment(document: DocumentReference) -> str:
 
 
 def _get_note_id(document: DocumentReference, options: ReadOptions) -> str | None:
-    if options.note_id_column == "":
+    if not has_note_ids(options):
         return None
     identifiers = filter(None, [document.master_identifier, *document.identifier])
     return document.id or next((identifier.value for identifier in identifiers), None)
@@ -269,7 +292,7 @@ def _get_patient_id(
     """Raise ValueError if the subject does not name the same patient in every export."""
     if document.subject is None:
         return None
-    system = options.answers.patient_system
+    system = get_patient_system(options)
     patient = _resolve_reference(document.subject, document.contained, system, context)
     return _select_patient_id(patient, system)
 

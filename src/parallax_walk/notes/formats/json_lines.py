@@ -12,6 +12,7 @@ from parallax_walk.notes.formats.columns import (
     describe_note_columns,
     find_layout,
     has_note_column,
+    open_table_source,
 )
 from parallax_walk.notes.formats.fhir import read_resource
 from parallax_walk.notes.formats.rows import (
@@ -24,6 +25,7 @@ from parallax_walk.notes.formats.rows import (
 )
 from parallax_walk.notes.formats.values import read_values
 from parallax_walk.notes.note import NoteStatus
+from parallax_walk.notes.source_answers import SourceAnswers
 
 MAX_WRAPPER_DEPTH = 4
 # Another list, such as `entities`, may have a field `text` that is not a note.
@@ -62,8 +64,8 @@ class RecordParser:
     def __init__(self, options: ReadOptions) -> None:
         self._options = options
         self._get_layout = functools.lru_cache(maxsize=256)(self._find_layout)
-        # Whether the file's first object with a note identifier has a patient field.
-        self._has_patient_field: bool | None = None
+        # Whether the file's first note, and its first example without an identifier, has a patient.
+        self._has_patient_field: dict[bool, bool] = {}
 
     def parse_record(self, position: str, record: object, depth: int = 0) -> Iterator[Row]:
         if not isinstance(record, dict):
@@ -72,12 +74,13 @@ class RecordParser:
             yield from read_resource(position, record, self._options)
         else:
             fields = _flatten_objects(record)
-            if layout := self._get_layout(tuple(fields)):
+            if table := self._get_layout(tuple(fields)):
+                layout, answers = table
                 if list in map(type, fields.values()):
                     self._check_not_wrapper(position, fields)
-                row = read_values(position, list(fields.values()), layout, self._options)
-                if isinstance(row, SourceNote) and row.note_id and row.status == NoteStatus.CURRENT:
-                    self._check_patient_field(position, layout.patient is not None)
+                row = read_values(position, list(fields.values()), layout, self._options, answers)
+                if isinstance(row, SourceNote) and row.status == NoteStatus.CURRENT:
+                    self._check_patient_field(row)
                 yield row
             else:
                 yield from self._parse_wrapper(position, fields, depth)
@@ -94,15 +97,16 @@ class RecordParser:
             record = shared | item if isinstance(item, dict) else item
             yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
 
-    def _check_patient_field(self, position: str, has_patient_field: bool) -> None:
+    def _check_patient_field(self, row: SourceNote) -> None:
         """Exporters omit a null field, and such a note must not become a unit of its own."""
-        if self._has_patient_field is None:
-            self._has_patient_field = has_patient_field
-        elif has_patient_field != self._has_patient_field:
+        is_example = row.note_id is None and not isinstance(row.note, str)
+        has_patient = row.patient_id is not None
+        expected = self._has_patient_field.setdefault(is_example, has_patient)
+        if has_patient != expected and not self._options.is_removal:
             raise SourceFileError(
                 "only some objects have a patient field; correct the export, or move the notes "
                 "that belong to no patient to a file of their own",
-                position,
+                row.position,
             )
 
     def _check_not_wrapper(self, position: str, fields: dict[str, Any]) -> None:
@@ -114,8 +118,12 @@ class RecordParser:
                 position,
             )
 
-    def _find_layout(self, names: tuple[str, ...]) -> Layout | None:
-        return find_layout(names, self._options) if has_note_column(names, self._options) else None
+    def _find_layout(self, names: tuple[str, ...]) -> tuple[Layout, SourceAnswers] | None:
+        if not has_note_column(names, self._options):
+            return None
+        # After an object with a patient, `_check_patient_field` decides.
+        layout = find_layout(names, self._options, not any(self._has_patient_field.values()))
+        return layout, open_table_source(names, layout, self._options)
 
 
 def _list_wrapped_items(fields: dict[str, Any]) -> list[Any]:

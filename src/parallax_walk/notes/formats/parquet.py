@@ -11,6 +11,7 @@ from parallax_walk.notes.formats.columns import (
     describe_note_columns,
     find_layout,
     has_note_column,
+    open_table_source,
 )
 from parallax_walk.notes.formats.rows import ReadOptions, Row, SourceFileError
 from parallax_walk.notes.formats.values import read_values
@@ -31,6 +32,7 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                 f"no column named {describe_note_columns(options)}; check --text-column"
             )
         layout = find_layout(names, options)
+        answers = open_table_source(names, layout, options)
         if layout.text is not None:
             check_text_column(empty_table.column(layout.text))
         selected_names = [name for index, name in enumerate(names) if index in layout]
@@ -42,7 +44,7 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
             columns = [table.column(name).to_pylist() for name in selected_names]
             for values in zip(*columns, strict=True):
                 row_number += 1
-                yield read_values(f"row {row_number}", values, layout, options)
+                yield read_values(f"row {row_number}", values, layout, options, answers)
     except (pyarrow.ArrowException, OSError, UnicodeError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
 

@@ -12,6 +12,7 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.note import Note, NoteStatus, PatientLink
+from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
 # What databases write for a missing value. In a label or a line of a note, "None" is text.
@@ -52,6 +53,7 @@ class SourceNote(msgspec.Struct, gc=False):
     line_number: int | None = None
     version: float | None = None
     status: NoteStatus = NoteStatus.CURRENT
+    answers: SourceAnswers = NO_ANSWERS
 
 
 class BadRow(NamedTuple):
@@ -101,6 +103,8 @@ class ReadOptions:
     status_column: str | None = None
     version_column: str | None = None
     ignores_other_columns: bool = False
+    # The rows name notes to remove, so a status or a lost patient column raises no question.
+    is_removal: bool = False
     note_id_prefix: str = ""
     answers: Answers = field(default_factory=Answers)
     source_format: SourceFormat | None = None
@@ -123,6 +127,17 @@ class ReadOptions:
             "text".encode(self.encoding)
         except LookupError:
             raise ConfigurationError(f"--encoding {self.encoding!r} is unknown") from None
+
+
+def get_settled_answer(answers: SourceAnswers, question: str, option: str) -> str | None:
+    """Return None if there has been no answer. Raise SourceFileError if it is in doubt."""
+    values = answers.list_answers(question)
+    if values is not None and len(values) != 1:
+        raise SourceFileError(
+            f"the remembered {option} may be that of another source; pass it again. If it has "
+            "changed for this source, add --replace-answers once"
+        )
+    return values[0] if values else None
 
 
 def is_missing(value: str) -> bool:

@@ -15,13 +15,17 @@ from parallax_walk.notes.formats.rows import (
     ReadOptions,
     SourceFileError,
     SourceNote,
+    get_settled_answer,
     is_missing,
 )
 from parallax_walk.notes.note import Note, NoteStatus
+from parallax_walk.notes.source_answers import Question, SourceAnswers
 
-# Whether each code of FHIR retracts a note.
-_DEFAULT_STATUSES = {"current": False, "final": False, "amended": False, "entered-in-error": True}
-_STATUS_MEANINGS = {False: NoteStatus.CURRENT, True: NoteStatus.RETRACTED, None: NoteStatus.DRAFT}
+# The codes of FHIR.
+_DEFAULT_STATUSES = {
+    **dict.fromkeys(("current", "final", "amended"), NoteStatus.CURRENT),
+    "entered-in-error": NoteStatus.RETRACTED,
+}
 _VERSION_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
@@ -29,11 +33,15 @@ _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
 
 
 def read_values(
-    position: str, values: Sequence[Any], layout: Layout, options: ReadOptions
+    position: str,
+    values: Sequence[Any],
+    layout: Layout,
+    options: ReadOptions,
+    answers: SourceAnswers,
 ) -> SourceNote | BadRow:
-    row = SourceNote(position, "")
+    row = SourceNote(position, "", answers=answers)
     if layout.status is not None:
-        row.status = _read_status(position, values[layout.status], options)
+        row.status = _read_status(position, values[layout.status], options, answers)
         if row.status == NoteStatus.DRAFT:
             return row
     if layout.note_id is not None:
@@ -56,8 +64,9 @@ def read_values(
         reason = "an identifier is rounded; check --patient-column and --note-id-column"
         return BadRow(position, reason, is_uncertain=True)
     if layout.version is not None:
+        version_format = get_settled_answer(answers, Question.VERSION_FORMAT, "--version-format")
         try:
-            row.version = read_version(values[layout.version], options.answers.version_format)
+            row.version = read_version(values[layout.version], version_format)
         except (ValueError, re.error):
             reason = (
                 "the version is neither a number nor an ISO 8601 time; check --version-column, or "
@@ -87,17 +96,29 @@ def read_version(value: object, time_format: str | None = None) -> float | None:
     return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
 
 
-def _read_status(position: str, value: object, options: ReadOptions) -> NoteStatus:
+def _read_status(
+    position: str, value: object, options: ReadOptions, answers: SourceAnswers
+) -> NoteStatus:
     name = "" if value is None else str(value).strip().casefold()
-    statuses = options.answers.statuses if name in options.answers.statuses else _DEFAULT_STATUSES
-    if name not in statuses:
-        raise SourceFileError(
-            "the meaning of this row's status is not known; pass --current-status VALUE, "
-            "--retracted-status VALUE or --draft-status VALUE for each value, with '' for an empty "
-            "one. The notes directory remembers the answer",
-            position,
-        )
-    return _STATUS_MEANINGS[statuses[name]]
+    meanings = answers.list_answers(Question.STATUS + name)
+    if meanings is None and name in _DEFAULT_STATUSES:
+        return _DEFAULT_STATUSES[name]
+    if options.is_removal and meanings != [NoteStatus.RETRACTED.name]:
+        return NoteStatus.CURRENT
+    if meanings and len(meanings) == 1:
+        return NoteStatus[meanings[0]]
+    remark = (
+        "Tables with these columns have given it different meanings, so pass it in every run, or "
+        "once with --replace-answers if they are from one system"
+        if meanings
+        else "The notes directory remembers the answer for this table"
+    )
+    raise SourceFileError(
+        "the meaning of this row's status is not known; pass --current-status VALUE, "
+        "--retracted-status VALUE or --draft-status VALUE for each value, with '' for an empty "
+        f"one. {remark}",
+        position,
+    )
 
 
 def _read_identifier(value: object) -> str | None:

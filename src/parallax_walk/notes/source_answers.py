@@ -1,0 +1,88 @@
+"""The answers of one source system, which never apply to another."""
+
+from collections.abc import Mapping
+from enum import StrEnum
+
+import msgspec
+
+
+class Question(StrEnum):
+    """The key of an answer. For STATUS, the key continues with the status value."""
+
+    STATUS = "status "
+    VERSION_FORMAT = "version_format"
+    PATIENT_SYSTEM = "patient_system"
+    FHIR_NOTE_ID = "fhir_note_id"
+    SAME_TEXT = "same_text"
+    TRUSTS_NOTE_IDS = "trusts_note_ids"
+
+
+class SameText(StrEnum):
+    SAME_PATIENT = "same-patient"
+    OTHER_PATIENT = "other-patient"
+
+
+class SourceKey(msgspec.Struct, frozen=True):
+    """All that tells source systems apart. Names are in lower case, and FHIR has none.
+
+    `note_id_prefix` is None for a source of format version 3, which did not store it.
+    """
+
+    names: frozenset[str] = frozenset()
+    note_id_prefix: str | None = None
+    patient_column: str | None = None
+    status_column: str | None = None
+    version_column: str | None = None
+
+    def has_question(self, question: str) -> bool:
+        if question.startswith(Question.STATUS):
+            return self.status_column is not None
+        if question == Question.VERSION_FORMAT:
+            return self.version_column is not None
+        return not (self.names and question in (Question.PATIENT_SYSTEM, Question.FHIR_NOTE_ID))
+
+    def shares_question(self, question: str, other: "SourceKey") -> bool:
+        """Whether the answer of `other`, a table with similar columns, holds for this one."""
+        if question.startswith(Question.STATUS):
+            return self.status_column == other.status_column
+        if question == Question.VERSION_FORMAT:
+            return self.version_column == other.version_column
+        return self.names == other.names
+
+
+class StoredSource(msgspec.Struct):
+    """`values` has every answer that a question has had. Only a single one settles it."""
+
+    key: SourceKey = SourceKey()
+    values: dict[str, list[str]] = {}
+
+
+class SourceAnswers:
+    """A source within one run. The answers that are `given` in the run prevail."""
+
+    def __init__(self, stored: StoredSource, given: Mapping[str, str]) -> None:
+        self.stored, self._given = stored, given
+        self.used_questions: set[str] = set()
+
+    def list_answers(self, question: str) -> list[str] | None:
+        """Return None for a question without any earlier answer, which may have a default."""
+        if question in self._given:
+            self.used_questions.add(question)
+            return [self._given[question]]
+        return self.stored.values.get(question)
+
+    def get_answer(self, question: str) -> str | None:
+        answers = self.list_answers(question) or ()
+        return answers[0] if len(answers) == 1 else None
+
+    def is_contradicted(self, question: str) -> bool:
+        earlier_answers = self.stored.values.get(question, ())
+        return any(answer != self._given[question] for answer in earlier_answers)
+
+    @property
+    def trusts_note_ids(self) -> bool:
+        return self.get_answer(Question.TRUSTS_NOTE_IDS) is not None
+
+
+# Of a text file, which raises no question.
+NO_ANSWERS = SourceAnswers(StoredSource(), {})

@@ -1,0 +1,105 @@
+"""An answer applies only to its source, and a lost column raises a question."""
+
+import pytest
+
+from tests.notes.note_files import build_document, read_all_notes, run_remove, run_unanswered
+from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
+
+WARD_STATUSES = ["--current-status=Y", "--retracted-status=N"]
+INVERTED_STATUSES = ["--current-status=N", "--retracted-status=Y"]
+
+
+def prepare_ward(tmp_path, *options):
+    header, options = (*HEADER, "FLAG"), ["--status-column=FLAG", *options]
+    return prepare_rows(tmp_path, (1, 1, "ward", "Y"), header=header, options=options)["error"]
+
+
+@pytest.mark.parametrize(
+    ("columns", "options", "is_distinct"),
+    [
+        (["DELETED"], [], True),
+        (["FLAG", "MODALITY"], ["--ignore-other-columns"], True),
+        (["FLAG"], ["--note-id-prefix=radiology"], True),
+        (["FLAG"], [], False),
+    ],
+)
+def test_second_system_does_not_invert_the_statuses_of_the_first(
+    tmp_path, columns, options, is_distinct
+):
+    prepare_ward(tmp_path, *WARD_STATUSES)
+    options = [*options, f"--status-column={columns[0]}", *INVERTED_STATUSES]
+    prepare_rows(
+        tmp_path, (2, 2, "film", *"N" * len(columns)), header=(*HEADER, *columns), options=options
+    )
+    assert (prepare_ward(tmp_path) is None) == is_distinct
+    assert read_all_notes(tmp_path) == ["film", "ward"]
+    assert prepare_ward(tmp_path, *WARD_STATUSES, "--replace-answers") is None
+    assert prepare_ward(tmp_path) is None
+    assert read_all_notes(tmp_path) == ["film", "ward"]
+
+
+def test_answer_in_a_run_of_two_systems_changes_no_remembered_one(tmp_path):
+    content = b"mrn,note_id,text,DELETED\n2,2,film,final\n"
+    run_unanswered(tmp_path, "b.csv", content, "--status-column=DELETED")
+    prepare_ward(tmp_path, *WARD_STATUSES)
+    report = run_unanswered(tmp_path, "b.csv", None, tmp_path / "a.csv", *INVERTED_STATUSES)
+    assert "separate run" in report["error"]
+    assert read_all_notes(tmp_path) == ["film", "ward"]
+
+
+def test_version_format_belongs_to_its_table(tmp_path):
+    def prepare_version(column, row, *options):
+        options = [f"--version-column={column}", *options]
+        assert not prepare_rows(tmp_path, row, header=(*HEADER, column), options=options)["error"]
+
+    prepare_version("EDITED", (1, 1, "old", "02/01/2026"), "--version-format=%d/%m/%Y")
+    prepare_version("SIGNED", (2, 2, "film", "02/01/2026"), "--version-format=%m/%d/%Y")
+    prepare_version("EDITED", (1, 1, "new", "01/03/2026"))
+    prepare_version("EDITED", (1, 1, "old", "02/01/2026"))
+    assert read_all_notes(tmp_path) == ["film", "new"]
+
+
+@pytest.mark.parametrize(
+    ("option", "row"),
+    [("--trust-note-ids", (2, 1, "b")), ("--same-text=same-patient", (2, 2, "a"))],
+)
+def test_answer_about_identity_belongs_to_its_table(tmp_path, option, row):
+    prepare_rows(tmp_path, (1, 1, "a"), options=[option])
+    report = prepare_rows(tmp_path, row, header=("patient_id", "note_id", "text"))
+    assert option.partition("=")[0] in report["error"]
+    assert prepare_rows(tmp_path, row)["error"] is None
+
+
+def test_fhir_source_remembers_that_its_identifiers_have_no_meaning(tmp_path):
+    for text, options in (("a", ["--note-id-column="]), ("b", []), ("c", [])):
+        document = build_document(text, id="1", subject={"reference": "Patient/1"})
+        prepare_resources(tmp_path, document, options=options)
+    assert read_all_notes(tmp_path) == ["a", "b", "c"]
+
+
+def test_similar_text_without_a_patient_is_not_taken_for_an_amendment(tmp_path):
+    prepare_rows(tmp_path, (1, "Seen today for a cough"), header=HEADER[1:])
+    report = prepare_rows(tmp_path, (1, "Seen today for a rash"), header=HEADER[1:])
+    assert "--trust-note-ids" in report["error"]
+    assert read_all_notes(tmp_path) == ["Seen today for a cough"]
+
+
+@pytest.mark.parametrize("options", [[], ["--patient-column=mrn"]])
+@pytest.mark.parametrize("content", [b"note_id,text\n2,b\n", b"text\nb\n"])
+def test_lost_patient_column_asks_until_it_is_answered(tmp_path, options, content):
+    prepare_rows(tmp_path, (1, 1, "a"), options=options)
+    assert "--patient-column" in run_unanswered(tmp_path, "b.csv", content)["error"]
+    assert read_all_notes(tmp_path) == ["a"]
+    for answer in (["--patient-column="], []):
+        assert run_unanswered(tmp_path, "b.csv", None, *answer)["error"] is None
+    assert run_remove(tmp_path, "--notes", tmp_path / "b.csv")["removed_count"] == 1
+
+
+def test_lost_column_that_was_named_by_its_default_name_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"), options=["--note-id-column=note_id"])
+    assert "--note-id-column" in run_unanswered(tmp_path, "b.csv", b"mrn,text\n1,b\n")["error"]
+
+
+def test_first_export_that_is_partitioned_by_patient_asks(tmp_path):
+    (tmp_path / "mrn=7").mkdir()
+    assert "partitioning" in run_unanswered(tmp_path, "mrn=7/a.csv", b"text\na\n")["error"]
