@@ -13,14 +13,16 @@
  *   HAS_RECOVERY         1 makes the last ballot a `parallax recover`, whose fence is its promise
  *   IS_FIRST_START       1 makes the certificate genesis, which names no holder
  *
- * The members are the acceptors, the holder and its receiver. The receiver was added by a manifest
- * that the holder has, and that a restored candidate may lack.
+ * The members are the acceptors, the holder, its receiver, and a follower that only learns of
+ * commits. The receiver was added by a manifest that the holder has, and that a restored candidate
+ * may lack.
  */
 
 #define WITNESS_COUNT (COMMITTEE_SIZE - QUORUM_SIZE + 1)
 #define ACCEPTORS ((1 << COMMITTEE_SIZE) - 1)
 #define HOLDER (1 << COMMITTEE_SIZE)
 #define RECEIVER (2 << COMMITTEE_SIZE)
+#define FOLLOWER (4 << COMMITTEE_SIZE)
 #define NO_RECORD 5
 
 #define bit(index) (1 << (index))
@@ -28,7 +30,7 @@
 #define includes(bits, subset) (((bits) & (subset)) == (subset))
 #define count_bits(bits) (has_bit(bits, 0) + has_bit(bits, 1) + has_bit(bits, 2) + \
     has_bit(bits, 3) + has_bit(bits, 4) + has_bit(bits, 5) + has_bit(bits, 6) + \
-    has_bit(bits, 7) + has_bit(bits, 8))
+    has_bit(bits, 7) + has_bit(bits, 8) + has_bit(bits, 9))
 
 /* Acceptors. Ballots and records are stored plus one, so that 0 means none. */
 mtype = { CONTINUOUS, REBOOTED, RESTORED };
@@ -63,6 +65,8 @@ byte chosen;
 byte recovered;
 /* The holder has stored its proposal and the receiver its save, and neither is ever restored. */
 bool is_saved;
+/* The follower has stored the holder's update, and is never restored. */
+bool is_followed;
 
 /* Zero between atomic steps. */
 byte site, number, kept;
@@ -97,7 +101,7 @@ inline sort_sites() {
  * Two records are chosen, or `recover` drops one and reports no loss, only if both of these hold:
  * 1. A quorum of acceptors lost a vote or a promise in restores that looked like a power loss. At
  *    the first start, one is enough.
- * 2. The holder or the receiver has lost its copy too.
+ * 2. The holder or the receiver has lost its copy too, and the follower has none.
  */
 inline check_conflict() {
     hidden_count = 0;
@@ -105,7 +109,8 @@ inline check_conflict() {
         hidden_count = hidden_count + (loss_level[i] == 2)
     };
     assert(hidden_count >= (IS_FIRST_START -> 1 : QUORUM_SIZE));
-    assert(!is_saved)
+    assert(!is_saved);
+    assert(!is_followed)
 }
 
 inline check_recovery() {
@@ -211,13 +216,13 @@ inline add_report(s, is_writable) {
 
 /* resumption.judge_reports. `answering` is the subset of the holder and the receiver that did. */
 #define has_holder_trace (is_saved && (answering & HOLDER))
-#define get_other_members (knows_new_manifest || has_holder_trace -> HOLDER | RECEIVER : HOLDER)
-#define get_receivers (has_holder_trace -> RECEIVER : HOLDER)
+#define get_other_members \
+    (HOLDER | FOLLOWER | (knows_new_manifest || has_holder_trace -> RECEIVER : 0))
 #define has_witnesses (witness_count >= WITNESS_COUNT && \
     (is_recovery(survey) || participant_count == QUORUM_SIZE))
 #define is_first_start (IS_FIRST_START && participant_count >= QUORUM_SIZE)
 /* An acceptor that cannot write could still vote in an earlier ballot later. */
-#define is_blackout (participant_count == COMMITTEE_SIZE && includes(answering, get_receivers))
+#define is_blackout (participant_count == COMMITTEE_SIZE && includes(answering, get_other_members))
 #define may_resume (has_witnesses || \
     !is_recovery(survey) && !has_restored_voter && (is_first_start || is_blackout))
 
@@ -226,13 +231,14 @@ inline add_report(s, is_writable) {
     2 * (report_count + count_bits(answering & get_other_members)) > \
     COMMITTEE_SIZE + count_bits(get_other_members))
 
-/* Of the two other sites, only the receiver has the weights of the holder's update. */
+/* Of the other sites, only the receiver and the follower have the weights of the holder's update. */
 inline start_resumption() {
     is_started[survey] = true;
     is_resumption[survey] = true;
     missing_promise_count[survey] = (is_recovery(survey) -> 0 : participant_count);
     if
-    :: is_saved && (answering & RECEIVER) && !best_ballot[survey] -> best_ballot[survey] = 1
+    :: (is_saved && (answering & RECEIVER) || is_followed && (answering & FOLLOWER)) &&
+       !best_ballot[survey] -> best_ballot[survey] = 1
     :: else
     fi;
     for (i : 0 .. COMMITTEE_SIZE - 1) {
@@ -271,7 +277,7 @@ inline survey_acceptor() {
 }
 
 inline finish_survey() {
-    select(answering : 0 .. 3);
+    select(answering : 0 .. 7);
     answering = answering << COMMITTEE_SIZE;
     select(knows_new_manifest : 0 .. 1);
     if
@@ -308,7 +314,10 @@ active proctype network() {
         :: survey && asked_count == COMMITTEE_SIZE -> finish_survey()
         :: !survey -> run_ballot()
         :: !survey && chosen == 1 && !is_resumption[1] && !is_resumption[2] && !is_resumption[3] ->
-            is_saved = true
+            if
+            :: is_saved = true
+            :: is_followed = true
+            fi
         fi;
         d_step {
             sort_sites();

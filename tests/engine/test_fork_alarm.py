@@ -4,38 +4,21 @@ import pytest
 
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.testbed.simulator.checker import Checker
-from tests.simulator.scripted import ScriptedSimulation
+from tests.simulator.forked import ForkedSimulation, disable_checker
 
 
 @pytest.fixture
 def simulation(monkeypatch):
-    """Fork in the one way that looks like a blackout: restore disk images of all but one site."""
-    simulation = ScriptedSimulation(10)
-    simulation.loop.run_for(6)
-    newest = list(simulation.checker.proposed.values())[-1]
-    holders = {record.next_holder.site for record in (newest, *simulation.checker.chosen[-2:])}
-    simulation.witness = simulation.list_others([*simulation.list_acceptors(), *holders])[0]
-    others = simulation.list_others([simulation.witness])
-    backups = {site: simulation.machines[site].disk.create_backup() for site in others}
-    simulation.loop.run_for(12)
-    simulation.stop_sites(simulation.sites)
-    for name in ("check_event", "check_vote", "check_commit", "check_read"):
-        monkeypatch.setattr(Checker, name, lambda *arguments: None)
-    monkeypatch.setattr(Checker, "check_batch", lambda *arguments: arguments[-1])
-    for site, backup in backups.items():
-        backup.counter.values = None
-        simulation.machines[site].disk = backup
-    simulation.start_sites(others)
+    simulation = ForkedSimulation()
+    disable_checker(monkeypatch)
+    simulation.stop_sites([simulation.witness])
+    simulation.restore_others()
     return simulation
 
 
 def run_other_history(simulation, duration_s, has_later_election):
     simulation.loop.run_for(duration_s)
-    if has_later_election:
-        others = simulation.list_others([simulation.witness])
-        simulation.stop_sites(others)
-        simulation.start_sites(others)
-        simulation.loop.run_for(10)
+    simulation.run_elections(has_later_election)
 
 
 def read_version(simulation, site):

@@ -147,3 +147,25 @@ def test_pause_names_the_absent_site_to_which_the_absent_receiver_passed_the_tok
     route = cut_power_after_save(simulation)
     simulation.start_sites(simulation.list_others(route))
     assert set(simulation.expect_pause().sites) == set(route)
+
+
+def test_pause_at_a_cut_off_site_says_that_fewer_sites_may_end_it():
+    simulation = ScriptedSimulation(9, link_offsets=(1, 2))
+    stopped = [1, 2, 7, 8, 4]
+    simulation.stop_sites(stopped)
+    simulation.loop.run_for(5)
+    pause = simulation.get_pause(0)
+    assert (len(pause.sites), pause.site_count, pause.has_alternatives) == (4, 4, True)
+    assert "fewer or other sites may be enough" in pause.reason
+    simulation.start_site(next(site for site in stopped if site in simulation.list_acceptors()))
+    simulation.wait_for_saves(3)
+
+
+@pytest.mark.parametrize("absent", [(4,), (2, 3, 4, 5, 6)])
+def test_pause_after_a_blackout_has_no_alternatives(absent):
+    simulation = ScriptedSimulation(9, link_offsets=(1, 2))
+    simulation.loop.run_for(LAZY_WRITE_INTERVAL_S)
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.list_others(absent))
+    pause = simulation.expect_pause()
+    assert (pause.sites, pause.site_count, pause.has_alternatives) == (absent, len(absent), False)

@@ -120,9 +120,15 @@ MUTANTS = {
     ),
     "blackout_without_the_receiver": (
         RestoresSize(),
-        "(has_holder_trace -> RECEIVER : HOLDER)",
-        "HOLDER",
+        "includes(answering, get_other_members)",
+        "includes(answering, HOLDER | FOLLOWER)",
         LOST_SAVE,
+    ),
+    "blackout_without_the_follower": (
+        RestoresSize(),
+        "includes(answering, get_other_members)",
+        "includes(answering, get_other_members & ~FOLLOWER)",
+        "is_followed",
     ),
     "too_few_witnesses": (
         DETECTED_RESTORES,

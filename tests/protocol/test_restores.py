@@ -55,9 +55,10 @@ def test_certificate_with_a_forgotten_vote_exposes_a_restore():
     assert judge(create_reports(absent=[15]), committed) == (None, set())
 
 
-def test_blackout_needs_every_acceptor_and_the_holder():
-    assert judge(create_reports(absent=[14, 15])) == (Rule.BLACKOUT, set())
-    assert judge(create_reports(absent=[6, HOLDER, 15])) == (Rule.BLACKOUT, {6, HOLDER})
+def test_blackout_needs_every_member():
+    assert judge(create_reports()) == (Rule.BLACKOUT, set())
+    assert judge(create_reports(absent=[14, 15])) == (Rule.BLACKOUT, {14, 15})
+    assert judge(create_reports(absent=[6, HOLDER, 15])) == (Rule.BLACKOUT, {6, HOLDER, 15})
     assert judge(create_reports(), unwritable=[2, 15]) == (Rule.BLACKOUT, {2})
 
 

@@ -152,6 +152,15 @@ def resume_blackout_without_all_acceptors(monkeypatch):
     skip_missing_sites(monkeypatch, resumption.Rule.BLACKOUT)
 
 
+def resume_blackout_without_one_member(monkeypatch):
+    change_decisions(
+        monkeypatch,
+        lambda item: (
+            item._replace(missing_sites=frozenset()) if len(item.missing_sites) == 1 else item
+        ),
+    )
+
+
 def resume_without_witnesses(monkeypatch):
     change_decisions(
         monkeypatch,

@@ -17,9 +17,14 @@ FORK = ViolationError, "P4: two records"
 STALE_READ = ViolationError, "P3: .* served step"
 OLD_ACCEPTORS = read_cases.test_returning_acceptors_confirm_no_read_of_the_old_generation
 STALE_MAJORITY = cases.test_restored_acceptors_in_a_stale_majority_wait_for_the_others
+ALL_RESTORED = cases.test_restore_of_all_sites_needs_recover_if_the_last_receiver_shows_it
 # Bugs that drawn schedules expose too rarely: the scripted case that must fail, and its error.
 DIRECTED_BUGS = {
-    bugs.treat_restore_as_reboot: (partial(STALE_MAJORITY, 4, "file_copy_and_reboot"), *FORK),
+    bugs.treat_restore_as_reboot: (partial(ALL_RESTORED, "file_copy_and_reboot"), *FORK),
+    bugs.resume_blackout_without_one_member: (
+        cases.test_images_of_all_other_sites_wait_for_the_member_that_has_the_saves,
+        *FORK,
+    ),
     bugs.resume_blackout_without_all_acceptors: (
         partial(STALE_MAJORITY, 3, "block_and_reboot"),
         *FORK,
@@ -27,7 +32,7 @@ DIRECTED_BUGS = {
     bugs.read_without_lease: (partial(OLD_ACCEPTORS, "partition"), *STALE_READ),
     bugs.recover_without_delay: (partial(OLD_ACCEPTORS, "suspension"), *STALE_READ),
     bugs.ignore_receivers: (
-        cases.test_hidden_restores_of_all_acceptors_wait_for_the_receiver_alone,
+        partial(ALL_RESTORED, "block_and_reboot"),
         *FORK,
     ),
     bugs.ignore_reported_proposals: (
@@ -40,7 +45,7 @@ DIRECTED_BUGS = {
         "did not pause",
     ),
     bugs.ignore_second_history: (
-        cases.test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwards,
+        cases.test_second_first_start_stops_all_sites_when_an_intact_one_returns,
         AssertionError,
         "did not stop",
     ),

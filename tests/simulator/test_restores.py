@@ -10,6 +10,7 @@ from parallax_walk.storage.layout import AUTHORED_KEY, get_spending_key
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.links import MessageFaults
 from parallax_walk.walk.state import decode_walk_state
+from tests.simulator.forked import ForkedSimulation
 from tests.simulator.scripted import RESTORE_METHODS, ScriptedSimulation
 
 LINK_OFFSETS = (1, 2, 5, 9)
@@ -261,8 +262,68 @@ def test_blackout_and_rolling_reboots_need_no_operator():
     simulation.expect_resumption()
 
 
-def test_quorum_of_hidden_restores_equals_a_blackout_and_stops_all_sites_afterwards():
-    simulation = create_stale_majority(4, "block_and_reboot")
+def test_images_of_all_other_sites_wait_for_the_member_that_has_the_saves():
+    simulation = ScriptedSimulation(12)
+    backups = simulation.create_backups()
+    involved = {*simulation.list_acceptors(), *get_route(simulation)[:2]}
+    while (intact := simulation.checker.chosen[-1].next_holder.site) in involved:
+        simulation.wait_for_saves(1)
+    simulation.cut_power(simulation.sites)
+    simulation.restore_sites(simulation.list_others([intact]), backups, "block_and_reboot")
+    simulation.start_sites(simulation.list_others([intact]))
+    assert simulation.expect_pause().sites == (intact,)
+    simulation.start_sites([intact])
+    assert not simulation.expect_recovery()
+
+
+def restore_all_sites(method, holder_method):
+    simulation = ScriptedSimulation(12)
+    while (holder := simulation.checker.chosen[-1].next_holder.site) in simulation.list_acceptors():
+        simulation.wait_for_saves(1)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(30)
+    published_step = simulation.checker.chosen[-1].published.step
+    simulation.restore_sites(simulation.list_others([holder]), backups, method)
+    simulation.restore_sites([holder], backups, holder_method)
+    simulation.start_sites(simulation.sites)
+    return simulation, published_step
+
+
+@pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot"])
+def test_restore_of_all_sites_needs_recover_if_the_last_receiver_shows_it(method):
+    simulation, _ = restore_all_sites(method, "file_copy_and_reboot")
+    assert simulation.expect_recovery()
+
+
+@pytest.mark.xfail(strict=True, reason="images of all disks are the state of an earlier blackout")
+def test_images_of_all_sites_lose_no_saved_update():
+    simulation, _ = restore_all_sites("block_and_reboot", "block_and_reboot")
+    simulation.expect_pause()
+
+
+@pytest.mark.xfail(strict=True, reason="no disk has a trace of the steps that were published")
+def test_images_of_all_sites_serve_no_older_step():
+    simulation, published_step = restore_all_sites("block_and_reboot", "block_and_reboot")
+    steps = []
+    simulation.listeners.append(
+        lambda now, site, event, fields: event == "read" and steps.append(fields["step"])
+    )
+    simulation.loop.run_for(10)
+    assert all(step >= published_step for step in steps)
+
+
+@pytest.mark.xfail(strict=True, reason="enrolment images of a majority are a first start")
+def test_enrolment_images_of_a_majority_wait_for_the_member_that_has_the_saves():
+    simulation = ForkedSimulation()
+    simulation.stop_sites([simulation.witness])
+    simulation.restore_others()
+    simulation.expect_pause()
+
+
+def test_second_first_start_stops_all_sites_when_an_intact_one_returns():
+    simulation = ForkedSimulation(24, link_offsets=LINK_OFFSETS)
+    simulation.stop_sites([simulation.witness])
+    simulation.restore_others()
     assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 20)
     simulation.loop.run_for(5)
     simulation.start_sites(simulation.sites)

@@ -10,15 +10,15 @@ from parallax_walk.engine.messages import PauseNotice
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.review import is_damage_lasting
-from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.protocol.resumption import get_witness_count
 from parallax_walk.status import PauseCause
-from parallax_walk.walk.state import decode_walk_state
 
 MIN_REPORTED_SKIP_COUNT = 4
-UNKNOWN_RECEIVERS_ADVICE = (
-    "; after a power loss, any absent site may have had the token last, so start all that you can"
+BLACKOUT_ADVICE = "; after a power loss, any absent site may hold the newest update, so start all"
+ALTERNATIVES_ADVICE = (
+    "; the named sites are one choice that ends the pause, and fewer or other sites may be "
+    "enough, so start all that you can"
 )
 
 
@@ -32,6 +32,8 @@ class Pause(NamedTuple):
     reason: str
     sites: tuple[int, ...] = ()
     site_count: int = 0
+    # Whether fewer sites, or others, may end it too.
+    has_alternatives: bool = False
 
 
 def get_pause(site: SiteEngine) -> Pause | None:
@@ -65,9 +67,9 @@ def _find_missing_sites(site: SiteEngine) -> Pause | None:
     if not replica.is_caught_up:
         candidates, missing_count = set(), 0
     advice = ""
-    if (unreachable := view.members - view.reachable) and _are_receivers_unknown(site):
+    if (unreachable := view.members - view.reachable) and _needs_all_members(site):
         candidates = candidates | unreachable
-        missing_count, advice = len(candidates), UNKNOWN_RECEIVERS_ADVICE
+        missing_count, advice = len(candidates), BLACKOUT_ADVICE
     reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable{advice}"
     if not replica.is_caught_up:
         reason = f"this site needs a caught-up neighbor or a majority of sites; {reach}"
@@ -92,14 +94,13 @@ def _find_missing_sites(site: SiteEngine) -> Pause | None:
     return _create_pause(context, PauseCause.NO_EVIDENCE, reason, candidates, missing_count)
 
 
-def _are_receivers_unknown(site: SiteEngine) -> bool:
-    """Return whether a resumption lies ahead, whose last receivers can be any absent sites."""
+def _needs_all_members(site: SiteEngine) -> bool:
+    """Return whether this site sees signs of a blackout, and too few witnesses to do without."""
     topology, anchor = site.context.topology, site.replica.anchor
     view, committee = topology.get_view(), anchor.child_acceptors
     reachable = [voter for voter in committee if voter.site in view.reachable]
-    if anchor.kind is Kind.GENESIS or has_quorum(anchor, filter(topology.is_present, reachable)):
-        return False
-    if view.has_majority and len(reachable) >= get_witness_count(committee):
+    has_witnesses = sum(map(topology.is_present, reachable)) >= get_witness_count(committee)
+    if anchor.kind is Kind.GENESIS or has_witnesses:
         return False
     if reachable:
         return not all(map(topology.is_present, reachable))
@@ -131,25 +132,11 @@ def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause | None:
             "vote; if the required sites have rebooted too, run `parallax recover` once they answer"
         )
     else:
-        missing |= unreachable if _are_receivers_unknown(site) else _list_successors(site, missing)
         reason = (
-            "the acceptors have rebooted, so all of them must answer, and every site that may have "
-            f"had the token last; {len(missing)} more must answer"
+            "the acceptors have rebooted, so every site must answer, because any may hold the "
+            f"newest update; {len(missing)} more must answer"
         )
     return _create_pause(context, notice.cause, reason, missing, len(missing))
-
-
-def _list_successors(site: SiteEngine, missing: Set[int]) -> set[int]:
-    """Return the absent sites to which `missing` may have passed the token without a witness."""
-    view = site.context.topology.get_view()
-    successors, follows_missing_site = set(), False
-    for item in decode_walk_state(site.replica.latest.chain.entries[-1].walk_state).route:
-        follows_missing_site = item in missing or (
-            follows_missing_site and item not in view.reachable
-        )
-        if follows_missing_site and item in view.members:
-            successors.add(item)
-    return successors
 
 
 def _find_idle_cause(site: SiteEngine) -> Pause | None:
@@ -202,13 +189,21 @@ def _create_pause(
     choices = candidates if count else adjacent
     interchangeable = choices & (adjacent | view.reachable)
     if len(interchangeable) >= max(count, deficit):
-        return Pause(cause, reason, tuple(sorted(interchangeable)), max(count, deficit))
+        # A site without a reachable neighbor may be running, and return with any path to it.
+        has_alternatives = max(count, deficit) > 0 and not adjacent >= (
+            parents.keys() if deficit else candidates - view.reachable
+        )
+        reason += ALTERNATIVES_ADVICE * has_alternatives
+        sites = tuple(sorted(interchangeable))
+        return Pause(cause, reason, sites, max(count, deficit), has_alternatives)
     nearest = [*(candidates & view.reachable), *(site for site in parents if site in candidates)]
     required = set(_list_path_sites(parents, nearest[:count]))
     for site in parents:
         if len(required | view.reachable) < view.majority_size:
             required.add(site)
-    return Pause(cause, reason, tuple(sorted(required)), len(required))
+    has_alternatives = count < len(candidates) or not required <= candidates
+    reason += ALTERNATIVES_ADVICE * has_alternatives
+    return Pause(cause, reason, tuple(sorted(required)), len(required), has_alternatives)
 
 
 def _find_nearest_paths(context: Context) -> dict[int, int]:

@@ -94,7 +94,9 @@ def judge_reports(
     if not restored and needed <= members:
         # These cannot promise now, and could still vote in an earlier ballot later.
         unfenced = acceptors - writable_sites
-        return ResumptionDecision(Rule.BLACKOUT, frozenset(needed - reports.keys() | unfenced))
+        # The rebooted disks may be old images, and then any member may hold a newer save.
+        awaited = needed if is_first_term else members
+        return ResumptionDecision(Rule.BLACKOUT, frozenset(awaited - reports.keys() | unfenced))
     # This is no plain blackout, so a rebooted disk may be old as well, and proves nothing.
     possible_witnesses = (
         (acceptors & members) - groups[Continuity.REBOOTED] - groups[Continuity.RESTORED]

@@ -28,7 +28,7 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
     """Describe the resumption that `site` starts, if undetectable restores may have misled it.
 
     That needs a state that a plain power loss could have left: no acceptor or last receiver shows
-    a restore or a wipe, and all of them and a majority are reachable.
+    a restore or a wipe, and every member is reachable. At a first start, a majority is enough.
     """
     engine, machines = simulation.hosts[site].engine, simulation.machines
     anchor, view = engine.replica.anchor, engine.context.topology.get_view()
@@ -41,7 +41,8 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         # A first start needs only a quorum, so that one undetectable restore can mislead it.
         is_possible = len(reachable) >= quorum_size and bool(damaged)
     else:
-        is_possible = len(reachable) == len(committee) and len(damaged) >= quorum_size
+        is_complete = view.reachable == view.members and len(reachable) == len(committee)
+        is_possible = is_complete and len(damaged) >= quorum_size
     is_evident = any(
         machines[voter.site].has_evident_damage or _is_vote_missing(simulation, voter, engines)
         for voter in damaged
