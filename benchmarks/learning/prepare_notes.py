@@ -97,7 +97,9 @@ def measure_nights(directory: Path, arguments: argparse.Namespace) -> dict[str, 
         nights, removals = [], []
         for night in range(arguments.night_count):
             hospital.write_night(source, arguments.night_note_count)
-            nights.append(launcher.apply(measure_command, ("prepare", source, "--output", notes)))
+            # This hospital misfiles no note.
+            command = ("prepare", source, "--output", notes, "--same-text=same-patient")
+            nights.append(launcher.apply(measure_command, command))
             if night % 7 == 0:
                 request = ("remove", notes, "--patient", hospital.withdraw_patient())
                 removals.append(launcher.apply(measure_command, request))

@@ -172,7 +172,9 @@ def test_unreadable_row_that_may_be_a_retraction_fails_the_import(tmp_path, line
 def test_one_note_under_a_new_number_moves_the_patient_and_a_misfiled_note_only_itself(tmp_path):
     rows = [(1, 1, "a"), (1, 2, "b"), (2, 3, "c"), (2, 4, "d")]
     prepare_rows(tmp_path, *rows, options=["--held-out-fraction=0"])
-    prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"), options=["--held-out-fraction=0.5"])
+    assert "--same-text" in prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"))["error"]
+    options = ["--held-out-fraction=0.5", "--same-text=same-patient"]
+    prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"), options=options)
     assert list_units(tmp_path) == [["a", "b", "e"], ["c", "d"]]
     prepare_rows(tmp_path, (9, 3, "c"))
     assert list_units(tmp_path) == [["a", "b", "c", "e"], ["d"]]

@@ -142,8 +142,7 @@ def test_amendment_without_a_usable_text_fails_the_import(tmp_path):
     assert "no usable text" in prepare_resources(tmp_path, pdf, build_document("c"))["error"]
     assert prepare_rows(tmp_path, *rows, options=["--skip-bad-rows"])["added_count"] == 1
     (tmp_path / "b.csv").write_bytes(encode_rows(("mrn", "note_id", "text"), *rows))
-    assert run_remove(tmp_path, "--notes", tmp_path / "b.csv")["removed_count"] == 1
-    run_remove(tmp_path, "--note-id=1")
+    assert run_remove(tmp_path, "--notes", tmp_path / "b.csv")["removed_count"] == 2
     assert prepare_rows(tmp_path, *rows)["error"] is None
 
 

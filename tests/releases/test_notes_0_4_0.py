@@ -48,3 +48,8 @@ def test_statuses_that_two_systems_shared_are_asked_for_once(sites):
 def test_first_export_after_the_upgrade_cannot_lose_its_patient_column(sites, output):
     report = run_unanswered(sites["defaults"], "b.csv", b"note_id,text\n2,b\n", output=output)
     assert "--patient-column" in report["error"]
+
+
+def test_original_of_a_removed_double_entry_is_kept(sites):
+    content = b"PAT,DOC,STATE,EDITED,WARD,BODY\n105,5,signed,12282026,x,<note 5>\n"
+    assert run_unanswered(sites["nightly"], "a.csv", content)["duplicate_count"] == 1

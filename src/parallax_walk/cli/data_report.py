@@ -28,7 +28,10 @@ def format_store_counts(counts: dict[str, int]) -> str:
     if counts["held_out_unit_count"] and not counts["training_unit_count"]:
         text += "\nEvery unit is held out, so this site cannot train until it has more notes."
     if note_count := counts["withheld_note_count"]:
-        text += f"\nStored but unused, because their patient is in the other split: {note_count:,}."
+        text += (
+            "\nStored but unused, because their patient is in the other split "
+            f"or may be a removed one: {note_count:,}."
+        )
     if note_count := counts["unerased_note_count"]:
         text += (
             f"\nRemoved notes whose text is still in the directory: {note_count:,}. "

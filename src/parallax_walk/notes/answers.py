@@ -52,6 +52,8 @@ class Answers:
     ) -> None:
         self.given, self._replaces_stored = given or {}, replaces_stored
         self.stored = StoredAnswers()
+        # The questions whose answer was about particular patients, and not about a source.
+        self.transient_questions: set[str] = set()
         self._open_sources: dict[SourceKey, SourceAnswers] = {}
 
     def inherit_answers(self, encoded: bytes) -> None:
@@ -129,10 +131,11 @@ class Answers:
         all_names = frozenset().union(*(key.names for key in keys))
         # The objects of one JSON export may each omit some fields.
         kinds = {(bool(key.names), key.status_column) for key in keys}
-        if len(kinds) == 1 and any(key.names == all_names for key in keys):
+        is_one_system = len(kinds) == 1 and any(key.names == all_names for key in keys)
+        if is_one_system and question not in self.transient_questions:
             return sources
         sources = [source for source in sources if question in source.used_questions]
-        if any(source.is_contradicted(question) for source in sources):
+        if not is_one_system and any(source.is_contradicted(question) for source in sources):
             raise UncertainSourcesError(
                 "an option that contradicts the remembered answer of one of several tables",
                 "import the export that the option is meant for in a separate run",

@@ -21,7 +21,12 @@ NUMBER_INDICES = {
     "notes_by_unit": "CREATE INDEX notes_by_unit ON notes (unit_id, ordinal)",
     "notes_by_number": "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
 }
-VERSION_4_SCHEMA = (f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",)
+VERSION_4_SCHEMA = (
+    # A unit that had this note of a withdrawn patient. Its notes are withheld until an import
+    # settles whether it is that patient.
+    "CREATE TABLE suspensions (unit_id INTEGER NOT NULL, id_digest BLOB NOT NULL)",
+    f"PRAGMA user_version = {NOTES_FORMAT_VERSION}",
+)
 SCHEMA = (
     "CREATE TABLE IF NOT EXISTS digest_key (fingerprint BLOB NOT NULL)",
     "CREATE TABLE settings (name TEXT PRIMARY KEY, value) WITHOUT ROWID",

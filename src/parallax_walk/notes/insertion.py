@@ -8,10 +8,9 @@ from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.tables import StoredNote, Unit
+from parallax_walk.notes.withdrawal_filter import WithdrawalFilter
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
-# An amendment keeps at least this share of the words of the shorter text.
-_MIN_SHARED_WORD_SHARE = 0.5
 _ANY_MATCH = """
 SELECT 1 FROM notes WHERE id_digest = ?1
 UNION ALL SELECT 1 FROM notes WHERE text_digest = ?2
@@ -50,6 +49,7 @@ class NoteImporter:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients = PatientTracker(withdrawals, answers, held_out_fraction)
         self._restores_withdrawn = restores_withdrawn
+        self._withdrawal_filter = WithdrawalFilter(withdrawals, self._patients, restores_withdrawn)
         self._counts = InsertionCounts()
         self._file: str | None = None
         self._last_note_id_before_file = self._last_old_note_id = self._tables.last_note_id
@@ -64,19 +64,24 @@ class NoteImporter:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
         self._counts.merged_patient_count = self._patients.resolve_patients()
+        self._check_merged_identifiers()
         self._counts.withheld_count = self._tables.publish_changes()
         self._counts.removed_count = self._withdrawals.removed_count
         return self._counts
 
     def _import_record(self, record: NoteRecord) -> None:
+        if record.status not in (NoteStatus.CURRENT, NoteStatus.ADMITTED):
+            self._patients.record_skipped_row(record)
+        if record.status == NoteStatus.DRAFT:
+            return
         tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
         if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
-            if self._is_withdrawn(record, text_hash, None):
+            if self._withdrawal_filter.exclude_record(record, text_hash, None):
                 counts.withdrawn_count += 1
             else:
-                patient = self._patients.register_patient(record.patient_id)
+                patient = self._patients.register_patient(record)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
         stored = self._find_by_id(record, id_digest)
@@ -92,7 +97,7 @@ class NoteImporter:
                 )
         elif record.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED):
             self._retract_note(record, stored, id_digest, text_digest)
-        elif self._is_withdrawn(record, text_hash, stored):
+        elif self._withdrawal_filter.exclude_record(record, text_hash, stored):
             counts.withdrawn_count += 1
         elif self._is_retracted(record, id_digest, text_digest):
             counts.outdated_count += 1
@@ -138,7 +143,7 @@ class NoteImporter:
         text_digest: bytes,
     ) -> None:
         tables, patients = self._tables, self._patients
-        patient = patients.register_patient(record.patient_id)
+        patient = patients.register_patient(record)
         # The unit that this text was when an import named no patient for it.
         text_unit = tables.find_unit("digest = ?", text_digest)
         holder = tables.find_note("text_digest = ?", text_digest)
@@ -288,33 +293,30 @@ class NoteImporter:
         self._tables.execute("DELETE FROM retractions WHERE digest IN (?, ?)", digests)
         return False
 
-    def _is_withdrawn(
-        self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
-    ) -> bool:
-        withdrawals = self._withdrawals
-        if withdrawals.is_empty or not (entries := withdrawals.find_entries(record, text_hash)):
-            return False
-        text = (Kind.TEXT_WITHOUT_PATIENT, self._tables.key.encrypt_hashes(text_hash))
-        kinds = {kind for kind, _ in entries}
-        patient = withdrawals.list_patient_entries(record.patient_id) if record.patient_id else []
-        if self._restores_withdrawn:
-            restored = filter(withdrawals.is_withdrawn, [*entries, *patient, text])
-            withdrawals.record_entries(restored, is_withdrawn=False)
-            return False
-        if Kind.PATIENT_NOTE_ID in kinds and Kind.PATIENT not in kinds and patient:
-            self._patients.withdraw_new_identifier(record, text_hash)
-        if Kind.PATIENT in kinds and Kind.NOTE_ID not in kinds and record.note_id is not None:
-            id_digest = self._tables.key.digest_note_id(record.note_id)
-            withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
-        if stored is not None and Kind.PATIENT in kinds:
-            # The stored note's patient has merged into a withdrawn one.
-            self._patients.withdraw_former_identifier(record, stored, text_hash)
-        elif stored is not None:
-            withdrawals.withdraw_notes("note_id = ?", stored.note_id)
-        # The store may hold the note from an export that named no patient.
-        if not withdrawals.is_withdrawn(text):
-            withdrawals.withdraw_entries([text])
-        return True
+    def _check_merged_identifiers(self) -> None:
+        """Apply the withdrawals and retractions of texts under all numbers of a patient."""
+        tables, withdrawals = self._tables, self._withdrawals
+        query = """SELECT * FROM notes WHERE note_id > ?
+            AND EXISTS (SELECT 1 FROM units WHERE successor_id = notes.unit_id)"""
+        for row in tables.execute(query, (self._last_old_note_id,)).fetchall():
+            note = StoredNote(*row)
+            text = tables.key.encrypt_hashes(hash_text(tables.read_text(note)))
+            patients = [digest for _, digest in withdrawals.list_unit_entries(note.unit_id)]
+            entries = [(Kind.TEXT_OF_PATIENT, text + digest) for digest in patients]
+            if self._restores_withdrawn:
+                withdrawals.clear_entries(entries)
+            elif any(map(withdrawals.is_withdrawn, entries)):
+                withdrawals.withdraw_notes("note_id = ?", note.note_id)
+            elif note.id_digest is None and any(
+                self._has_retraction(note, digest) for digest in patients
+            ):
+                tables.delete_note(note)
+                self._counts.retracted_count += 1
+
+    def _has_retraction(self, note: StoredNote, patient_digest: bytes) -> bool:
+        query = "SELECT version FROM retractions WHERE digest = ?"
+        row = self._tables.execute(query, (note.text_digest + patient_digest,)).fetchone()
+        return row is not None and not _is_newer(note.version, row[0])
 
 
 def _is_newer(version: float | None, other: float | None) -> bool:

@@ -34,7 +34,7 @@ class NoteStatus(Enum):
     CURRENT = auto()
     # Current, with a security label that an option admits. It undoes the label's retraction.
     ADMITTED = auto()
-    # Not final yet. It is skipped, and changes no stored note.
+    # Not final yet, or left out. It names its patient, and changes no stored note.
     DRAFT = auto()
     RETRACTED = auto()
     # Only this text is retracted. Another version may have the same identifier.
@@ -54,6 +54,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     file: str = ""
     position: str = ""
     answers: SourceAnswers = NO_ANSWERS
+    # The position of `file` in the order of the run.
+    file_index: int = 0
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -4,8 +4,9 @@ import functools
 from collections.abc import Iterator
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
-from parallax_walk.notes.digests import hash_folded_patient_id, is_hash_held_out
+from parallax_walk.notes.digests import hash_folded_patient_id, hash_text, is_hash_held_out
 from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.shared_notes import is_certain_merge
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
@@ -18,22 +19,29 @@ _WITHDRAWN_UNIT_ID = 0
 _CACHED_PATIENT_COUNT = 1 << 16
 
 _TEMPORARY_TABLES = (
-    # The patients of earlier imports that this one names.
-    "named (unit_id INTEGER PRIMARY KEY)",
+    # The patients that this import names, with the last file that does.
+    "named (unit_id INTEGER PRIMARY KEY, file_index)",
+    "moved_notes (id_digest, source, target)",
     # What suggests that patient `source` is now `target`: a note that has moved, a text that only
     # `source` had, or a note identifier that has both another text and another patient.
-    """evidence (kind, source, target, note_count, location,
+    """evidence (kind, source, target, note_count, location, file_index,
         PRIMARY KEY (kind, source, target)) WITHOUT ROWID""",
     # The pairs of units that a source states to be one patient.
     "links (source, target)",
     # A note that a unit shares with a withdrawn patient, one of `total_count` of its first owner.
     # `id_digest` is NULL if only the text is shared.
-    "shared_notes (unit_id, id_digest, total_count, location)",
+    "shared_notes (unit_id, id_digest, total_count, location, text_digest)",
 )
 _SPLIT_KINDS = (Kind.TRAINING_PATIENT, Kind.HELD_OUT_PATIENT)
 _THIRD_HOLDER = """
 SELECT 1 FROM notes AS own CROSS JOIN notes AS other USING (text_digest)
 WHERE own.unit_id = ?1 AND other.unit_id NOT IN (?1, ?2)"""
+# A text that a further patient has is a template.
+_SHARED_NOTES = """
+SELECT unit_id, count(DISTINCT id_digest), max(total_count), min(location)
+FROM shared_notes AS shared WHERE id_digest IS NOT NULL OR NOT EXISTS (
+    SELECT 1 FROM notes WHERE text_digest = shared.text_digest AND unit_id != shared.unit_id)
+GROUP BY unit_id"""
 _NEW_PATIENT_SPLITS = """
 CREATE TEMPORARY TABLE splits AS
 SELECT unit_id, min(notes.is_held_out) AS lowest, max(notes.is_held_out) AS highest,
@@ -58,7 +66,20 @@ class PatientTracker:
         for table in _TEMPORARY_TABLES:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
         # An identifier keeps its unit until `resolve_patients`.
-        self.register_patient = functools.lru_cache(_CACHED_PATIENT_COUNT)(self._register_patient)
+        self._get_unit = functools.lru_cache(_CACHED_PATIENT_COUNT)(self._register_identifier)
+        self._unnamed_suspended_ids = set(self._list_suspended_units())
+
+    def register_patient(self, record: NoteRecord) -> Unit | None:
+        """Return the unit of the record's patient, which is created if needed."""
+        unit = self._get_unit(record.patient_id, record.file_index)
+        if unit is not None:
+            self._review_suspension(record, unit)
+        return unit
+
+    def record_skipped_row(self, record: NoteRecord) -> None:
+        """A row that stores no note still shows that its record number is in use."""
+        if self.find_patient(record.patient_id):
+            self._get_unit(record.patient_id, record.file_index)
 
     def find_patient(self, patient_id: str | None) -> Unit | None:
         """Return the unit that now has the patient's notes."""
@@ -73,7 +94,7 @@ class PatientTracker:
             unit = tables.find_unit("digest = ?", digest)
         return unit and tables.get_survivor(unit)
 
-    def _register_patient(self, patient_id: str | None) -> Unit | None:
+    def _register_identifier(self, patient_id: str | None, file_index: int = 0) -> Unit | None:
         if patient_id is None:
             return None
         tables, unit = self._tables, self.find_patient(patient_id)
@@ -90,8 +111,11 @@ class PatientTracker:
                 if self._withdrawals.is_withdrawn((kind, digest)):
                     is_held_out = split
             unit = tables.add_unit(digest, True, is_held_out, folded_digest)
-        elif unit.unit_id <= self._last_old_unit_id:
-            tables.execute("INSERT OR IGNORE INTO named VALUES (?)", (unit.unit_id,))
+        tables.execute(
+            """INSERT INTO named VALUES (?, ?) ON CONFLICT (unit_id)
+            DO UPDATE SET file_index = max(file_index, excluded.file_index)""",
+            (unit.unit_id, file_index),
+        )
         return unit
 
     def add_text_unit(self, text_hash: bytes, text_digest: bytes) -> Unit:
@@ -99,7 +123,7 @@ class PatientTracker:
         return self._tables.add_unit(text_digest, False, is_held_out)
 
     def record_link(self, link: PatientLink) -> None:
-        units = map(self.register_patient, (link.former_patient_id, link.patient_id))
+        units = map(self._get_unit, (link.former_patient_id, link.patient_id))
         unit_ids = [unit.unit_id for unit in units if unit]
         self._tables.execute("INSERT INTO links VALUES (?, ?)", unit_ids)
 
@@ -108,6 +132,14 @@ class PatientTracker:
             source.folded_digest is not None and source.folded_digest == target.folded_digest
         )
         if source.is_patient and not is_sibling:
+            self._review_suspension(record, source)
+            if record.note_id is not None:
+                row = (
+                    self._tables.key.digest_note_id(record.note_id),
+                    source.unit_id,
+                    target.unit_id,
+                )
+                self._tables.execute("INSERT INTO moved_notes VALUES (?, ?, ?)", row)
             if is_amended:
                 self.record_conflict(record, source, target)
             if not is_amended or record.answers.trusts_note_ids:
@@ -126,24 +158,36 @@ class PatientTracker:
             entry = (Kind.TEXT_WITHOUT_PATIENT, tables.key.encrypt_hashes(text_hash))
             if not withdrawals.is_empty and withdrawals.is_withdrawn(entry):
                 self._add_evidence("text", _WITHDRAWN_UNIT_ID, patient.unit_id, record)
-                if withdrawals.count_patient_texts(text_hash) == 1:
+                if 1 in withdrawals.read_owner_states(text_hash) and (
+                    record.note_id is None or withdrawals.count_patient_texts(text_hash) == 1
+                ):
                     self._add_shared_note(record, patient, None, 1)
         elif holder.unit_id != patient.unit_id:
             condition = "text_digest = ? AND unit_id != ?"
             if not tables.find_note(condition, holder.text_digest, holder.unit_id):
                 self._add_evidence("text", holder.unit_id, patient.unit_id, record)
 
+    def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:
+        """Call it for a withdrawn patient's text that the patient did not have before."""
+        condition = "text_digest = ?" + (" AND id_digest IS NULL" if record.note_id else "")
+        holder = self._tables.find_note(condition, self._tables.key.digest_hash(text_hash))
+        if holder and (patient := self.register_patient(record)):
+            self.compare_text(record, patient, holder, text_hash)
+
     def withdraw_new_identifier(self, record: NoteRecord, text_hash: bytes) -> None:
         """`record` has the identifier of a withdrawn patient's note, and another patient."""
         withdrawals = self._withdrawals
         entry = (Kind.TEXT_WITHOUT_PATIENT, self._tables.key.encrypt_hashes(text_hash))
         patient = self.find_patient(record.patient_id)
+        id_digest = self._tables.key.digest_note_id(record.note_id or "")
+        patient_digest = self._tables.key.digest_patient_id(record.patient_id or "")
+        if not withdrawals.is_evidence_of_withdrawal(id_digest, text_hash, patient_digest):
+            return
         if not (withdrawals.is_withdrawn(entry) or record.answers.trusts_note_ids):
-            self._add_withdrawn_conflict(record, self.register_patient(record.patient_id))
+            self._add_withdrawn_conflict(record, self.register_patient(record))
         elif patient is None or patient.unit_id > self._last_old_unit_id:
             withdrawals.withdraw_entries(withdrawals.list_patient_entries(record.patient_id or ""))
         else:
-            id_digest = self._tables.key.digest_note_id(record.note_id or "")
             total_count = withdrawals.count_patient_texts(text_hash)
             self._add_shared_note(record, patient, id_digest, total_count)
 
@@ -165,22 +209,18 @@ class PatientTracker:
         """Merge units and select the splits of new ones. Return the number of merges."""
         links = self._tables.execute("SELECT * FROM links")
         merged_count = sum(self._merge_units(*link) for link in links)
-        for source, target, *_ in self._list_evidence("move"):
-            is_left_empty = not self._tables.find_note("unit_id = ?", source)
-            # A note that moves between two patients who both remain was filed wrongly.
-            if is_left_empty or (target > self._last_old_unit_id and not self._is_named(source)):
-                query = "SELECT count(*) FROM evidence WHERE kind = 'move' AND source = ?"
-                if self._read_integer(query, source) == 1:
-                    merged_count += self._merge_units(source, target)
+        for row in self._list_evidence("move"):
+            merged_count += self._resolve_moves(*row)
         for row in self._list_evidence("text"):
             merged_count += self._resolve_same_texts(*row)
-        query = """SELECT unit_id, count(DISTINCT id_digest), max(total_count), min(location)
-            FROM shared_notes GROUP BY unit_id"""
-        for row in self._tables.execute(query):
+        for row in self._tables.execute(_SHARED_NOTES).fetchall():
             self._resolve_shared_notes(*row)
         for row in self._list_evidence("conflict"):
             self._check_conflict(*row)
+        self._record_misfiled_notes()
         self._select_splits()
+        for unit_id in self._list_suspended_units():
+            self._tables.withhold_notes(self._tables.get_unit(unit_id))
         query = """SELECT is_held_out, digest FROM splits CROSS JOIN units USING (unit_id)
             WHERE is_patient AND is_held_out != initial"""
         # The site's list keeps these splits for a directory that has no predecessor.
@@ -189,6 +229,42 @@ class PatientTracker:
         )
         return merged_count
 
+    def _resolve_moves(self, source: int, target: int, note_count: int, location: str) -> bool:
+        query = "SELECT count(*), min(file_index) FROM evidence WHERE kind = 'move' AND source = ?"
+        [(target_count, file_index)] = self._tables.execute(query, (source,))
+        if target_count > 1 or self._get_survivor_id(source) == self._get_survivor_id(target):
+            return False
+        # An earlier file may be the export of a night before the number changed.
+        query = "SELECT 1 FROM named WHERE unit_id = ? AND file_index >= ?"
+        is_in_use = self._read_integer(query, source, file_index)
+        has_notes = self._tables.find_note("unit_id = ?", source) is not None
+        # A note that moves between two patients who both remain was filed wrongly.
+        if has_notes and (is_in_use or target <= self._last_old_unit_id):
+            return False
+        if (has_notes or (is_in_use and note_count == 1)) and not self._is_move_a_merge(location):
+            return False
+        return self._merge_units(source, target)
+
+    def _record_misfiled_notes(self) -> None:
+        """The site's list keeps these for a backup that has the note under its former patient."""
+        withdrawals = self._withdrawals
+        for id_digest, *unit_ids in self._tables.execute("SELECT * FROM moved_notes"):
+            source, target = map(self._tables.get_unit, unit_ids)
+            withdrawals.clear_entries([(Kind.MISFILED_NOTE, id_digest + target.digest)])
+            if len(set(map(self._get_survivor_id, unit_ids))) > 1:
+                withdrawals.record_entries([(Kind.MISFILED_NOTE, id_digest + source.digest)])
+
+    def _review_suspension(self, record: NoteRecord, unit: Unit) -> None:
+        """Ask about a suspended unit at the first row that shows the operator who it is."""
+        if unit.unit_id in self._unnamed_suspended_ids:
+            self._unnamed_suspended_ids.remove(unit.unit_id)
+            query = "SELECT id_digest FROM suspensions WHERE unit_id = ?"
+            for (id_digest,) in self._tables.execute(query, (unit.unit_id,)):
+                self._add_shared_note(record, unit, id_digest, 0)
+
+    def _list_suspended_units(self) -> list[int]:
+        return [row[0] for row in self._tables.execute("SELECT DISTINCT unit_id FROM suspensions")]
+
     def _resolve_same_texts(
         self, source: int, target: int, match_count: int, location: str
     ) -> bool:
@@ -196,7 +272,8 @@ class PatientTracker:
         note_count = self._count_notes(target if is_withdrawn else source)
         if not is_withdrawn and not self._tables.get_unit(source).is_patient:
             return False
-        if note_count == 0 or match_count < min(2, note_count):
+        min_match_count = 1 if self._is_withdrawn(target) else min(2, note_count)
+        if note_count == 0 or match_count < min_match_count:
             return False
         is_complete, is_named = match_count >= max(2, note_count), self._is_named(source)
         # Two patients of one import may share templates, so only a full and exclusive copy counts.
@@ -213,15 +290,32 @@ class PatientTracker:
         self, unit_id: int, shared_count: int, total_count: int, location: str
     ) -> None:
         """Withdraw the unit after a merge, and only the shared notes if they were filed wrongly."""
-        withdrawals, unit_id = self._withdrawals, self._get_survivor_id(unit_id)
-        is_merge = 2 * shared_count > total_count or self._is_withdrawn(unit_id)
-        if is_merge or self._is_same_patient(location):
-            withdrawals.withdraw_unit(self._tables.get_unit(unit_id))
+        withdrawals, survivor_id = self._withdrawals, self._get_survivor_id(unit_id)
+        self._tables.execute("DELETE FROM suspensions WHERE unit_id = ?", (survivor_id,))
+        is_merge = is_certain_merge(shared_count, total_count) or self._is_withdrawn(survivor_id)
+        ask_question = self._is_move_a_merge if shared_count else self._is_same_patient
+        if is_merge or ask_question(location):
+            withdrawals.withdraw_unit(self._tables.get_unit(survivor_id))
             return
+        self._tables.release_notes(survivor_id)
         query = "SELECT id_digest FROM shared_notes WHERE unit_id = ? AND id_digest IS NOT NULL"
         for (id_digest,) in self._tables.execute(query, (unit_id,)):
-            withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
-            withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)], is_withdrawn=False)
+            if withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, id_digest)):
+                withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
+                withdrawals.clear_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
+
+    def _is_move_a_merge(self, location: str) -> bool:
+        """Return this run's answer: that of an earlier run was about other patients."""
+        answer = self._answers.given.get(Question.SAME_TEXT)
+        if answer is None:
+            raise UncertainSourcesError(
+                location,
+                "some notes have moved between this patient and another or a withdrawn one; pass "
+                "--same-text same-patient if the two record numbers are one patient, or "
+                "--same-text other-patient if the notes were misfiled",
+            )
+        self._answers.transient_questions.add(Question.SAME_TEXT)
+        return answer == SameText.SAME_PATIENT
 
     def _is_same_patient(self, location: str) -> bool:
         """Return the answer for the row's source, or raise UncertainSourcesError without one."""
@@ -258,6 +352,9 @@ class PatientTracker:
             for unit_id in (source_id, target_id):
                 self._withdrawals.withdraw_unit(tables.get_unit(unit_id))
         for note in tables.drain_notes("unit_id = ?", source_id):
+            if note.id_digest is not None:
+                value = note.id_digest + tables.get_unit(target_id).digest
+                self._withdrawals.clear_entries([(Kind.MISFILED_NOTE, value)])
             copy = tables.find_note(
                 "text_digest = ? AND unit_id = ? AND note_id > ? AND is_held_out IS NULL",
                 note.text_digest,
@@ -273,6 +370,9 @@ class PatientTracker:
         tables.execute(
             "UPDATE units SET successor_id = ?1 WHERE unit_id = ?2 OR successor_id = ?2",
             (target_id, source_id),
+        )
+        tables.execute(
+            "UPDATE suspensions SET unit_id = ? WHERE unit_id = ?", (target_id, source_id)
         )
         return True
 
@@ -312,14 +412,15 @@ class PatientTracker:
     def _add_shared_note(
         self, record: NoteRecord, unit: Unit, id_digest: bytes | None, total_count: int
     ) -> None:
-        row = (unit.unit_id, id_digest, total_count, self._register_location(record))
-        self._tables.execute("INSERT INTO shared_notes VALUES (?, ?, ?, ?)", row)
+        text_digest = self._tables.key.digest_hash(hash_text(record.text))
+        row = (unit.unit_id, id_digest, total_count, self._register_location(record), text_digest)
+        self._tables.execute("INSERT INTO shared_notes VALUES (?, ?, ?, ?, ?)", row)
 
     def _add_evidence(self, kind: str, source: int, target: int, record: NoteRecord) -> None:
         self._tables.execute(
-            """INSERT INTO evidence VALUES (?, ?, ?, 1, ?) ON CONFLICT (kind, source, target)
+            """INSERT INTO evidence VALUES (?, ?, ?, 1, ?, ?) ON CONFLICT (kind, source, target)
             DO UPDATE SET note_count = note_count + 1""",
-            (kind, source, target, self._register_location(record)),
+            (kind, source, target, self._register_location(record), record.file_index),
         )
 
     def _register_location(self, record: NoteRecord) -> str:

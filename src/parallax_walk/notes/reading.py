@@ -67,6 +67,7 @@ class SourceReader:
     ) -> None:
         self.report = ReadReport(str(notes_directory / PROBLEMS_FILE_NAME))
         self._paths = list(find_source_files(sources, notes_directory))
+        self._file_indices = {path: index for index, path in enumerate(self._paths)}
         # A night may have no changes, but a first import without notes is a mistake.
         self._allows_empty = allows_empty and bool(self._paths)
         self._options = options
@@ -135,7 +136,7 @@ class SourceReader:
         report = self.report
         if isinstance(row, SourceNote) and row.status == NoteStatus.DRAFT:
             report.draft_count += 1
-            return None
+            return self._create_record(path, row, b"", NoteStatus.DRAFT)
         if isinstance(row, SourceNote):
             is_retraction = row.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED)
             text = clean_note(row, self._options.allows_markup or is_retraction)
@@ -147,21 +148,34 @@ class SourceReader:
                     self._count_note(row)
                 return self._create_record(path, row, text, row.status)
             row = text._replace(source=row)
+        if self._options.is_removal and row.source and row.source.note_id:
+            report.note_count += 1
+            return self._create_record(path, row.source, b"", NoteStatus.UNREADABLE)
         report.bad_row_count += 1
         report.uncertain_row_count += row.is_uncertain
         is_fatal = row.is_uncertain and not self._options.skips_bad_rows
         remedy = "; --skip-bad-rows leaves such rows out" if is_fatal else ""
         self._record_problem(path, row.position, row.reason + remedy, is_fatal)
-        if row.source and row.source.note_id and not (is_fatal or self._options.skips_bad_rows):
-            return self._create_record(path, row.source, b"", NoteStatus.UNREADABLE)
-        return None
+        if row.source is None or is_fatal:
+            return None
+        is_skipped = row.source.status == NoteStatus.DRAFT or self._options.skips_bad_rows
+        status = NoteStatus.DRAFT if is_skipped else NoteStatus.UNREADABLE
+        return self._create_record(path, row.source, b"", status)
 
     def _create_record(
         self, path: Path, row: SourceNote, text: bytes, status: NoteStatus
     ) -> NoteRecord:
         note_id = row.note_id and self._options.note_id_prefix + row.note_id
         return NoteRecord(
-            text, row.patient_id, note_id, row.version, status, str(path), row.position, row.answers
+            text,
+            row.patient_id,
+            note_id,
+            row.version,
+            status,
+            str(path),
+            row.position,
+            row.answers,
+            self._file_indices[path],
         )
 
     def _count_note(self, row: SourceNote) -> None:

@@ -6,11 +6,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from parallax_walk.errors import StorageError
-from parallax_walk.notes.answers import Answers
+from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
 from parallax_walk.notes.initialization import open_tables
-from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink
+from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.site_files import find_site
+from parallax_walk.notes.tables import NoteTables, StoredNote
 from parallax_walk.notes.withdrawal_list import apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
@@ -18,7 +19,7 @@ from parallax_walk.notes.writer import StoreWriter
 
 @dataclass
 class RemovalReport:
-    """`unmatched` names each request that matched no stored note and no earlier withdrawal.
+    """`unmatched` names each request that matched no note, now or earlier.
 
     With an `error`, the notes are no longer used, but the removal is not complete.
     """
@@ -52,14 +53,14 @@ def remove_notes(
                 answers.inherit_answers(writer.read_setting("answers", b"{}"))
             matches = {
                 "patient": (
-                    withdrawals.withdraw_entries(withdrawals.list_patient_entries(patient_id))
+                    _apply_request(withdrawals, withdrawals.list_patient_entries(patient_id))
                     for patient_id in patient_ids
                 ),
                 "note id": (_withdraw_note_id(withdrawals, note_id) for note_id in note_ids),
                 "note": (
                     _withdraw_record(withdrawals, record)
                     for record in records
-                    if isinstance(record, NoteRecord) and record.status != NoteStatus.UNREADABLE
+                    if isinstance(record, NoteRecord) and (record.text or record.note_id)
                 ),
             }
             report.unmatched = [
@@ -96,25 +97,79 @@ def complete_removal(writer: StoreWriter, list_path: Path) -> str | None:
     return "; ".join(errors) or None
 
 
+def _apply_request(
+    withdrawals: Withdrawals, entries: list[Entry], is_matched: bool = False
+) -> bool:
+    """Return whether the request, which the first of `entries` stands for, has matched a note."""
+    removed_count = withdrawals.removed_count
+    is_matched = is_matched or withdrawals.has_matched(entries[0])
+    withdrawals.withdraw_entries(entries)
+    is_matched = is_matched or withdrawals.removed_count > removed_count
+    update_entries = withdrawals.clear_entries if is_matched else withdrawals.record_entries
+    update_entries([(Kind.UNMATCHED, entries[0][1])])
+    return is_matched
+
+
 def _withdraw_note_id(withdrawals: Withdrawals, note_id: str) -> bool:
     key, removed_count = withdrawals.tables.key, withdrawals.removed_count
     withdrawals.withdraw_notes("id_digest = ?", key.digest_folded_note_id(note_id))
     digest = key.digest_note_id(note_id)
-    return (
-        withdrawals.withdraw_entries([(Kind.NOTE_ID, digest)])
-        or withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, digest))
-        or withdrawals.removed_count > removed_count
+    is_matched = withdrawals.removed_count > removed_count or withdrawals.is_withdrawn(
+        (Kind.PATIENT_NOTE_ID, digest)
     )
+    return _apply_request(withdrawals, [(Kind.NOTE_ID, digest)], is_matched)
 
 
 def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
-    tables, removed_count = withdrawals.tables, withdrawals.removed_count
-    if not record.text and record.note_id is not None:
+    """The identifier finds a note whose stored text is not that of `record`."""
+    if record.note_id is None:
+        return _withdraw_text(withdrawals, record)
+    id_digest = withdrawals.tables.key.digest_note_id(record.note_id)
+    if stored := withdrawals.tables.find_note("id_digest = ?", id_digest):
+        _check_identity(withdrawals.tables, record, stored)
+    if stored or not record.text or withdrawals.has_matched((Kind.NOTE_ID, id_digest)):
+        if record.text and record.patient_id is None:
+            _withdraw_text(withdrawals, record)
+        elif record.text:
+            _withdraw_unidentified_copy(withdrawals, record)
         return _withdraw_note_id(withdrawals, record.note_id)
+    return _withdraw_text(withdrawals, record) or _withdraw_note_id(withdrawals, record.note_id)
+
+
+def _withdraw_unidentified_copy(withdrawals: Withdrawals, record: NoteRecord) -> None:
+    text_digest = withdrawals.tables.key.digest_hash(hash_text(record.text))
+    if withdrawals.tables.find_note("text_digest = ? AND id_digest IS NULL", text_digest):
+        _withdraw_text(withdrawals, record)
+
+
+def _check_identity(tables: NoteTables, record: NoteRecord, stored: StoredNote) -> None:
+    """Raise UncertainSourcesError if `stored` may be another system's note with that identifier."""
+    text_digest, owner = (
+        tables.key.digest_hash(hash_text(record.text)),
+        tables.get_unit(stored.unit_id),
+    )
+    if stored.text_digest == text_digest:
+        return
+    if record.patient_id is not None and owner.is_patient:
+        unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id))
+        is_same_note = unit is not None and tables.get_survivor(unit) == owner
+    else:
+        is_same_note = tables.find_note("text_digest = ?", text_digest) is None
+    if not is_same_note:
+        raise UncertainSourcesError(
+            record.format_location(),
+            "the stored note with this identifier has neither this patient nor this text; pass "
+            "--note-id-prefix NAME if the export numbers its notes separately, or remove the "
+            "stored note with --note-id",
+        )
+
+
+def _withdraw_text(withdrawals: Withdrawals, record: NoteRecord) -> bool:
+    tables, removed_count = withdrawals.tables, withdrawals.removed_count
     key, text_hash = tables.key, hash_text(record.text)
     text = key.encrypt_hashes(text_hash)
     if record.patient_id is None:
-        return withdrawals.withdraw_entries([(Kind.TEXT, text)])
+        return _apply_request(withdrawals, [(Kind.TEXT, text)])
     folded_digest = key.digest_hash(hash_folded_patient_id(record.patient_id))
     unit = tables.find_unit("digest = ?", folded_digest)
     withdrawals.withdraw_text(key.digest_hash(text_hash), unit)
@@ -124,4 +179,4 @@ def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
         (Kind.TEXT_OF_PATIENT, text + patient),
         (Kind.TEXT_WITHOUT_PATIENT, text),
     ]
-    return withdrawals.withdraw_entries(entries) or withdrawals.removed_count > removed_count
+    return _apply_request(withdrawals, entries, withdrawals.removed_count > removed_count)

@@ -110,6 +110,20 @@ class NoteTables:
         )
         self.execute("INSERT OR IGNORE INTO pending VALUES (?)", (note.note_id,))
 
+    def withhold_notes(self, unit: Unit) -> None:
+        """Keep the unit's notes stored, and hide them from readers until `release_notes`."""
+        for note in self.drain_notes("unit_id = ? AND number IS NOT NULL", unit.unit_id):
+            self.move_note(note, unit.unit_id)
+        self.mark_added_notes()
+        query = "UPDATE notes SET is_held_out = ? WHERE unit_id = ? AND is_held_out IS NULL"
+        self.execute(query, (unit.is_held_out, unit.unit_id))
+        query = "DELETE FROM pending WHERE note_id IN (SELECT note_id FROM notes WHERE unit_id = ?)"
+        self.execute(query, (unit.unit_id,))
+
+    def release_notes(self, unit_id: int) -> None:
+        query = "SELECT note_id FROM notes WHERE unit_id = ? AND number IS NULL"
+        self.execute(f"INSERT OR IGNORE INTO pending {query}", (unit_id,))
+
     def delete_note(self, note: StoredNote) -> None:
         self._release_numbers(note)
         self.execute("DELETE FROM notes WHERE note_id = ?", (note.note_id,))

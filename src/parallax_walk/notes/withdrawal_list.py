@@ -11,7 +11,8 @@ from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.database import BUSY_TIMEOUT_S, WITHDRAWAL_COLUMNS, NotesDatabase
 from parallax_walk.notes.initialization import open_tables
-from parallax_walk.notes.withdrawals import Withdrawals
+from parallax_walk.notes.shared_notes import apply_patient_notes
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
 
 CONFIG_FILE_NAME = "node.toml"
@@ -86,12 +87,17 @@ def apply_list(withdrawals: Withdrawals, path: Path) -> None:
     merge_lists(find_local_lists(tables.writer.directory), path)
     if not path.exists() or is_synchronized(tables.writer, path):
         return
+    new_entries = []
     with _open_list(path) as connection:
         for kind, hashes, is_withdrawn, changed_ms in connection.execute(_SELECT_ENTRIES):
             value = tables.key.encrypt_hashes(hashes)
             cursor = tables.execute(_MERGE_ENTRY, (kind, value, is_withdrawn, changed_ms))
             if cursor.rowcount and is_withdrawn:
-                withdrawals.apply_entry(kind, value)
+                new_entries.append((kind, value))
+    for entry in new_entries:
+        withdrawals.apply_entry(*entry)
+    id_digests = (value for kind, value in new_entries if kind == Kind.PATIENT_NOTE_ID)
+    apply_patient_notes(withdrawals, id_digests)
     withdrawals.reload_entries()
 
 

@@ -34,6 +34,10 @@ class Kind(StrEnum):
     # Not withdrawals: a patient whose split is that of an earlier identifier or of their notes.
     TRAINING_PATIENT = "training_patient"
     HELD_OUT_PATIENT = "held_out_patient"
+    # Not a withdrawal: a note's identifier, then a patient from whom it moved without a merge.
+    MISFILED_NOTE = "misfiled_note"
+    # Not a withdrawal: the value of an entry that has matched no note so far.
+    UNMATCHED = "unmatched"
 
 
 Entry = tuple[str, bytes]
@@ -56,8 +60,48 @@ class Withdrawals:
         ]
 
     def is_withdrawn(self, entry: Entry) -> bool:
-        query = "SELECT is_withdrawn FROM withdrawal_entries WHERE kind = ? AND value = ?"
-        return self.tables.execute(query, entry).fetchone() == (1,)
+        return self._read_state(entry) == 1
+
+    def is_misfiled(self, id_digest: bytes | None, patient_digest: bytes) -> bool:
+        return id_digest is not None and self.is_withdrawn(
+            (Kind.MISFILED_NOTE, id_digest + patient_digest)
+        )
+
+    def is_evidence_of_withdrawal(
+        self, id_digest: bytes, text_hash: bytes, patient_digest: bytes
+    ) -> bool:
+        """Whether having this PATIENT_NOTE_ID suggests that the patient is a withdrawn one."""
+        states = self.read_owner_states(text_hash) | {
+            self._read_state((Kind.PATIENT, patient_digest))
+        }
+        is_owner_restored = 0 in states and 1 not in states
+        return not (is_owner_restored or self.is_misfiled(id_digest, patient_digest))
+
+    def read_owner_states(self, text_hash: bytes) -> set[int | None]:
+        """Return `is_withdrawn` of the entry of each patient for whom the text is withdrawn."""
+        text = self._key.encrypt_hashes(text_hash)
+        query = "SELECT value FROM withdrawal_entries WHERE kind = ? AND value BETWEEN ? AND ?"
+        rows = self.tables.execute(
+            query, (Kind.TEXT_OF_PATIENT, text, text + b"\xff" * DIGEST_BYTES)
+        )
+        return {self._read_state((Kind.PATIENT, value[len(text) :])) for (value,) in rows}
+
+    def has_matched(self, entry: Entry) -> bool:
+        """Whether `entry` is an earlier withdrawal that has erased or kept out a note."""
+        kind, value = entry
+        if not self.is_withdrawn(entry) or self.is_withdrawn((Kind.UNMATCHED, value)):
+            return False
+        if (
+            kind != Kind.PATIENT
+            or self.tables.last_folded_note_id
+            or self.tables.find_unit("digest = ?", value)
+        ):
+            return True
+        # Format version 3 did not mark an unmatched request.
+        query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND substr(value, ?) = ?"
+        return bool(
+            self.tables.writer.read_integer(query, Kind.TEXT_OF_PATIENT, KEY_BYTES + 1, value)
+        )
 
     def find_entries(self, record: NoteRecord, text_hash: bytes) -> list[Entry]:
         """Return the entries that withdraw `record`."""
@@ -114,16 +158,18 @@ class Withdrawals:
             [(*entry, is_withdrawn, time.time_ns() // 10**6) for entry in entries],
         )
 
-    def withdraw_entries(self, entries: list[Entry]) -> bool:
-        """Return whether any entry matched a stored note or an earlier withdrawal."""
-        removed_count, is_known = self.removed_count, any(map(self.is_withdrawn, entries))
+    def clear_entries(self, entries: Iterable[Entry]) -> None:
+        if withdrawn_entries := list(filter(self.is_withdrawn, entries)):
+            self.record_entries(withdrawn_entries, is_withdrawn=False)
+
+    def withdraw_entries(self, entries: list[Entry]) -> None:
         self.record_entries(entries)
         for entry in entries:
             self.apply_entry(*entry)
-        return is_known or self.removed_count > removed_count
 
     def apply_entry(self, kind: str, value: bytes) -> None:
-        """Delete the stored notes that the entry withdraws."""
+        """Delete the stored notes that the entry withdraws. `apply_patient_notes` has one kind."""
+        removed_count = self.removed_count
         tables, hashes = self.tables, self._key.decrypt_hashes(value)
         digest = self._key.digest_hash(hashes[:KEY_BYTES])
         match kind:
@@ -133,9 +179,6 @@ class Withdrawals:
                 self.withdraw_unit(tables.find_unit("digest = ?", digest))
             case Kind.NOTE_ID:
                 self.withdraw_notes("id_digest = ?", value)
-            case Kind.PATIENT_NOTE_ID:
-                if note := tables.find_note("id_digest = ?", value):
-                    self.withdraw_unit(tables.get_unit(note.unit_id))
             case Kind.TEXT:
                 self.withdraw_notes("text_digest = ?", digest)
             case Kind.TEXT_WITHOUT_PATIENT:
@@ -148,6 +191,8 @@ class Withdrawals:
                 self.withdraw_text(digest, tables.find_unit("digest = ?", value[KEY_BYTES:]))
             case Kind.VERSION_2:
                 self._apply_version_2_entry(hashes[:KEY_BYTES], hashes[KEY_BYTES:])
+        if self.removed_count > removed_count:
+            self.clear_entries([(Kind.UNMATCHED, value)])
 
     def withdraw_unit(self, unit: Unit | None) -> None:
         """Withdraw the unit's notes, and every identifier that it has had."""
@@ -156,7 +201,10 @@ class Withdrawals:
         unit_id = self.tables.get_survivor(unit).unit_id
         self.record_entries(self.list_unit_entries(unit_id))
         for note in self.tables.drain_notes("unit_id = ?", unit_id):
-            self._withdraw_note(note, Kind.PATIENT_NOTE_ID if unit.is_patient else Kind.NOTE_ID)
+            if self.is_misfiled(note.id_digest, self.tables.get_unit(unit_id).digest):
+                self.delete_note(note)
+            else:
+                self._withdraw_note(note, Kind.PATIENT_NOTE_ID if unit.is_patient else Kind.NOTE_ID)
 
     def list_unit_entries(self, unit_id: int) -> list[Entry]:
         query = """SELECT digest FROM units WHERE (unit_id = ?1 OR successor_id = ?1)
@@ -172,6 +220,15 @@ class Withdrawals:
         for note in self.tables.drain_notes(condition, *parameters):
             self._withdraw_note(note, Kind.NOTE_ID)
 
+    def delete_note(self, note: StoredNote) -> None:
+        self.tables.delete_note(note)
+        self.removed_count += 1
+
+    def _read_state(self, entry: Entry) -> int | None:
+        query = "SELECT is_withdrawn FROM withdrawal_entries WHERE kind = ? AND value = ?"
+        row = self.tables.execute(query, entry).fetchone()
+        return row and row[0]
+
     def _withdraw_note(self, note: StoredNote, id_kind: Kind) -> None:
         """Also withdraw the text, for exports that lack the note's identifier or its patient."""
         value = self._key.encrypt_hashes(hash_text(self.tables.read_text(note)))
@@ -182,11 +239,14 @@ class Withdrawals:
             entries += [(Kind.TEXT, value)] if id_kind == Kind.NOTE_ID else []
         elif unit.is_patient:
             entries.append((Kind.TEXT_OF_PATIENT, value + unit.digest))
+        condition = "text_digest = ? AND unit_id = ? AND note_id != ?"
+        if self.tables.find_note(condition, note.text_digest, note.unit_id, note.note_id):
+            # The text of a double entry is withdrawn with its last copy.
+            entries = []
         if note.id_digest is not None:
             entries.append((id_kind, note.id_digest))
         self.record_entries(entries)
-        self.tables.delete_note(note)
-        self.removed_count += 1
+        self.delete_note(note)
 
     def _apply_version_2_entry(self, key: bytes, row: bytes) -> None:
         tables = self.tables

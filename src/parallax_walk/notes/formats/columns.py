@@ -154,6 +154,8 @@ def _check_roles_kept(
 ) -> None:
     """Without this, `--ignore-other-columns` would ignore a patient column that was renamed."""
     for role, name in table.columns.items():
+        if options.is_removal and role in ("status", "version"):
+            continue
         is_lost = name and indices[role] is None and role not in (*columns, *_CONTENT_ROLES)
         is_required = role in table.named_roles and not options.is_removal
         if is_lost and (is_required or not _match_role([name], role, None)):

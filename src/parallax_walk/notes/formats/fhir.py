@@ -237,11 +237,17 @@ def _read_document(
         row.status = NoteStatus.RETRACTED if has_history else NoteStatus.SUPERSEDED
     is_current = row.status in (NoteStatus.CURRENT, NoteStatus.ADMITTED)
     is_final = document.doc_status in _FINAL_DOCUMENT_STATUSES
-    if is_current and not (is_final and document.status in (None, "current")):
+    subject_problem = None
+    try:
+        row.patient_id = _get_patient_id(document, options, context)
+    except ValueError as error:
+        subject_problem = BadRow(position, str(error), is_uncertain=True)
+    is_final = is_final and document.status in (None, "current")
+    if is_current and not (is_final or options.is_removal):
         # An unknown code may be a retraction.
         is_draft = document.doc_status in ("preliminary", "partial", "registered")
-        reason = "status is not current or docStatus is not final"
-        yield BadRow(position, reason, is_uncertain=not is_draft)
+        row.status = NoteStatus.DRAFT
+        yield BadRow(position, "status is not current or docStatus is not final", not is_draft, row)
         return
     is_retracted_by_id = not is_current and row.note_id is not None
     try:
@@ -250,12 +256,9 @@ def _read_document(
         if not is_retracted_by_id:
             yield BadRow(position, str(error), source=row)
             return
-    try:
-        row.patient_id = _get_patient_id(document, options, context)
-    except ValueError as error:
-        if not is_retracted_by_id:
-            yield BadRow(position, str(error), is_uncertain=True)
-            return
+    if subject_problem and not is_retracted_by_id:
+        yield subject_problem
+        return
     yield row
     for relation in document.relates_to if is_current else ():
         reference = relation.target.reference or ""

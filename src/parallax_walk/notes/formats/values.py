@@ -40,6 +40,8 @@ def read_values(
     answers: SourceAnswers,
 ) -> SourceNote | BadRow:
     row = SourceNote(position, "", answers=answers)
+    if layout.patient is not None:
+        row.patient_id = _read_identifier(values[layout.patient])
     if layout.status is not None:
         row.status = _read_status(position, values[layout.status], options, answers)
         if row.status == NoteStatus.DRAFT:
@@ -53,13 +55,11 @@ def read_values(
     except ValueError as error:
         if not is_retracted_by_id:
             return BadRow(position, str(error), isinstance(error, UnknownFieldError), row)
-    if layout.patient is not None:
-        row.patient_id = _read_identifier(values[layout.patient])
-        if row.patient_id is None and not is_retracted_by_id:
-            if not row.note:
-                return BadRow(position, "note is empty")
-            reason = "the patient identifier is missing; check --patient-column"
-            return BadRow(position, reason, is_uncertain=True)
+    if layout.patient is not None and row.patient_id is None and not is_retracted_by_id:
+        if not row.note:
+            return BadRow(position, "note is empty", source=row)
+        reason = "the patient identifier is missing; check --patient-column"
+        return BadRow(position, reason, is_uncertain=True)
     if any(_ROUNDED_NUMBER.fullmatch(value or "") for value in (row.patient_id, row.note_id)):
         reason = "an identifier is rounded; check --patient-column and --note-id-column"
         return BadRow(position, reason, is_uncertain=True)

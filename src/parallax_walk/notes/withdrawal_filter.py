@@ -1,0 +1,84 @@
+"""Keeps withdrawn records out of an import, and follows their patients to other numbers."""
+
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.tables import StoredNote
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+
+class WithdrawalFilter:
+    """Valid for one import."""
+
+    def __init__(
+        self, withdrawals: Withdrawals, patients: PatientTracker, restores_withdrawn: bool
+    ) -> None:
+        self._withdrawals, self._tables = withdrawals, withdrawals.tables
+        self._patients, self._restores_withdrawn = patients, restores_withdrawn
+
+    def exclude_record(
+        self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
+    ) -> bool:
+        """Return whether `record` is withdrawn. `stored` is the note with its identifier."""
+        withdrawals = self._withdrawals
+        if withdrawals.is_empty or not (entries := withdrawals.find_entries(record, text_hash)):
+            return False
+        tables, key = self._tables, self._tables.key
+        text_digest = key.digest_hash(text_hash)
+        text = (Kind.TEXT_WITHOUT_PATIENT, key.encrypt_hashes(text_hash))
+        kinds, patient = (
+            {kind for kind, _ in entries},
+            self._patients.find_patient(record.patient_id),
+        )
+        withdrawals.clear_entries((Kind.UNMATCHED, value) for _, value in entries)
+        if self._restores_withdrawn:
+            entries += (
+                withdrawals.list_patient_entries(record.patient_id) if record.patient_id else []
+            )
+            entries += withdrawals.list_unit_entries(patient.unit_id) if patient else []
+            withdrawals.clear_entries([*entries, text])
+            return False
+        if (
+            kinds <= {Kind.TEXT_OF_PATIENT, Kind.TEXT_WITHOUT_PATIENT}
+            and stored is not None
+            and stored.text_digest == text_digest
+            and (record.patient_id is None or (patient and patient.unit_id == stored.unit_id))
+        ):
+            # The note has survived these entries, so they are from the removal of a double entry.
+            withdrawals.clear_entries(entries if patient else ())
+            return False
+        if kinds == {Kind.PATIENT} and stored is None and record.note_id is not None:
+            [(_, patient_digest)] = entries
+            if withdrawals.is_misfiled(key.digest_note_id(record.note_id), patient_digest):
+                # An old export. The note belongs to another patient, so it is not withdrawn.
+                return True
+        if Kind.PATIENT in kinds:
+            self._skip_patient_note(record, text_hash, stored)
+        else:
+            if Kind.PATIENT_NOTE_ID in kinds and record.patient_id is not None:
+                self._patients.withdraw_new_identifier(record, text_hash)
+            if stored is not None:
+                withdrawals.withdraw_notes("note_id = ?", stored.note_id)
+        has_other_copy = kinds == {Kind.NOTE_ID} and tables.find_note(
+            "text_digest = ? AND id_digest IS NOT NULL", text_digest
+        )
+        # The store may hold the note from an export that named no patient.
+        if not (has_other_copy or withdrawals.is_withdrawn(text)):
+            withdrawals.withdraw_entries([text])
+        return True
+
+    def _skip_patient_note(
+        self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
+    ) -> None:
+        """Record a note of a withdrawn patient, so that it is known under another number too."""
+        withdrawals, key = self._withdrawals, self._tables.key
+        patient_digest = key.digest_patient_id(record.patient_id or "")
+        id_digest = None if record.note_id is None else key.digest_note_id(record.note_id)
+        if id_digest is not None and not withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
+            withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
+        entry = (Kind.TEXT_OF_PATIENT, key.encrypt_hashes(text_hash) + patient_digest)
+        if stored is not None:
+            # The stored note's patient may have merged into the withdrawn one.
+            self._patients.withdraw_former_identifier(record, stored, text_hash)
+        elif not withdrawals.is_withdrawn(entry):
+            withdrawals.record_entries([entry])
+            self._patients.compare_withdrawn_text(record, text_hash)

@@ -1,0 +1,73 @@
+"""A misfiled note neither merges two patients nor withdraws the wrong one."""
+
+import shutil
+
+import pytest
+
+from tests.notes.note_files import list_units, read_all_notes, run_data_command, run_remove
+from tests.notes.test_nightly_exports import HEADER, prepare_rows
+from tests.notes.test_uncertain_identity import NO_HELD_OUT, TWO_PATIENTS
+
+
+@pytest.mark.parametrize(
+    "row", [(1, 7, "x", "unsigned"), (1, 7, "", "entered-in-error"), (1, 7, "", "final")]
+)
+def test_any_row_shows_that_the_old_number_is_in_use(tmp_path, row):
+    header, options = (*HEADER, "state"), ["--status-column=state", "--draft-status=unsigned"]
+    prepare_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
+    prepare_rows(tmp_path, (9, 1, "a", "final"), row, header=header, options=options + NO_HELD_OUT)
+    assert list_units(tmp_path) == [["a"], ["b"], ["c", "d"]]
+
+
+def test_answer_about_one_move_does_not_decide_the_next(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
+    prepare_rows(tmp_path, (8, 1, "a"), options=["--same-text=same-patient"])
+    assert "--same-text" in prepare_rows(tmp_path, (9, 3, "c"))["error"]
+    prepare_rows(tmp_path, (9, 3, "c"), options=["--same-text=other-patient"])
+    assert list_units(tmp_path) == [["a", "b"], ["c"], ["d"]]
+
+
+@pytest.mark.parametrize(
+    ("target", "removed_patient", "expected_notes"),
+    [(2, 2, ["b"]), (9, 9, ["b", "c", "d"]), (2, 1, ["a", "c", "d"]), (9, 1, ["a", "c", "d"])],
+)
+def test_backup_with_a_misfiled_note_loses_only_the_removed_patient(
+    tmp_path, target, removed_patient, expected_notes
+):
+    prepare_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup")
+    rows = [(target, 1, "a"), *TWO_PATIENTS[1:]]
+    prepare_rows(tmp_path, *rows)
+    run_remove(tmp_path, f"--patient={removed_patient}")
+    shutil.rmtree(tmp_path / "out")
+    shutil.move(tmp_path / "backup", tmp_path / "out")
+    for export in (TWO_PATIENTS, rows):
+        assert prepare_rows(tmp_path, *export)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize(
+    ("answer", "expected_notes"), [("same-patient", []), ("other-patient", ["x", "y"])]
+)
+def test_patient_who_may_be_a_removed_one_is_unused_until_an_import_asks(
+    tmp_path, answer, expected_notes
+):
+    elsewhere = tmp_path / "elsewhere"
+    elsewhere.mkdir()
+    prepare_rows(elsewhere, (9, 1, "a"), (9, 8, "x"))
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    run_remove(tmp_path, "--patient=1")
+    assert run_data_command("erase", elsewhere / "out")["withheld_note_count"] == 1
+    assert prepare_rows(elsewhere, (2, 3, "c"))["error"] is None
+    assert "--same-text" in prepare_rows(elsewhere, (9, 9, "y"))["error"]
+    assert read_all_notes(elsewhere) == ["c"]
+    prepare_rows(elsewhere, (9, 9, "y"), options=[f"--same-text={answer}"])
+    assert prepare_rows(elsewhere, (9, 9, "y"), (9, 1, "a"))["error"] is None
+    assert read_all_notes(elsewhere) == ["c", *expected_notes]
+
+
+@pytest.mark.parametrize("row", [(2, 1, "a"), (1, 3, "c")])
+def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_path, row):
+    prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"))
+    run_remove(tmp_path, "--patient=1")
+    assert "--same-text" in prepare_rows(tmp_path, row)["error"]

@@ -1,0 +1,112 @@
+"""A removal takes every note that it names and no other, and reports a request without a match."""
+
+import shutil
+
+import pytest
+
+from parallax_walk.notes.answers import UncertainSourcesError
+from tests.notes.note_files import build_document, encode_json_lines, read_all_notes, run_remove
+from tests.notes.test_nightly_exports import HEADER, prepare_rows
+from tests.notes.test_uncertain_identity import NO_HELD_OUT, TWO_PATIENTS
+
+
+def remove_records(tmp_path, *records):
+    (tmp_path / "removal.jsonl").write_bytes(encode_json_lines(records))
+    return run_remove(tmp_path, "--notes", tmp_path / "removal.jsonl")
+
+
+@pytest.mark.parametrize(("first_column", "uses_file"), [(0, False), (0, True), (1, False)])
+def test_removing_a_double_entry_keeps_the_original(tmp_path, first_column, uses_file):
+    rows, header = [(1, number, "a")[first_column:] for number in (1, 2)], HEADER[first_column:]
+    prepare_rows(tmp_path, *rows, header=header)
+    for _ in range(2):
+        if uses_file:
+            remove_records(tmp_path, {"mrn": 1, "note_id": 2, "text": "a"})
+        else:
+            run_remove(tmp_path, "--note-id=2")
+    for _ in range(2):
+        assert prepare_rows(tmp_path, *rows, header=header)["withdrawn_count"] == 1
+        assert read_all_notes(tmp_path) == ["a"]
+        shutil.rmtree(tmp_path / "out")
+
+
+@pytest.mark.parametrize("patient_id", [1, 9])
+def test_full_export_keeps_a_partial_restoration(tmp_path, patient_id):
+    prepare_rows(tmp_path, *TWO_PATIENTS[:2])
+    run_remove(tmp_path, "--patient=1")
+    prepare_rows(tmp_path, (1, 5, "skipped"))
+    prepare_rows(tmp_path, (1, 1, "a"), options=["--restore-withdrawn"])
+    rows = [(patient_id, 5, "skipped"), (patient_id, 2, "b"), (patient_id, 1, "a")]
+    assert prepare_rows(tmp_path, *rows)["withdrawn_count"] == 2
+    assert read_all_notes(tmp_path) == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("rows", "is_certain", "expected_notes"),
+    [
+        ([(1, "c"), (1, "d")], True, []),
+        ([(1, "c")], False, []),
+        ([(9, "a"), (9, "new")], False, ["c", "d"]),
+        ([(9, "skipped"), (9, "new")], False, ["c", "d"]),
+    ],
+)
+def test_removal_follows_a_changed_number_without_note_identifiers(
+    tmp_path, rows, is_certain, expected_notes
+):
+    header = ("mrn", "text")
+    prepare_rows(tmp_path, *(row[::2] for row in TWO_PATIENTS), header=header)
+    run_remove(tmp_path, "--patient=1")
+    prepare_rows(tmp_path, (1, "skipped"), header=header)
+    assert (prepare_rows(tmp_path, *rows, header=header)["error"] is None) == is_certain
+    prepare_rows(tmp_path, *rows, header=header, options=["--same-text=same-patient"])
+    assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_removed_and_retracted_texts_stay_out_under_a_new_number(tmp_path):
+    def prepare_texts(patient_id, texts, status="final"):
+        rows, options = [(patient_id, text, status) for text in texts], ["--status-column=state"]
+        prepare_rows(
+            tmp_path, *rows, header=("mrn", "text", "state"), options=options + NO_HELD_OUT
+        )
+
+    prepare_texts(1, "abcd")
+    remove_records(tmp_path, {"mrn": 1, "text": "c"})
+    prepare_texts(1, "d", "entered-in-error")
+    prepare_texts(9, "abcde")
+    assert read_all_notes(tmp_path) == ["a", "b", "e"]
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        {"mrn": 1, "note_id": 1, "text": ""},
+        {"mrn": None, "note_id": 1, "text": None},
+        {"mrn": 1, "note_id": 1, "text": "amended"},
+        build_document("a", "application/pdf", id="1"),
+        build_document("a", id="1", docStatus="preliminary"),
+    ],
+)
+def test_row_of_a_removal_matches_by_its_identifier(tmp_path, record):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    assert remove_records(tmp_path, record)["error"] is None
+    assert read_all_notes(tmp_path) == ["b", "c", "d"]
+
+
+def test_row_of_a_removal_with_the_identifier_of_an_unrelated_note_asks(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    with pytest.raises(UncertainSourcesError, match="--note-id-prefix"):
+        remove_records(tmp_path, {"mrn": 2, "note_id": 1, "text": "c"})
+    assert len(read_all_notes(tmp_path)) == 4
+
+
+@pytest.mark.parametrize("request_option", ["--patient=9", "--note-id=9", "--notes={}/b.csv"])
+def test_repeated_request_fails_until_it_has_matched_a_note(tmp_path, request_option):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    (tmp_path / "b.csv").write_text("mrn,note_id,text\n9,9,x\n")
+    for _ in range(2):
+        assert (
+            "matched no stored note"
+            in run_remove(tmp_path, request_option.format(tmp_path))["error"]
+        )
+    assert prepare_rows(tmp_path, (9, 9, "x"))["withdrawn_count"] == 1
+    assert run_remove(tmp_path, request_option.format(tmp_path))["error"] is None
