@@ -28,7 +28,7 @@ class LastRunFiles:
         self.paths = [path.absolute() for path in paths]
         self._runs: dict[Path, tuple[int, bytes]] = {}
         for path in self.paths:
-            with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError, NotADirectoryError):
                 self._load_run(path)
 
     def load_previous_files(self, paths: Iterable[bytes]) -> None:
