@@ -5,6 +5,7 @@ from collections.abc import Callable
 from random import Random
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.engine.disk_queue import DiskQueue
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.network import Network
@@ -30,6 +31,7 @@ class Context:
         self.voter = Voter(site, 0)
         self.network = Network(host, site, manifest)
         self.topology = self.network.topology
+        self.disk = DiskQueue(host)
         self.lease = MajorityLease()
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)

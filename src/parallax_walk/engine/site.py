@@ -144,6 +144,7 @@ class SiteEngine:
             self._tick_at = float("inf")
             self._watchdog.restart_timeout()
             self._receiver.record_suspension()
+            self.context.disk.record_suspension()
         self._advertise()
         self._leases.poll()
         # The order puts the handoff's critical path first.

@@ -102,7 +102,7 @@ class SiteBackend:
     async def read_ledger(self, first_slot: int, limit: int) -> list[Record]:
         host = self._host
         rows: list[LedgerRow] = await wait_for_callback(
-            lambda callback: host.disk.run_io(
+            lambda callback: self._site.context.disk.run_read(
                 lambda: host.disk.store.read_rows(first_slot, limit), callback
             )
         )

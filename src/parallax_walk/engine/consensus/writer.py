@@ -6,6 +6,7 @@ import msgspec
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.disk_queue import HUNG_MESSAGE
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.protocol.state import ReplicaState
@@ -38,7 +39,7 @@ class DurableWriter:
         # Used as an ordered set.
         self._callbacks: dict[Callable[[], None], None] = {}
         self._is_writing = False
-        self._written_at = self._write_started_at = context.get_time()
+        self._written_at = context.get_time()
 
     @property
     def is_idle(self) -> bool:
@@ -47,8 +48,7 @@ class DurableWriter:
 
     @property
     def is_hung(self) -> bool:
-        age_s = self._context.get_time() - self._write_started_at
-        return self._is_writing and age_s > timeouts.WRITE_TIMEOUT_S
+        return self._context.disk.is_hung
 
     @property
     def stored_generation(self) -> int:
@@ -84,10 +84,13 @@ class DurableWriter:
 
     def poll(self) -> None:
         now = self._context.get_time()
+        self._context.disk.poll()
+        if self.is_hung:
+            self._set_error(HUNG_MESSAGE)
         if self._is_writing:
-            if self.is_hung:
-                self._set_error(f"a write has not completed within {timeouts.WRITE_TIMEOUT_S:g} s")
             return
+        if self.storage_error is not None and self.is_idle and not self.is_hung:
+            self.storage_error = None
         state, stored = self._state, self._stored_state
         interval_s = timeouts.LAZY_WRITE_INTERVAL_S
         if self.storage_error is not None:
@@ -120,7 +123,6 @@ class DurableWriter:
         state, values, rows, callbacks = self._state, self._values, self._rows, self._callbacks
         self._values, self._rows, self._callbacks = {}, [], {}
         self._is_writing, self._writing_state, self._writing_values = True, state, values
-        self._write_started_at = self._context.get_time()
         is_first_write = not self._has_written
         batch = values | {
             key: msgspec.msgpack.encode(getattr(state, _FIELDS_BY_KEY[key]))
@@ -151,4 +153,4 @@ class DurableWriter:
             for callback in waiting:
                 self.call_when_stored(callback)
 
-        self._context.host.disk.run_io(write_batch, finish_write)
+        self._context.disk.run_write(write_batch, finish_write)

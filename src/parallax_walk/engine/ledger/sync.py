@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.disk_queue import DiskBusyError
 from parallax_walk.engine.ledger.stored_rows import (
     MAX_ROW_COUNT,
     BrokenLink,
@@ -68,7 +69,9 @@ class LedgerSync:
         context.network.subscribe(LedgerRows, self._receive_rows)
 
     def poll(self) -> None:
-        if self._context.get_time() - self._scanned_at >= REQUEST_INTERVAL_S:
+        is_due = self._context.get_time() - self._scanned_at >= REQUEST_INTERVAL_S
+        if is_due and not self._is_scanning:
+            self._scanned_at = self._context.get_time()
             self._skip_stalled_gaps()
             self._scan_ledger(None)
             self._run_io(self._scanner.find_unlinked_rows, self._report_unlinked_rows)
@@ -114,7 +117,7 @@ class LedgerSync:
                     self._request_gaps(result[0], preferred_source)
 
         self._is_scanning, self._scanned_at = True, self._context.get_time()
-        self._context.host.disk.run_io(
+        self._context.disk.run_io(
             lambda: (self._scanner.find_gaps(last_slot, manifest), self._store.get_ledger_end()),
             finish_scan,
         )
@@ -155,12 +158,12 @@ class LedgerSync:
 
     def _run_io(self, function: Callable[[], T], callback: Callable[[T], None]) -> None:
         def finish_io(result: T | ParallaxError) -> None:
-            if isinstance(result, ParallaxError):
-                self._context.log_event(events.LedgerUnreadable(str(result)))
-            else:
+            if not isinstance(result, ParallaxError):
                 callback(result)
+            elif not isinstance(result, DiskBusyError):
+                self._context.log_event(events.LedgerUnreadable(str(result)))
 
-        self._context.host.disk.run_io(function, finish_io)
+        self._context.disk.run_io(function, finish_io)
 
     def _receive_request(self, origin: int, request: LedgerRequest) -> None:
         stop_slot = self._replica.anchor.slot + 1
