@@ -67,6 +67,14 @@ class ManifestKeeper:
             check_successor(self._context.manifest, manifest)
             self._adopt_manifest(manifest, signed_manifest)
 
+    def receive_unlinked_manifest(self, signed_manifest: bytes) -> None:
+        """Take a manifest from a site that is no neighbor under the current one."""
+        site = self._context.site
+        try:
+            self._receive_manifest(site, ManifestUpdate(signed_manifest))
+        except InvalidMessageError as error:
+            self._context.log_event(events.MessageRejected(neighbor=site, cause=str(error)))
+
     def store_manifest(self) -> None:
         manifest = self._context.manifest
         self._replica.writer.set_value(MANIFEST_KEY, self.signed_manifest)

@@ -21,6 +21,7 @@ from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
+from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.continuity import create_runtime_directory
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
@@ -72,6 +73,11 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
             site.context.site,
             partial(host.clock.invoke_callback, site.receive_frame),
             partial(host.clock.invoke_callback, site.set_link_state),
+            ManifestExchange(
+                site.context.site,
+                lambda: site.manifests.signed_manifest,
+                partial(host.clock.invoke_callback, site.manifests.receive_unlinked_manifest),
+            ),
         )
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)

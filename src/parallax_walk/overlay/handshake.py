@@ -2,7 +2,8 @@
 
 After TLS the dialer sends a hello and the listener replies with its own. The site with the lower
 index then decides alone whether the connection becomes the link, and says so with an Accept, so
-simultaneous dials cannot leave the two ends on different connections.
+simultaneous dials cannot leave the two ends on different connections. If either end's manifest
+refuses the other, the end with the higher serial sends its manifest instead.
 """
 
 import asyncio
@@ -10,6 +11,9 @@ import time
 from collections import Counter
 from typing import Protocol
 
+from msgspec.structs import replace
+
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.connection import Connection, ConnectionHandler, LinkLostError
 from parallax_walk.overlay.dialing import open_connection
@@ -17,13 +21,17 @@ from parallax_walk.overlay.link_messages import (
     Accept,
     LinkHello,
     LinkMessage,
+    create_hello,
     verify_hello,
 )
+from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity
 
 
 class HandshakeOwner(Protocol):
     genesis_hash: bytes
+    manifest: Manifest
+    manifest_exchange: ManifestExchange | None
 
     def authorize_identity(self, identity: PeerIdentity) -> int:
         """Return the peer's site index, or raise LinkRefusedError."""
@@ -59,6 +67,7 @@ class Handshake(ConnectionHandler):
         self._owner = owner
         self._dialed_peer = dialed_peer
         self._has_hello = False
+        self._refusal: LinkRefusedError | None = None
         self._hello_sent_at = 0.0
         self._timer = self._start_timer("handshake", timeout_s)
 
@@ -90,15 +99,22 @@ class Handshake(ConnectionHandler):
 
     def handle_identity(self, identity: PeerIdentity) -> None:
         self.identity = identity
-        self.peer = self._owner.authorize_identity(identity)
+        try:
+            self.peer = self._owner.authorize_identity(identity)
+        except LinkRefusedError as error:
+            is_revoked = self._owner.manifest.is_revoked(identity.serial, identity.public_key)
+            if is_revoked or self._owner.manifest_exchange is None:
+                raise
+            self._refusal = error
         if self.is_dialer:
-            if self.peer != self._dialed_peer:
+            if self._refusal is None and self.peer != self._dialed_peer:
                 raise LinkRefusedError(f"the dialed address belongs to site {identity.site_id}")
             self._send_hello()
 
     def handle_link_message(self, message: LinkMessage) -> None:
-        # The manifest can change between two messages.
-        self._owner.authorize_identity(self.identity)
+        if self._refusal is None:
+            # The manifest can change between two messages.
+            self._owner.authorize_identity(self.identity)
         if isinstance(message, LinkHello) and not self._has_hello:
             verify_hello(message, self._owner.genesis_hash)
             self.peer_hello, self._has_hello = message, True
@@ -106,17 +122,39 @@ class Handshake(ConnectionHandler):
                 self.round_trip_s = time.monotonic() - self._hello_sent_at
             else:
                 self._send_hello()
-            if message.is_probe:
+            if self._refusal is None and message.refusal is not None:
+                self._refusal = LinkRefusedError(f"refused by the peer: {message.refusal}")
+            if self._refusal is not None:
+                if not self._start_manifest_exchange():
+                    raise self._refusal
+            elif message.is_probe:
                 self.discard_connection()
             else:
                 self._owner.handle_hello(self)
-        elif isinstance(message, Accept) and self._has_hello:
+        elif isinstance(message, Accept) and self._has_hello and self._refusal is None:
             self._owner.handle_accept(self)
         else:
             super().handle_link_message(message)
 
+    def handle_frame(self, frame: bytes) -> None:
+        exchange = self._owner.manifest_exchange
+        if exchange is None or self._refusal is None or not self._has_hello:
+            return super().handle_frame(frame)
+        exchange.install_manifest(frame)
+        raise self._refusal
+
     def handle_close(self, error: ParallaxError) -> None:
-        self.finish_handshake(error)
+        self.finish_handshake(self._refusal or error)
+
+    def _start_manifest_exchange(self) -> bool:
+        """Return whether the connection must stay open for a manifest in either direction."""
+        exchange, manifest = self._owner.manifest_exchange, self._owner.manifest
+        peer_serial = self.peer_hello.manifest_serial
+        if exchange is None or self.peer_hello.is_probe or peer_serial == manifest.serial:
+            return False
+        return peer_serial > manifest.serial or exchange.send_manifest(
+            self.connection, self.identity, manifest
+        )
 
     def _start_timer(self, stage: str, timeout_s: float) -> asyncio.TimerHandle:
         error = LinkLostError(f"no {stage} within {timeout_s:.1f} s")
@@ -125,7 +163,12 @@ class Handshake(ConnectionHandler):
 
     def _send_hello(self) -> None:
         self._hello_sent_at = time.monotonic()
-        self.connection.send_link_message(self._owner.create_hello(self.peer))
+        owner = self._owner
+        if self._refusal is None:
+            hello = owner.create_hello(self.peer)
+        else:
+            hello = create_hello(owner.genesis_hash, refusal=str(self._refusal))
+        self.connection.send_link_message(replace(hello, manifest_serial=owner.manifest.serial))
 
     async def _connect_socket(self, address: str, proxy_url: str | None) -> None:
         try:

@@ -21,7 +21,8 @@ class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
 
     `boot_id` identifies the sender's process, and `link_count` is the number of connections to
     the receiver that this process has established, the last of which is still up if `has_link`.
-    `time` is the sender's Unix time.
+    `time` is the sender's Unix time. `refusal` says why the sender's manifest admits no link, and
+    the connection then only carries the manifest with the higher serial.
     """
 
     version: int
@@ -32,6 +33,8 @@ class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
     has_link: bool = False
     is_probe: bool = False
     wire_versions: tuple[int, ...] = (1,)
+    manifest_serial: int = 0
+    refusal: str | None = None
 
 
 class Accept(msgspec.Struct, frozen=True, tag="accept"):

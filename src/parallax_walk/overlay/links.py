@@ -20,6 +20,7 @@ from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.handshake import Handshake
 from parallax_walk.overlay.link_messages import Accept, LinkHello, create_hello
 from parallax_walk.overlay.liveness import HEARTBEAT_TICK_COUNT, TICK_INTERVAL_S, FailureDetector
+from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.pacing import MIN_BULK_LIMIT, RateLimit, Scheduler, SendQueue
 from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity, authorize_peer
@@ -94,8 +95,10 @@ class LinkLayer:
         site: int,
         on_frame: Callable[[int, bytes], None],
         on_link_change: Callable[[int, bool], None],
+        manifest_exchange: ManifestExchange,
     ) -> None:
         self.genesis_hash = manifest.genesis.hash
+        self.manifest_exchange: ManifestExchange | None = manifest_exchange
         self._config = config
         self._site = site
         self._on_frame = on_frame
@@ -136,7 +139,7 @@ class LinkLayer:
             self._scheduler.enqueue_frame(state.link.queue, frame, priority)
 
     def update_manifest(self, manifest: Manifest) -> None:
-        self._manifest = manifest
+        self.manifest = manifest
         specs = {spec.site: spec for spec in list_neighbors(self._config, manifest, self._site)}
         self._neighbor_indexes = {spec.site_id: site for site, spec in specs.items()}
         adapter_size = 4 * manifest.model.parameter_count
@@ -180,7 +183,7 @@ class LinkLayer:
             link.connection.abort_connection(error)
 
     def authorize_identity(self, identity: PeerIdentity) -> int:
-        return authorize_peer(identity, self._manifest, self._neighbor_indexes)
+        return authorize_peer(identity, self.manifest, self._neighbor_indexes)
 
     def create_hello(self, peer: int) -> LinkHello:
         neighbor = self._neighbors[peer]
@@ -256,7 +259,7 @@ class LinkLayer:
         except Exception as error:
             self._counters["link_callback_errors"] += 1
             if self._admit_log_key("link_callback_failed", type(error).__name__):
-                fields = {"neighbor": self._manifest.sites[site].site_id}
+                fields = {"neighbor": self.manifest.sites[site].site_id}
                 logger.exception("link_callback_failed", extra={"fields": fields})
 
     def _run_tick(self, previous_tick_at: float) -> None:

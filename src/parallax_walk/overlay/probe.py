@@ -10,6 +10,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.overlay.handshake import Handshake
 from parallax_walk.overlay.link_messages import LinkHello, create_hello
+from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.neighbors import list_neighbors
 from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity, authorize_peer
 
@@ -31,11 +32,12 @@ class _Prober:
     def __init__(self, manifest: Manifest, neighbors: dict[str, int]) -> None:
         self.genesis_hash = manifest.genesis.hash
         self.clock_skew_s = 0.0
-        self._manifest = manifest
+        self.manifest = manifest
+        self.manifest_exchange: ManifestExchange | None = None
         self._neighbors = neighbors
 
     def authorize_identity(self, identity: PeerIdentity) -> int:
-        return authorize_peer(identity, self._manifest, self._neighbors)
+        return authorize_peer(identity, self.manifest, self._neighbors)
 
     def create_hello(self, peer: int) -> LinkHello:
         return create_hello(self.genesis_hash, is_probe=True)

@@ -19,6 +19,7 @@ from parallax_walk.config.model import ModelSpec, TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.overlay.links import LinkLayer
+from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.protocol.records import Voter, create_genesis_record
 from parallax_walk.waiting import wait_until
 
@@ -27,12 +28,15 @@ class Endpoint:
     def __init__(self, config: NodeConfig, manifest: Manifest, site: int) -> None:
         self.frames: list[tuple[int, bytes]] = []
         self.changes: list[Any] = []
+        self.signed_manifest = b"manifest"
+        self.received_manifests: list[bytes] = []
         self.layer = LinkLayer(
             config,
             manifest,
             site,
             lambda *event: self.receive_frame(*event),
             lambda *event: self.changes.append(event),
+            ManifestExchange(site, lambda: self.signed_manifest, self.received_manifests.append),
         )
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:

@@ -1,0 +1,48 @@
+"""A site whose manifest admits no link with the others still gets the newer one."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.testbed.link_network import Network
+from parallax_walk.waiting import wait_until
+from tests.overlay.test_links import create_refused_manifest
+
+SIGNED_MANIFEST = random.Random(0).randbytes(300_000)
+
+
+@pytest.mark.parametrize(
+    ("defect", "newer_site"),
+    [("non_neighbor", 0), ("removed", 0), ("non_neighbor", 1), ("old_key", 1)],
+)
+def test_refused_connection_carries_the_newer_manifest(tmp_path, defect, newer_site):
+    network = Network(tmp_path, site_count=3)
+    network.edit_site(1, uplink_mbit_s=100)
+    if defect == "old_key":
+        network.edit_site(0, address=None)
+
+    async def scenario():
+        manifests = [create_refused_manifest(network, defect), network.manifest]
+        manifests[newer_site] = replace(manifests[newer_site], serial=2)
+        newer = await network.start_site(newer_site, manifests[newer_site])
+        newer.signed_manifest = SIGNED_MANIFEST
+        stale = await network.start_site(1 - newer_site, manifests[1 - newer_site])
+        await wait_until(lambda: stale.received_manifests)
+        assert stale.received_manifests[0] == SIGNED_MANIFEST
+        assert not (newer.received_manifests or newer.changes or stale.changes or stale.frames)
+
+    network.run_scenario(scenario)
+
+
+@pytest.mark.parametrize("defect", ["revoked", "old_key", "genesis"])
+def test_manifest_is_not_sent_to_a_revoked_or_replaced_key(tmp_path, defect):
+    network = Network(tmp_path, site_count=3)
+
+    async def scenario():
+        manifest = replace(create_refused_manifest(network, defect), serial=2)
+        newer, stale = await network.start_site(0, manifest), await network.start_site(1)
+        await wait_until(lambda: newer.get_counter("connections_refused") >= 3)
+        assert not stale.received_manifests
+
+    network.run_scenario(scenario)
