@@ -8,7 +8,7 @@ the adapter's factor B was below half a step of that grid, and became zero. A wa
 each level of a plain decay rounded learned weights in the same way, and a private visit with a tiny
 rate clamped them to int32.
 
-**Fix.** `adapter/grid.py` keeps the parent's grid, or halves it, until an integer multiple of it is
+**Fix.** `adapter/grid.py` keeps the parent's grid, or divides it, until an integer multiple of it is
 within 5% of the step that the settings ask for. That multiple, `delta_scale`, travels in the update's
 header, so the deltas stay as small as before. Only a new adapter, whose factor B is zero, is still
 rounded. A late update under lookahead moves to any finer grid of its parent. A grid that cannot hold

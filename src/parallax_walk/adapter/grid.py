@@ -29,10 +29,11 @@ class UpdateGrid(NamedTuple):
 def select_update_grid(
     model: ModelSpec, values: IntegerArray, grid_step: float, delta_step: float
 ) -> UpdateGrid:
-    """Halve `grid_step`, the grid of `values`, until a multiple of it is close to `delta_step`."""
+    """Divide `grid_step`, the grid of `values`, until a multiple of it is close to `delta_step`."""
     if grid_step == delta_step or _is_random_initialization(model, values, delta_step / grid_step):
         return UpdateGrid(delta_step)
-    ratio, scale = 1, delta_step / grid_step
+    ratio = max(1, round(grid_step / delta_step))
+    scale = ratio * delta_step / grid_step
     while abs(round(scale) - scale) > _STEP_TOLERANCE * scale:
         ratio, scale = 2 * ratio, 2 * scale
     if ratio > 1:

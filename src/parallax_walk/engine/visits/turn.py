@@ -221,6 +221,7 @@ class Turn:
         if is_version or (child := early.attach_to_record(parent)) is None:
             if (base := self._get_parent_weights()) is None:
                 return
+            early = early.refine_to_grid(base.weights.grid_step)
             try:
                 child, version = early.apply_to_weights(base.weights)
             except ParallaxError as error:
