@@ -31,6 +31,10 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     entry: Entry
     may_have_lost_saved_updates: bool
     explanation: str
+    # The serial in the newest committed record. No earlier manifest can commit another.
+    committed_manifest_serial: int = 0
+    # The sites that have stopped voting, and whose grants no acceptor can use any more.
+    fenced_sites: tuple[int, ...] = ()
 
 
 class SiteStatus(msgspec.Struct, frozen=True):
@@ -122,6 +126,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     voter_id: int = 0
     pause_cause: PauseCause | None = None
     required_site_count: int = 0
+    # The serial of the manifest that the newest committed record names.
+    committed_manifest_serial: int = 0
     # The walk's own clock at the newest record.
     walk_time_ms: int = 0
     # None without privacy, and at a site that never trains.

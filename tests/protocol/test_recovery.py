@@ -7,18 +7,24 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.holder import create_child
+from parallax_walk.protocol.inventory import Inventory, Provenance, WeightLabel, create_label
 from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Voter
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     explain_loss,
-    list_candidates,
     may_have_unfenced_quorum,
     select_recovered_chain,
 )
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import create_state
+from parallax_walk.protocol.steps import STEPS_PER_GENERATION
+from parallax_walk.protocol.surviving_weights import (
+    RecoveryPoint,
+    list_kept_versions,
+    select_recovery_point,
+)
 from parallax_walk.protocol.verification import check_child
-from parallax_walk.protocol.versions import HeldVersion, Review, Version
+from parallax_walk.protocol.versions import Review, Version
 from tests.protocol.chains import FIRST_BALLOT, append_record, commit_entry
 from tests.protocol.test_restores import ACCEPTOR, COMMITTED, MEMBERS, create_reports
 
@@ -31,20 +37,42 @@ CLOSING = append_record(
 )
 
 
-@pytest.mark.parametrize(
-    ("held_steps", "expected_steps"), [([7], [8, 6, 4, 2]), ([7, 8], [6, 4, 2])]
-)
-def test_candidates_are_the_newest_weights_and_then_versions_that_were_not_held(
-    held_steps, expected_steps
-):
-    staged, published, *retained = (Version(step, b"", 0) for step in (8, 6, 2, 4))
-    review = Review(held=tuple(HeldVersion(step, "", 0.0, 0) for step in held_steps))
-    chain = append_record(COMMITTED, step=9, staged=staged, published=published, review=review)
-    chain = append_record(commit_entry(chain))
-    candidates = list(list_candidates(chain, retained))
-    assert [version.step for _, version in candidates] == [10, 9, *expected_steps]
-    assert candidates[0] == (chain.entries[1], Version(10, chain.tail.weights_hash, 0))
-    assert all(entry == chain.entries[0] for entry, _ in candidates[1:])
+def create_entry(parent, weights, sources, loss=None, versions=(), generation=1, **options):
+    point, versions = (
+        RecoveryPoint(parent, create_label(weights)),
+        [*versions, parent.record.published],
+    )
+    return create_recovery_entry(
+        point, versions, loss, sources, OTHER_COMMITTEE, generation, 4, **options
+    )
+
+
+def test_recovery_takes_the_newest_weights_of_the_chain_or_of_any_site():
+    staged, published, retained = (Version(step, b"%d" % step, 0) for step in (7, 4, 2))
+    chain = append_record(COMMITTED, step=9, weights_hash=b"9", staged=staged, published=published)
+    chain = append_record(commit_entry(chain), weights_hash=b"10")
+    labels = (
+        WeightLabel(b"8", 8, Provenance.PROPOSED),
+        WeightLabel(b"5", 5),
+        WeightLabel(b"unknown", 3, Provenance.UNKNOWN),
+        WeightLabel(b"discarded", 0, Provenance.PROPOSED),
+        WeightLabel(b"superseded", 11, Provenance.PROPOSED),
+    )
+    expected_hashes = [b"10", b"9", b"8", b"7", b"5", b"4", b"unknown", b"2"]
+    for index, expected_hash in enumerate(expected_hashes):
+        sources = dict.fromkeys([*expected_hashes[index:], b"discarded", b"superseded"], 0)
+        point = select_recovery_point(chain, [Inventory(labels)], [create_label(retained)], sources)
+        assert point.weights.weights_hash == expected_hash
+        assert point.parent == chain.entries[index == 0]
+
+
+def test_abandoned_versions_return_only_with_abandoned_weights():
+    initial, kept, abandoned = (Version(step, b"%d" % step, 0) for step in (0, 4, 8))
+    parent = append_record(COMMITTED, step=5, published=kept).entries[-1]
+    previous = create_entry(parent, kept, {b"0": 0, b"4": 0}, "loss", [initial]).record
+    inventories = [Inventory(versions=(kept, abandoned))]
+    for step, expected in [(previous.step + 1, [kept]), (4, [kept]), (9, [kept, abandoned])]:
+        assert list_kept_versions([], inventories, WeightLabel(b"", step), previous) == expected
 
 
 @pytest.mark.parametrize(
@@ -111,23 +139,28 @@ def test_recovery_continues_accepted_records_and_proposals_with_weights():
     assert select_recovered_chain(state, 1, reports, MEMBERS) == proposed
 
 
-@pytest.mark.parametrize(("weights_hash", "expected_step"), [(b"newest", 2), (b"older", 3)])
-def test_recovery_record_publishes_nothing_and_gives_other_weights_a_new_step(
-    weights_hash, expected_step
+@pytest.mark.parametrize(
+    ("weights_step", "loss", "published_step"),
+    [(9, None, 6), (9, "loss", 6), (6, "loss", 6), (5, "loss", 3), (3, "loss", 3)],
+)
+def test_recovery_record_publishes_no_new_weights_and_renumbers_after_a_loss(
+    weights_step, loss, published_step
 ):
-    published = Version(2, b"newest", 0, 1.5)
-    parent = append_record(COMMITTED, weights_hash=b"newest", published=published).entries[-1]
-    weights = Version(1, weights_hash, 0)
-    record = create_recovery_entry(parent, weights, {weights_hash: 5}, OTHER_COMMITTEE, 1, 4).record
+    older, published, weights = (Version(n, b"%d" % n, 0, 1.5) for n in (3, 6, weights_step))
+    parent = append_record(COMMITTED, step=9, weights_hash=b"9", published=published).entries[-1]
+    sources = {b"%d" % step: 5 for step in range(weights_step + 1)}
+    record = create_entry(parent, weights, sources, loss, [older], generation=2).record
     check_child(parent.record, record)
-    assert (record.step, record.weights_hash, record.author) == (expected_step, weights_hash, 5)
+    offset = 2 * STEPS_PER_GENERATION if loss else 0
+    assert (record.step, record.author) == (offset + weights_step, 5)
     assert (record.next_holder, record.next_acceptors, record.manifest_serial) == (
         None,
         OTHER_COMMITTEE,
         4,
     )
-    assert record.published == published
-    assert record.staged == (published if expected_step == 2 else Version(3, b"older", 0))
+    assert record.published == Version(offset + published_step, b"%d" % published_step, 0, 1.5)
+    assert record.staged.step == record.step
+    assert record.staged.weights_hash == record.weights_hash == weights.weights_hash
 
 
 @pytest.mark.parametrize(
@@ -144,7 +177,7 @@ def test_recovery_stages_a_linear_hash_only_if_the_published_weights_are_lost(
     published, weights = Version(1, b"old", 0), Version(2, b"new", 0)
     parent = append_record(COMMITTED, weights_hash=b"new", published=published).entries[-1]
     sources = dict.fromkeys(sources, 0)
-    entry = create_recovery_entry(parent, weights, sources, OTHER_COMMITTEE, 1, 1, **options)
+    entry = create_entry(parent, weights, sources, **options)
     assert entry.record.staged.step == staged_step
 
 
@@ -169,11 +202,11 @@ def test_recovery_record_relies_on_no_lost_version(baseline, available, expected
     review = replace(REVIEW, baseline=baseline)
     parent = append_record(COMMITTED, review=review, published=PUBLISHED).entries[-1]
     sources = {item.weights_hash: 0 for item in (WEIGHTS, *available)}
-    record = create_recovery_entry(parent, WEIGHTS, sources, OTHER_COMMITTEE, 1, 1).record
+    record = create_entry(parent, WEIGHTS, sources).record
     assert record.review == expected_review
 
 
 def test_recovery_record_keeps_the_walk_state_and_so_every_data_position():
     parent = create_child(COMMITTED.anchor, Kind.SKIP, 0, b"positions")
-    entry = create_recovery_entry(parent, WEIGHTS, {WEIGHTS.weights_hash: 0}, OTHER_COMMITTEE, 1, 1)
+    entry = create_entry(parent, WEIGHTS, {WEIGHTS.weights_hash: 0})
     assert entry.walk_state == b"positions"

@@ -8,6 +8,7 @@ from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol import inputs, outputs
 from parallax_walk.protocol.environment import Process
 from parallax_walk.protocol.holder import can_take_token
+from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.machine import apply_input
 from parallax_walk.protocol.messages import Commit, Votes
 from parallax_walk.protocol.reads import is_read_confirmed
@@ -71,6 +72,9 @@ class Site:
 
     def has_stored_weights(self, weights_hash):
         return weights_hash in self.disk.weights_hashes
+
+    def get_inventory(self):
+        return Inventory()
 
     def list_available_weights(self, recent_hashes):
         return sorted(self.disk.weights_hashes | self.cached_hashes.intersection(recent_hashes))

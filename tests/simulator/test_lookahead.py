@@ -1,6 +1,7 @@
 """Lookahead on the real engine, with simulated trainers and links."""
 
 from collections import Counter
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -86,13 +87,18 @@ def test_site_known_to_be_slow_starts_early_instead_of_yielding():
     simulation = create_simulation_with_slow_site(2.0, depth=6)
     simulation.wait_for_saves(72)
     first_slot = len(simulation.checker.chosen)
-    simulation.wait_for_saves(96)
+    simulation.wait_for_saves(192)
     records = [record for record in simulation.checker.chosen[first_slot:] if record.author == 0]
-    ages = [record.visit.ancestor.max_age for record in records if record.visit]
-    # A turn that closely follows the site's previous one starts at a lower index.
-    assert len(ages) >= 4 and sorted(ages)[1] > 9
+    # A turn that closely follows the site's previous one enters the route too late to start early.
+    turns = [
+        (previous, record)
+        for previous, record in pairwise(record for record in records if record.visit)
+        if record.step - previous.step > simulation.manifest.walk.max_prefetch_depth
+    ]
+    assert len(turns) >= 4 and all(record.visit.ancestor.max_age > 9 for _, record in turns)
     # The others may start one update earlier while its visit runs.
-    assert sum(record.kind == "yield" for record in records) <= 1
+    slots = {slot for previous, record in turns for slot in range(previous.slot, record.slot)}
+    assert sum(record.kind == "yield" and record.slot in slots for record in records) <= 1
 
 
 def test_visit_that_starts_with_the_token_survives_a_yield_to_a_late_site():

@@ -66,7 +66,7 @@ def test_recovery_that_hears_enough_acceptors_waits_for_no_lease():
     assert simulation.loop.now - started_at < 10
 
 
-def test_read_is_excused_only_for_the_publications_that_its_generation_has_lost():
+def test_no_read_goes_back_and_no_step_repeats_after_a_lossy_recovery():
     simulation = ScriptedSimulation(16)
     checker = simulation.checker
     simulation.wait_for_saves(10)
@@ -78,13 +78,16 @@ def test_read_is_excused_only_for_the_publications_that_its_generation_has_lost(
     simulation.restore_sites(others, backups, "file_copy")
     simulation.start_sites(others)
     assert simulation.expect_recovery()
-    assert simulation.loop.run_until(
-        lambda: lost.published.step < checker.chosen[-1].published.step, 30
-    )
+    steps = [record.step for record in checker.saved.values()]
+    assert len(set(steps)) == len(steps)
+    answers, host = [], simulation.hosts[0]
+    host.engine.reads.resolve_version(lost.published.step, answers.append)
+    simulation.loop.run_for(0.1)
+    assert answers[0].step >= checker.plans[-1].entry.record.published.step > lost.step
     newest, initial = checker.chosen[-1], checker.chosen[0].published
     assert 0 < kept.published.step < lost.published.step
-    checker.check_read(0, kept.published, None, [kept, lost])
     for site, version, seen_publications in [
+        (0, kept.published, [kept, lost]),
         (0, initial, [kept, lost]),
         (0, kept.published, [lost, newest]),
         # Site 15 is still in generation 0.

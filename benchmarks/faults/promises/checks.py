@@ -113,7 +113,8 @@ class Checks:
                 self.check(is_kept, "P2", f"{recovery} changed the weights")
                 continue
             self.lossy_records.append(records[first])
-            started_at, step = recovery.started_at, records[first].published.step
+            started_at = recovery.started_at
+            step = max(item.step for item in records[first].recovery.versions[:-1])
             self.saves = [s for s in self.saves if not self._may_be_lost(s, recovery, first)]
             for read in self.answers:
                 if read.finished_at < started_at and read.step > step:
@@ -158,8 +159,14 @@ class Checks:
             if not is_election and parent.next_holder is not None:
                 self.check(record.author == parent.next_holder.site, "P1", f"author of {label}")
             is_step = record.kind in ("update", "rollback")
-            is_step |= record.kind == "recover" and record.weights_hash != parent.weights_hash
-            self.check(record.step - parent.step == is_step, "P2", f"step of {label}")
+            if record.recovery and record.recovery.loss:
+                is_step = True
+                self.check(record.published.step > parent.step, "P3", f"step of {label}")
+                if record.published.weights_hash in weights_hashes.values():
+                    weights_hashes[record.published.step] = record.published.weights_hash
+            else:
+                is_step |= record.kind == "recover" and record.weights_hash != parent.weights_hash
+                self.check(record.step - parent.step == is_step, "P2", f"step of {label}")
             hashes = record.weights_hash, parent.weights_hash
             is_renamed = record.kind == "membership" and record.version_hashes == hashes
             self.check(is_step or is_renamed or len(set(hashes)) == 1, "P2", label)
@@ -222,7 +229,8 @@ class Checks:
                 self.history.add_violation("P2", f"the replay diverges at slot {record.slot}")
                 return
             by_hash[record.weights_hash] = by_step[record.step] = weights
-        self.counts["replayed_step_count"] = self.records[-1].step
+            by_step[record.published.step] = by_hash[record.published.weights_hash]
+        self.counts["replayed_step_count"] = sum(item.kind == "update" for item in self.records)
         for read in self.answers:
             is_export = read.request == "export" and read.abandoned_at is None
             if is_export and (weights := by_step.get(read.step)):
@@ -247,7 +255,7 @@ class Checks:
             self.check(read.step >= (read.min_step or 0), "P3", f"below min_step: {read}")
             self.check(read.pinned_step in (None, read.step), "pinned read", str(read))
             if read.content is not None:
-                contents[read.step, read.request, read.abandoned_at].add(read.content)
+                contents[read.step, read.request].add(read.content)
         for key, texts in contents.items():
             self.check(len(texts) == 1, "one version", f"greedy answers to {key}: {texts}")
         # A quorum read is at least as new as any answer that any client got before it started.
@@ -273,17 +281,12 @@ class Checks:
         return end_times
 
     def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
-        """An abandoned version binds only the reads that started before its recovery."""
         earlier_reads = sorted(earlier_reads, key=lambda read: read.finished_at)
-        recovery_times = [recovery.started_at for recovery in self.history.recoveries]
-        for start, end in pairwise((0, *recovery_times, math.inf)):
-            binding = [read for read in earlier_reads if (read.abandoned_at or math.inf) > start]
-            times = [read.finished_at for read in binding]
-            newest_steps = [0, *accumulate((read.step for read in binding), max)]
-            for read in later_reads:
-                step = newest_steps[bisect.bisect_left(times, read.started_at)]
-                if start <= read.finished_at < end:
-                    self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
+        times = [read.finished_at for read in earlier_reads]
+        newest_steps = [0, *accumulate((read.step for read in earlier_reads), max)]
+        for read in later_reads:
+            step = newest_steps[bisect.bisect_left(times, read.started_at)]
+            self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
 
     def _list_connected_sites(self, first_slot: int) -> set[str]:
         """Return the largest component of the sites that the episode at `first_slot` spared."""

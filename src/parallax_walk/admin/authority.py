@@ -76,6 +76,12 @@ class Authority:
     def load_manifest(self) -> Manifest:
         return self.verify_manifest(self.read_signed_manifest())
 
+    def load_earlier_manifest(self, max_serial: int) -> Manifest:
+        """Return the newest archived manifest up to `max_serial`, or else the oldest one."""
+        paths = self._list_manifest_files()
+        earlier = [path for path in paths if int(path.stem) <= max_serial]
+        return self.verify_manifest((earlier or paths[:1])[-1].read_bytes())
+
     def verify_manifest(self, signed: bytes) -> Manifest:
         return verify_manifest(signed, certificates.encode_certificate(self.ca_certificate))
 
@@ -101,8 +107,12 @@ class Authority:
             parents += map(self.verify_manifest, archived)
         ancestors = {item for parent in parents for item in (*parent.ancestors, parent.identifier)}
         serial = max(parent.serial for parent in (changed, *conflicting)) + 1
+        first = self.verify_manifest(self._list_manifest_files()[0].read_bytes())
         successor = msgspec.structs.replace(
-            changed, serial=serial, ancestors=tuple(sorted(ancestors))
+            changed,
+            initial_training=changed.initial_training or first.training,
+            serial=serial,
+            ancestors=tuple(sorted(ancestors)),
         )
         if changed.identifier not in [item.identifier for item in (newest, *conflicting)]:
             raise ConfigurationError(

@@ -2,9 +2,11 @@
 
 A recovery takes two signatures. The first manifest raises `generation`, which fences the old
 acceptors. Once a majority of members has stored it, the node plans the first record of the new
-generation, and the second manifest signs that record. The manifests are the only state, so an
-interrupted recovery continues where it stopped.
+generation, and the second manifest signs that record. An interrupted recovery continues from
+the signed manifests.
 """
+
+from collections.abc import Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -19,10 +21,20 @@ from parallax_walk.admin.distribution import (
 )
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
+from parallax_walk.protocol.leases import find_unfenced_majority
 from parallax_walk.protocol.records import Kind, get_quorum_size
+from parallax_walk.protocol.recovery import describe_recovery
 from parallax_walk.serving.client import Client
-from parallax_walk.status import RecoveryPlan
+from parallax_walk.status import PauseCause, RecoveryPlan
 from parallax_walk.waiting import poll_condition
+
+# The walk has its token in these pauses, so a recovery would not end them.
+IDLE_CAUSES = (
+    PauseCause.ORDERED,
+    PauseCause.DAMAGED_VERSIONS,
+    PauseCause.AWAITS_IMPORT,
+    PauseCause.NO_TRAINER,
+)
 
 
 class RecoveryError(ParallaxError):
@@ -35,11 +47,15 @@ class RecoveryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     genesis_hash: bytes
     generation: int
     plan: RecoveryPlan | None = None
+    # For the fence: the sites that it will reach, and the serial in the newest committed record.
+    reachable_sites: tuple[int, ...] = ()
+    committed_manifest_serial: int = 0
 
 
 def check_walk_stopped(client: Client, observation_s: float) -> None:
     """Raise RecoveryError unless the walk reports a fault and commits nothing for a period."""
-    if fetch_manifest(client).walk.paused:
+    manifest = fetch_manifest(client)
+    if manifest.walk.paused:
         raise RecoveryError(
             "the manifest pauses the walk; run `parallax consortium resume` and push it first"
         )
@@ -50,9 +66,55 @@ def check_walk_stopped(client: Client, observation_s: float) -> None:
         return status.pause_reason is None or status.slot != first.slot
 
     if poll_condition(is_progressing, observation_s, POLL_INTERVAL_S):
-        raise RecoveryError(
+        message = (
             f"the walk can make progress (slot {client.get_status().slot}), so it needs no "
             "recovery; --force overrides this check"
+        )
+        if plan := get_signed_plan(manifest):
+            message += f". The plan of generation {manifest.generation} was: {plan.explanation}"
+        raise RecoveryError(message)
+
+
+def get_signed_plan(manifest: Manifest) -> RecoveryPlan | None:
+    """Return the plan of the newest generation that `manifest` has started."""
+    if manifest.recovery is None:
+        return None
+    record = manifest.recovery.record
+    may_have_lost = record.recovery is None or record.recovery.loss is not None
+    return RecoveryPlan(manifest.recovery, may_have_lost, describe_recovery(record))
+
+
+def is_recovery_unfinished(client: Client, manifest: Manifest, was_interrupted: bool) -> bool:
+    """Return whether the plan in `manifest` only has to be delivered, awaited or reported."""
+    if manifest.recovery is None or is_recovery_pending(manifest):
+        return False
+    current, status = fetch_manifest(client), client.get_status()
+    if current.recovery != manifest.recovery:
+        return current.generation == manifest.generation
+    has_resumed = (status.generation, status.slot) > manifest.recovery.record.position
+    return status.pause_cause in (None, *IDLE_CAUSES) and (was_interrupted or not has_resumed)
+
+
+def list_unfenced_sites(
+    committed: Manifest, newest: Manifest, fenced_sites: Iterable[int]
+) -> list[int]:
+    """Return the sites that can go on as a majority under a manifest from `committed` on."""
+    members = {index for index, site in enumerate(committed.sites) if not site.removed}
+    added_sites = range(len(committed.sites), len(newest.sites))
+    return find_unfenced_majority(members, added_sites, set(fenced_sites))
+
+
+def check_memberships_fenced(authority: Authority, request: RecoveryRequest) -> None:
+    """Raise RecoveryError if the sites that `request` misses can continue the old generation."""
+    newest = authority.load_manifest()
+    committed = authority.load_earlier_manifest((request.plan or request).committed_manifest_serial)
+    fenced_sites = request.plan.fenced_sites if request.plan else request.reachable_sites
+    if sites := list_unfenced_sites(committed, newest, fenced_sites):
+        raise RecoveryError(
+            f"{', '.join(newest.sites[site].site_id for site in sites)} do not take part, and "
+            f"were a majority of the members before the changes since manifest {committed.serial}, "
+            "so they may still be training and serving; reconnect them and run the command "
+            "again, or make sure that their nodes are stopped and pass --absent-sites-stopped"
         )
 
 
@@ -70,11 +132,24 @@ def check_majority_reachable(client: Client) -> None:
         )
 
 
+def create_fence_request(client: Client, manifest: Manifest) -> RecoveryRequest:
+    """Return the request for the fence that `manifest` has pending, or else for the next one."""
+    reachable_ids = {site.site_id for site in client.list_sites() if site.is_reachable}
+    return RecoveryRequest(
+        manifest.genesis.hash,
+        manifest.generation + (not is_recovery_pending(manifest)),
+        reachable_sites=tuple(
+            index for index, site in enumerate(manifest.sites) if site.site_id in reachable_ids
+        ),
+        committed_manifest_serial=client.get_status().committed_manifest_serial,
+    )
+
+
 def create_request(client: Client, timeout_s: float) -> RecoveryRequest:
     """Return the request for the phase that follows the node's manifest."""
     manifest = fetch_manifest(client)
     if not is_recovery_pending(manifest):
-        return RecoveryRequest(manifest.genesis.hash, manifest.generation + 1)
+        return create_fence_request(client, manifest)
     # Every reachable site may hold the newest state, so the plan waits for all of them.
     coverage = wait_for_coverage(client, manifest, timeout_s)
     if coverage.updated_count * 2 <= coverage.member_count:

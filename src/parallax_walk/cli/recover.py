@@ -23,11 +23,19 @@ from parallax_walk.cli.api_options import (
 from parallax_walk.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from parallax_walk.admin.authority import Authority
     from parallax_walk.admin.recovery import RecoveryRequest
     from parallax_walk.config.manifest import Manifest
+    from parallax_walk.serving.client import Client
 
 YesOption = Annotated[bool, typer.Option("--yes", help="Sign without asking for confirmation.")]
+AbsentSitesOption = Annotated[
+    bool,
+    typer.Option(
+        "--absent-sites-stopped",
+        help="State that the sites which take no part are stopped, and will not start again with "
+        "their old manifest. If they are only cut off, they go on training a second model.",
+    ),
+]
 
 
 def recover_walk(
@@ -43,6 +51,7 @@ def recover_walk(
         bool, typer.Option("--force", help="Stop and recover a walk that can make progress.")
     ] = False,
     is_confirmed: YesOption = False,
+    are_absent_sites_stopped: AbsentSitesOption = False,
     observation_s: Annotated[
         float, typer.Option("--observe", min=0, help="Seconds to watch for progress first.")
     ] = 30.0,
@@ -55,20 +64,25 @@ def recover_walk(
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Resume from the newest surviving state when too many acceptors are lost for good.
+    """Resume from the newest surviving weights after lost acceptors, restores or a fork.
 
     Run it again after an interruption: it continues where it stopped.
     """
     from parallax_walk.admin import distribution, recovery
+    from parallax_walk.config.manifest_lineage import check_successor
     from parallax_walk.storage.files import write_file
 
     authority = None if request_file else open_authority(authority_directory)
     with create_client(urls, api_key, ca_file) as client:
-        recovery.check_majority_reachable(client)
-        if not force and not distribution.is_recovery_pending(distribution.fetch_manifest(client)):
-            recovery.check_walk_stopped(client, observation_s)
         if authority is None:
             assert request_file is not None
+            manifest = distribution.fetch_manifest(client)
+            if recovery.is_recovery_unfinished(client, manifest, was_interrupted=False):
+                raise recovery.RecoveryError(
+                    f"both phases of generation {manifest.generation} are signed and pushed; "
+                    "`parallax status` shows what the walk waits for"
+                )
+            _check_preconditions(client, force, observation_s)
             request = recovery.create_request(client, timeout_s)
             write_file(request_file, msgspec.json.encode(request))
             print_result(
@@ -78,30 +92,57 @@ def recover_walk(
                 f"Sign it with `parallax consortium sign-recovery {request_file}`.",
             )
             return
-        previous_recovery = distribution.fetch_manifest(client).recovery
-        manifest = distribution.push_manifest(client, authority.read_signed_manifest(), force=True)
-        summary = {}
-        while manifest.recovery == previous_recovery:
-            request = recovery.create_request(client, timeout_s)
-            manifest = _sign_request(authority, request, is_confirmed)
-            distribution.push_manifest(client, authority.read_signed_manifest(), force=True)
-            summary = _summarize_request(request)
+        # It exists from the signature of a plan until the command has reported the result.
+        marker_file = authority.directory / "recovery-in-progress"
+        manifest, current = authority.load_manifest(), distribution.fetch_manifest(client)
+        notice = ""
+        if manifest != current:
+            check_successor(current, manifest)
+            notice = (
+                f"The node has manifest {current.serial}, so this also pushes what the authority "
+                f"has signed up to manifest {manifest.serial}."
+            )
+        if recovery.is_recovery_unfinished(client, manifest, marker_file.exists()):
+            if current.recovery != manifest.recovery:
+                _confirm_request(_get_signed_request(manifest), is_confirmed, notice)
+                distribution.push_manifest(client, authority.read_signed_manifest(), force=True)
+        else:
+            _check_preconditions(client, force, observation_s)
+
+            def sign_and_push(request: "RecoveryRequest", notice: str = "") -> "Manifest":
+                if not are_absent_sites_stopped:
+                    recovery.check_memberships_fenced(authority, request)
+                _confirm_request(request, is_confirmed, notice)
+                if request.plan is not None:
+                    write_file(marker_file, b"")
+                recovery.sign_request(authority, request)
+                signed = authority.read_signed_manifest()
+                return distribution.push_manifest(client, signed, force=True)
+
+            if manifest != current or not distribution.is_recovery_pending(manifest):
+                sign_and_push(recovery.create_fence_request(client, manifest), notice)
+            manifest = sign_and_push(recovery.create_request(client, timeout_s))
+        request = _get_signed_request(manifest)
+        if current.recovery == manifest.recovery:
+            print_text(f"Already signed and pushed. {_describe_request(request)}", err=True)
         recovery.wait_for_resumption(client, manifest, timeout_s)
     print_result(
         as_json,
-        {**summary, "generation": manifest.generation, "serial": manifest.serial},
+        {**_summarize_request(request), "serial": manifest.serial},
         f"The walk has resumed in generation {manifest.generation}.",
     )
+    marker_file.unlink(missing_ok=True)
 
 
 def sign_recovery(
     request_file: Annotated[Path, typer.Argument(help="From `parallax recover --write-request`.")],
     is_confirmed: YesOption = False,
+    are_absent_sites_stopped: AbsentSitesOption = False,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Sign one phase of a recovery on an offline machine."""
-    from parallax_walk.admin.recovery import RecoveryRequest
+    from parallax_walk.admin.recovery import RecoveryRequest, check_memberships_fenced, sign_request
     from parallax_walk.config.loading import read_text_file
 
     try:
@@ -109,7 +150,10 @@ def sign_recovery(
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"{request_file} is not a recovery request: {error}") from None
     authority = open_authority(authority_directory)
-    manifest = _sign_request(authority, request, is_confirmed)
+    if not are_absent_sites_stopped:
+        check_memberships_fenced(authority, request)
+    _confirm_request(request, is_confirmed)
+    manifest = sign_request(authority, request)
     next_step = "`parallax status`" if request.plan else "`parallax recover --write-request` again"
     print_result(
         as_json,
@@ -119,15 +163,24 @@ def sign_recovery(
     )
 
 
-def _sign_request(
-    authority: "Authority", request: "RecoveryRequest", is_confirmed: bool
-) -> "Manifest":
-    from parallax_walk.admin.recovery import sign_request
+def _check_preconditions(client: "Client", force: bool, observation_s: float) -> None:
+    from parallax_walk.admin import distribution, recovery
 
-    print_text(_describe_request(request), err=True)
+    recovery.check_majority_reachable(client)
+    if not force and not distribution.is_recovery_pending(distribution.fetch_manifest(client)):
+        recovery.check_walk_stopped(client, observation_s)
+
+
+def _get_signed_request(manifest: "Manifest") -> "RecoveryRequest":
+    from parallax_walk.admin.recovery import RecoveryRequest, get_signed_plan
+
+    return RecoveryRequest(manifest.genesis.hash, manifest.generation, get_signed_plan(manifest))
+
+
+def _confirm_request(request: "RecoveryRequest", is_confirmed: bool, notice: str = "") -> None:
+    print_text(f"{_describe_request(request)}\n{notice}".rstrip(), err=True)
     if not is_confirmed:
         typer.confirm("Sign this?", abort=True, err=True)
-    return sign_request(authority, request)
 
 
 def _describe_request(request: "RecoveryRequest") -> str:
@@ -139,6 +192,8 @@ def _describe_request(request: "RecoveryRequest") -> str:
     record = request.plan.entry.record
     may_have_lost = request.plan.may_have_lost_saved_updates
     warning = "\nSaved updates may have been lost." if may_have_lost else ""
+    if may_have_lost and record.recovery is not None:
+        warning += f" Readers continue at step {record.published.step}, above every earlier step."
     return (
         f"Phase 2 of 2: start generation {request.generation} at step {record.step}, with weights "
         f"{record.weights_hash.hex()[:12]}.\n{request.plan.explanation}{warning}"

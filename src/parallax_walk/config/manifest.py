@@ -107,6 +107,8 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ancestors: tuple[ManifestIdentifier, ...] = ()
     # The positions of the recovery records from which `recovery` descends, oldest first.
     earlier_recovery_positions: tuple[Position, ...] = ()
+    # The settings of the first manifest, from which the genesis weights follow. None in that one.
+    initial_training: TrainingSettings | None = None
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 

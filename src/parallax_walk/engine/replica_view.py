@@ -7,6 +7,7 @@ from typing import Protocol
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.versions import Version
 
 # Receives the newly committed records, oldest first, when the anchor advances.
 CommitListener = Callable[[list[Record]], None]
@@ -62,6 +63,9 @@ class ReplicaView(Protocol):
 
     @property
     def writer(self) -> Writer: ...
+
+    def set_listed_versions(self, versions: list[Version]) -> None:
+        """Name the published versions whose files this site has or will fetch."""
 
     def add_commit_listener(self, listener: CommitListener) -> None: ...
 

@@ -49,6 +49,7 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
         evaluation_error=site.publisher.evaluations.error,
         has_manifest_conflict=context.manifest_conflict is not None,
         voter_id=context.voter.voter_id,
+        committed_manifest_serial=anchor.manifest_serial,
         walk_time_ms=anchor.walk_time_ms,
         has_fork=replica.state.fork is not None,
         pause_cause=pause.cause if pause else None,

@@ -3,6 +3,8 @@
 from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple, Protocol
 
+from parallax_walk.protocol.inventory import Inventory
+
 
 class Process(NamedTuple):
     """What a site advertises about itself. `voter_id` is 0 until the site has stored it."""
@@ -63,3 +65,5 @@ class Environment(Protocol):
 
     def list_available_weights(self, recent_hashes: Iterable[bytes]) -> list[bytes]:
         """Return the hashes of the weights on disk, and those of `recent_hashes` in memory."""
+
+    def get_inventory(self) -> Inventory: ...

@@ -72,6 +72,7 @@ def create_child(
         "hop_count": 0,
         "walk_state_hash": compute_hash(walk_state),
         "visit": None,
+        "recovery": None,
     } | changes
     if fields["ballot"] != parent.child_ballot:
         digest = compute_hash(parent.hash + msgspec.msgpack.encode(fields["ballot"]))

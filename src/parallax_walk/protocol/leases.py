@@ -8,7 +8,7 @@ This is the only rule that depends on clocks. The alternative is a round trip to
 members for every read; see journal/restores-and-proof.md.
 """
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 LEASE_DURATION_S = 20.0
@@ -28,6 +28,22 @@ class Grant(NamedTuple):
 
 def may_grant_lease(manifest_generation: int, requested_generation: int) -> bool:
     return manifest_generation <= requested_generation
+
+
+def find_unfenced_majority(
+    committed_members: Set[int], added_sites: Sequence[int], fenced_sites: Set[int]
+) -> list[int]:
+    """Return the sites that can still grant a lease under some manifest, or an empty list.
+
+    `committed_members` are those of the newest committed record, and later manifests have added
+    `added_sites` in that order. Later removals count for nothing, since a site that is cut off
+    does not hear of its own.
+    """
+    for count in range(len(added_sites), -1, -1):
+        members = {*committed_members, *added_sites[:count]}
+        if 2 * len(members - fenced_sites) > len(members):
+            return sorted(members - fenced_sites)
+    return []
 
 
 class MajorityLease:

@@ -6,6 +6,7 @@ from parallax_walk.protocol.acceptor import AcceptorState
 from parallax_walk.protocol.chain import Chain, TermId
 from parallax_walk.protocol.environment import Process
 from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.records import Ballot, Committee, LedgerRow
 from parallax_walk.protocol.resumption import SiteReport
 
@@ -63,6 +64,8 @@ class SurveyReply(Message, frozen=True, tag=21):
     manifest_generation: int
     report: SiteReport
     reporter: Process
+    # Empty unless the site awaits a recovery.
+    inventory: Inventory = Inventory()
 
 
 class ForkProof(Message, frozen=True, tag=41):

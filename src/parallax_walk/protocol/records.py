@@ -88,6 +88,17 @@ class Visit(Extensible, frozen=True):
     diff_hash: bytes | None = None
 
 
+class RecoveryDetails(Extensible, frozen=True):
+    """What a recovery record has kept of the generations before it."""
+
+    # The step at which its weights were committed.
+    source_step: int
+    # The published versions that stay, oldest first. All others are abandoned.
+    versions: tuple[Version, ...]
+    # Why a saved update can be lost, or None if that is ruled out.
+    loss: str | None
+
+
 class Header(Extensible, frozen=True):
     """The fields that consensus depends on.
 
@@ -142,6 +153,8 @@ class Payload(Extensible, frozen=True):
     version_hashes: tuple[bytes, bytes] | None = None
     # The sum of the recent updates' ages beyond the lookahead depth, less those below it.
     excess_age: int = 0
+    # Set in a recovery record since release 0.5.0. Like `visit`, it is not inherited.
+    recovery: RecoveryDetails | None = None
 
     def get_identity(self) -> Hashable:
         return Payload

@@ -1,6 +1,6 @@
 """What an operator's recovery can resume from, and whether it can lose a saved update."""
 
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -8,7 +8,15 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.records import Committee, Entry, Kind, get_quorum_size
+from parallax_walk.protocol.inventory import WeightLabel, create_label, merge_labels
+from parallax_walk.protocol.records import (
+    Committee,
+    Entry,
+    Kind,
+    Record,
+    RecoveryDetails,
+    get_quorum_size,
+)
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.resumption import (
     SiteReport,
@@ -17,6 +25,8 @@ from parallax_walk.protocol.resumption import (
     list_obtainable_proposals,
 )
 from parallax_walk.protocol.state import ReplicaState
+from parallax_walk.protocol.steps import renumber_step
+from parallax_walk.protocol.surviving_weights import RecoveryPoint
 from parallax_walk.protocol.versions import Review, Version
 
 
@@ -44,20 +54,10 @@ def select_recovered_chain(
     return select_chain(state.committed, [*accepted, *stored])
 
 
-def list_candidates(chain: Chain, retained: Sequence[Version]) -> Iterator[tuple[Entry, Version]]:
-    """Yield parents for the recovery record, each with weights to resume from, best first."""
-    for entry in reversed(chain.entries):
-        yield entry, Version(entry.record.step, entry.record.weights_hash, 0)
-    anchor = chain.anchor
-    if all(item.step != anchor.staged.step for item in anchor.review.held):
-        yield chain.entries[0], anchor.staged
-    for version in (anchor.published, *reversed(retained)):
-        yield chain.entries[0], version
-
-
 def create_recovery_entry(
-    parent_entry: Entry,
-    weights: Version,
+    point: RecoveryPoint,
+    versions: Sequence[Version],
+    loss: str | None,
     sources: Mapping[bytes, int],
     acceptors: Committee,
     generation: int,
@@ -66,19 +66,35 @@ def create_recovery_entry(
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
-    Weights other than the parent's get a new step, and are staged rather than published. If they
-    have a linear hash, a holder stages them later, unless no published version is left to serve.
+    After a possible `loss`, readers may have seen any step of an earlier generation. The weights
+    and the newest surviving one of `versions` then get steps in the range of `generation`.
+    Unpublished weights are staged. If they have a linear hash, a holder stages them later, unless
+    no published version is left to serve.
     """
-    parent = parent_entry.record
-    step = parent.step + (weights.weights_hash != parent.weights_hash)
+    parent, weights = point.parent.record, point.weights
+    step, published, review = parent.step, parent.published, parent.review
+    if loss is None:
+        review = _drop_lost_versions(review, published, sources)
+    else:
+        versions = [item for item in versions if item.weights_hash in sources]
+        labels: dict[bytes, WeightLabel] = {}
+        merge_labels(labels, map(create_label, versions))
+        source = max(versions, key=lambda item: (labels[item.weights_hash].step, item.step))
+        review = _drop_lost_versions(review, source, sources)
+        is_paced = review.next_measurement_step and source == published
+        next_step = renumber_step(review.next_measurement_step, generation) if is_paced else 0
+        review = replace(review, next_measurement_step=next_step)
+        published = replace(source, step=renumber_step(source.step, generation))
+        versions = [*versions, published]
+        is_published = weights.weights_hash == published.weights_hash
+        step = max(renumber_step(weights.step, generation), published.step + (not is_published))
     version = Version(step, weights.weights_hash, parent.walk_time_ms)
-    published = parent.published
     is_postponed = has_linear_hash and published.weights_hash in sources
     return create_child(
         parent,
         Kind.RECOVER,
         sources[weights.weights_hash],
-        parent_entry.walk_state,
+        point.parent.walk_state,
         generation=generation,
         step=step,
         next_acceptors=acceptors,
@@ -86,8 +102,22 @@ def create_recovery_entry(
         weights_hash=weights.weights_hash,
         manifest_serial=manifest_serial,
         staged=version if step > published.step and not is_postponed else published,
-        review=_drop_lost_versions(parent.review, published, sources),
+        published=published,
+        review=review,
+        version_hashes=parent.version_hashes
+        if weights.weights_hash == parent.weights_hash
+        else None,
+        recovery=RecoveryDetails(weights.step, tuple(versions), loss),
     )
+
+
+def describe_recovery(record: Record) -> str:
+    """Return what the recovery `record` resumes from, and what it can lose."""
+    summary = f"Resumes after slot {record.slot - 1}"
+    if (details := record.recovery) is None:
+        return f"{summary}."
+    loss = details.loss or "No saved update is lost."
+    return f"{summary} with the weights of step {details.source_step}. {loss}"
 
 
 def _drop_lost_versions(review: Review, published: Version, sources: Mapping[bytes, int]) -> Review:
@@ -95,16 +125,20 @@ def _drop_lost_versions(review: Review, published: Version, sources: Mapping[byt
 
     `published` replaces a lost baseline, because step 0 would admit much worse versions.
     """
+    if review.best is not None and review.best.weights_hash not in sources:
+        review = replace(review, best=None)
     versions = filter(None, (review.baseline, review.verified, published))
     if all(item.weights_hash in sources for item in versions):
         return review
     candidates = (review.baseline, published) if review.baseline else ()
-    baseline = next((item for item in candidates if item.weights_hash in sources), None)
+    baseline = next(
+        (item for item in candidates if item.step and item.weights_hash in sources), None
+    )
     return replace(review, baseline=baseline, verified=None, next_measurement_step=0)
 
 
 def explain_loss(
-    state: ReplicaState, newest: Chain, weights: Version, reports: Mapping[int, SiteReport]
+    state: ReplicaState, newest: Chain, weights: WeightLabel, reports: Mapping[int, SiteReport]
 ) -> str | None:
     """Return why resuming from `weights` can lose a saved update, or None if it provably cannot.
 
@@ -128,6 +162,8 @@ def explain_loss(
                 f"{len(rebooted)} of {len(committee)} acceptors have rebooted. Later updates can "
                 "be lost if any of them was restored from a disk image."
             )
+    if (details := newest.tail.recovery) is not None and details.loss is not None:
+        return f"Generation {newest.tail.generation} began with a possible loss: {details.loss}"
     return None
 
 

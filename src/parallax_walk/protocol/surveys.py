@@ -1,6 +1,7 @@
 """Asking every reachable site for its protocol state, and answering such requests."""
 
 from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.learning import learn_chain
 from parallax_walk.protocol.messages import SurveyReply, SurveyRequest
 from parallax_walk.protocol.outputs import Ready
@@ -51,8 +52,15 @@ def receive_request(
     weights_hashes = environment.list_available_weights(recent_hashes)
     report = SiteReport(state.identity, state.acceptor, state.latest, weights_hashes)
     reporter = environment.get_process(state.holder.site)
+    awaits_recovery = state.min_generation > state.anchor.generation
+    inventory = environment.get_inventory() if awaits_recovery else Inventory()
     reply = SurveyReply(
-        request.survey_id, environment.manifest_serial, state.min_generation, report, reporter
+        request.survey_id,
+        environment.manifest_serial,
+        state.min_generation,
+        report,
+        reporter,
+        inventory,
     )
     ready.send_now([origin], reply)
 

@@ -14,9 +14,12 @@ IDENTITY_KEY = "identity"
 AUTHORED_KEY = "authored"
 FORK_KEY = "fork"
 VERSIONS_KEY = "versions"
+INVENTORY_KEY = "weight_inventory"
 MANIFEST_KEY = "manifest"
 CONFLICTING_MANIFESTS_KEY = "rival_manifests"
 MANIFEST_HISTORY_PREFIX = "manifest/"
+# Up to release 0.2.0, the key of a manifest had no digest.
+FIRST_MANIFEST_KEY_0_2_0 = f"{MANIFEST_HISTORY_PREFIX}{1:012d}"
 
 
 def get_manifest_key(serial: int, digest: bytes) -> str:

@@ -1,20 +1,28 @@
 """The site's manifest, topology and disk, as the protocol's rules read them."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.environment import Process
+from parallax_walk.protocol.inventory import Inventory
 
 
 class SiteEnvironment:
     """Implements `protocol.environment.Environment`."""
 
-    def __init__(self, context: Context, writer: DurableWriter, weights: WeightStore) -> None:
+    def __init__(
+        self,
+        context: Context,
+        writer: DurableWriter,
+        weights: WeightStore,
+        get_inventory: Callable[[], Inventory],
+    ) -> None:
         self._context = context
         self._writer = writer
         self._weights = weights
+        self.get_inventory = get_inventory
         self.get_membership = context.topology.get_view
 
     @property

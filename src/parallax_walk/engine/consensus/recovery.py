@@ -1,7 +1,10 @@
 """Planning a recovery, for a walk that cannot resume by itself."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence, Set
 from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.engine import timeouts
@@ -10,21 +13,45 @@ from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.inventory import (
+    Inventory,
+    Provenance,
+    WeightLabel,
+    create_label,
+    list_record_labels,
+    list_unknown_hashes,
+)
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
+    describe_recovery,
     explain_loss,
-    list_candidates,
     may_have_unfenced_quorum,
     select_recovered_chain,
 )
 from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.surviving_weights import (
+    RecoveryPoint,
+    list_kept_versions,
+    select_recovery_point,
+)
 from parallax_walk.status import RecoveryPlan
+from parallax_walk.storage.store import Store
 from parallax_walk.walk.placement import choose_initial_acceptors
 
 PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
+# The newest ledger rows that are searched for weights whose step no site knows.
+MAX_SEARCHED_ROW_COUNT = 10_000
+
+
+class _Request(NamedTuple):
+    survey: Survey
+    deadline: float
+    callback: PlanCallback
+    # Whether it repeats a request that waited for leases to expire.
+    has_waited: bool
 
 
 class RecoveryPlanner:
@@ -37,51 +64,89 @@ class RecoveryPlanner:
         self._replica = replica
         self._surveys = surveys
         self._archive = archive
-        # Each request is a survey, its deadline and the receiver of the plan.
-        self._requests: list[tuple[Survey, float, PlanCallback]] = []
-        # By generation, the time by which the majority leases of all earlier ones have expired.
-        self._lease_expiry_times: dict[int, float] = {}
+        self._requests: list[_Request] = []
+        # By generation and site, when the leases that the site granted before have expired.
+        self._lease_expiry_times: dict[tuple[int, int], float] = {}
 
     def plan_recovery(self, callback: PlanCallback) -> None:
+        self._open_request(callback, has_waited=False)
+
+    def _open_request(self, callback: PlanCallback, has_waited: bool) -> None:
         survey = self._surveys.open_survey(self._context.manifest.generation)
-        self._requests.append(
-            (survey, self._context.get_time() + timeouts.SURVEY_TIMEOUT_S, callback)
-        )
+        deadline = self._context.get_time() + timeouts.SURVEY_TIMEOUT_S
+        self._requests.append(_Request(survey, deadline, callback, has_waited))
 
     def poll(self) -> None:
         for request in list(self._requests):
-            survey, deadline, callback = request
+            survey = request.survey
             reports = self._surveys.get_reports(survey)
             is_complete = self._context.topology.get_view().reachable <= reports.keys()
-            if is_complete or self._context.get_time() >= deadline:
+            if is_complete or self._context.get_time() >= request.deadline:
                 self._requests.remove(request)
+                inventories = self._list_inventories(survey)
                 self._surveys.close_survey(survey)
-                self._finish_request(survey, reports, callback)
+                finish = partial(self._finish_request, request, reports, inventories)
+                if hashes := list_unknown_hashes(inventories):
+                    disk, slot = self._context.host.disk, self._replica.anchor.slot
+                    disk.run_io(partial(_find_ledger_labels, disk.store, hashes, slot), finish)
+                else:
+                    finish([])
+
+    def _list_inventories(self, survey: Survey) -> list[Inventory]:
+        """After a fork, only the same election proves that a site has this site's history."""
+        state = self._replica.state
+        return [
+            reply.inventory
+            for _, reply in sorted(state.surveys[survey.survey_id].replies.items())
+            if state.fork is None
+            or reply.report.acceptor.chain.anchor.election_id == state.anchor.election_id
+        ]
 
     def _finish_request(
-        self, survey: Survey, reports: dict[int, SiteReport], callback: PlanCallback
+        self,
+        request: _Request,
+        reports: dict[int, SiteReport],
+        inventories: list[Inventory],
+        ledger_labels: list[WeightLabel] | ParallaxError,
     ) -> None:
         """Deliver the plan, or survey again once no acceptor can have a lease any more."""
-        context = self._context
+        context, survey, callback = self._context, request.survey, request.callback
         try:
+            if isinstance(ledger_labels, ParallaxError):
+                raise ConfigurationError(f"this site cannot read its ledger: {ledger_labels}")
             members = context.topology.get_view().members
             newest = select_recovered_chain(
                 self._replica.state, survey.min_generation, reports, members
             )
-            plan = self._create_plan(newest, reports)
+            plan = self._create_plan(newest, reports, inventories, ledger_labels)
         except ConfigurationError as error:
             callback(error)
             return
         now, site_count = context.get_time(), len(context.manifest.sites)
-        expiry = self._lease_expiry_times.setdefault(survey.min_generation, now + RECOVERY_DELAY_S)
-        if now < expiry and may_have_unfenced_quorum(
-            self._replica.state, newest, reports, site_count
-        ):
-            context.host.clock.call_later(expiry - now, partial(self.plan_recovery, callback))
+        expiries = {
+            site: self._lease_expiry_times.setdefault(
+                (survey.min_generation, site), now + RECOVERY_DELAY_S
+            )
+            for site in sorted(reports)
+        }
+        fenced = list(expiries)
+        if may_have_unfenced_quorum(self._replica.state, newest, reports, site_count):
+            fenced = [site for site, expiry in expiries.items() if expiry <= now]
+        has_majority = 2 * len(members & set(fenced)) > len(members)
+        # A site that first answers during the wait does not prolong it.
+        if len(fenced) == len(reports) or (request.has_waited and has_majority):
+            callback(replace(plan, fenced_sites=tuple(fenced)))
         else:
-            callback(plan)
+            retry = partial(self._open_request, callback, has_waited=True)
+            context.host.clock.call_later(max(expiries.values()) - now, retry)
 
-    def _create_plan(self, newest: Chain, reports: dict[int, SiteReport]) -> RecoveryPlan:
+    def _create_plan(
+        self,
+        newest: Chain,
+        reports: dict[int, SiteReport],
+        inventories: Sequence[Inventory],
+        ledger_labels: Sequence[WeightLabel],
+    ) -> RecoveryPlan:
         context = self._context
         manifest, view = context.manifest, context.topology.get_view()
         sources = {
@@ -89,20 +154,38 @@ class RecoveryPlanner:
             for site in sorted(reports)
             for weights_hash in reports[site].weights_hashes
         }
-        candidates = list_candidates(newest, [manifest.genesis.published, *self._archive.versions])
-        found = next((item for item in candidates if item[1].weights_hash in sources), None)
-        if found is None:
-            raise ConfigurationError(
-                "no reachable site has the newest weights or any retained version"
-            )
-        parent, weights = found
-        acceptors = create_committee(context, choose_initial_acceptors(view), parent.record)
-        is_linear = is_linear_hash(weights.weights_hash)
+        # Every site can derive these.
+        sources.setdefault(manifest.genesis.weights_hash, context.site)
+        state = self._replica.state
+        previous = manifest.recovery.record if manifest.recovery else None
+        listed = [manifest.genesis.published, *self._archive.versions]
+        point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
+        is_available = newest.tail.weights_hash in sources
+        if not is_available or explain_loss(state, newest, point.weights, reports):
+            labels = [*ledger_labels, *map(create_label, listed)]
+            labels += list_record_labels(previous) if previous else []
+            point = select_recovery_point(newest, inventories, labels, sources)
+        parent, weights = point.parent.record, point.weights
+        loss = explain_loss(state, newest, weights, reports)
         entry = create_recovery_entry(
-            parent, weights, sources, acceptors, manifest.generation, manifest.serial, is_linear
+            point,
+            list_kept_versions([*listed, parent.published], inventories, weights, previous),
+            loss,
+            sources,
+            create_committee(context, choose_initial_acceptors(view), parent),
+            manifest.generation,
+            manifest.serial,
+            is_linear_hash(weights.weights_hash),
         )
-        loss = explain_loss(self._replica.state, newest, weights, reports)
-        slot = parent.record.slot
-        summary = f"Resumes after slot {slot} with the weights of step {weights.step}. "
-        summary += loss or "No saved update is lost."
-        return RecoveryPlan(entry, loss is not None, summary)
+        summary = describe_recovery(entry.record)
+        if weights.provenance is Provenance.UNKNOWN:
+            summary += (
+                " That step is an estimate: the weights are the newest file of "
+                f"{context.get_site_id(entry.record.author)}, which no surviving record names."
+            )
+        return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
+
+
+def _find_ledger_labels(store: Store, hashes: Set[bytes], last_slot: int) -> list[WeightLabel]:
+    rows = store.read_rows(max(1, last_slot + 1 - MAX_SEARCHED_ROW_COUNT), MAX_SEARCHED_ROW_COUNT)
+    return [create_label(row.record) for row in rows if row.record.weights_hash in hashes]

@@ -7,6 +7,7 @@ from typing import Any, TypeVar, get_args
 from msgspec.structs import replace
 
 from parallax_walk.engine import events
+from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.engine.consensus.environment import SiteEnvironment
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
@@ -21,6 +22,7 @@ from parallax_walk.protocol.outputs import AdvertiseVoter, Output, Ready, Send, 
 from parallax_walk.protocol.records import Entry, LedgerRow, Record, encode_vote
 from parallax_walk.protocol.rejoin import Continuity, Identity, renew_identity
 from parallax_walk.protocol.state import ReplicaState, create_state, is_active
+from parallax_walk.protocol.versions import Version
 from parallax_walk.storage import layout
 
 AnyOutput = TypeVar("AnyOutput", bound=Output)
@@ -47,7 +49,10 @@ class Replica:
         self._set_state(state)
         self._start_input = inputs.Start(stored_identity)
         self.writer = DurableWriter(context, state)
-        self.environment = SiteEnvironment(context, self.writer, weights)
+        self._catalog = WeightCatalog(context, self.writer, weights, state)
+        self.environment = SiteEnvironment(
+            context, self.writer, weights, lambda: self._catalog.update_inventory(self.state)
+        )
         self.advertised_voter_id = 0
         # Whether the last recovery may have chosen another history than the one this site had.
         self.has_left_fork = False
@@ -114,8 +119,12 @@ class Replica:
     def report_fork(self, own_row: LedgerRow, other_row: LedgerRow) -> None:
         self.apply_input(inputs.ReportFork(Fork(own_row, other_row)))
 
+    def set_listed_versions(self, versions: list[Version]) -> None:
+        self._catalog.listed_versions = versions
+
     def get_pinned_hashes(self) -> Iterator[bytes]:
-        """Yield the weights that a restart, a regeneration or a save may need from this site."""
+        """Yield the weights that a restart, a regeneration, a save or a recovery may need."""
+        yield from self._catalog.list_pinned_hashes(self.state)
         chains = [state.acceptor.chain for state in self.writer.list_states()]
         for chain in (self.latest.chain, *chains):
             for entry in chain.entries:
@@ -146,6 +155,7 @@ class Replica:
         if state.has_rejoined != old.has_rejoined:
             context.log_event(events.Rejoined(slot=self.anchor.slot, source="quorum"))
         if ready.committed_records:
+            self._catalog.record_commits(old, state, ready.committed_records)
             if self.anchor.step != old.anchor.step:
                 self.step_slot = self.anchor.slot
             if self.anchor.generation != old.anchor.generation:

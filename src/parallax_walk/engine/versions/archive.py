@@ -18,6 +18,7 @@ from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.retention import select_retained_versions
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.engine.weights.cache import CachedWeights
+from parallax_walk.engine.weights.initial import InitialWeights
 from parallax_walk.engine.weights.sources import get_acceptor_sites
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
@@ -63,7 +64,8 @@ class Archive:
         self._scrub_count = 0
         # The newest staged version, and the time from which this site downloads it.
         self._staged_download = replica.anchor.staged, float("-inf")
-        self._has_recreated_initial_weights = False
+        self._initial = InitialWeights(context)
+        self._is_deriving = False
         replica.add_commit_listener(self._record_commits)
         context.network.subscribe(VersionList, self._receive_list)
 
@@ -169,9 +171,7 @@ class Archive:
             and (version in (anchor.published, anchor.staged) or self.is_available(version))
         ]
         self.broadcast.set_message(VersionList(anchor.generation, self.versions, stored_hashes))
-        if anchor.published.step and not self.is_available(
-            self._context.manifest.genesis.published
-        ):
+        if anchor.step and not self.is_available(self._context.manifest.genesis.published):
             self._recreate_initial_weights()
 
     def _merge_versions(self, versions: list[Version]) -> None:
@@ -193,6 +193,7 @@ class Archive:
     def _set_versions(self, versions: list[Version]) -> None:
         if versions != self.versions:
             self.versions = versions
+            self._replica.set_listed_versions(versions)
             self._replica.writer.set_value(VERSIONS_KEY, msgspec.msgpack.encode(versions))
 
     def _log_stored_versions(self, stored_hashes: list[bytes]) -> None:
@@ -208,13 +209,10 @@ class Archive:
     def _record_commits(self, records: list[Record]) -> None:
         anchor = records[-1]
         if anchor.generation != self._generation:
-            # Later versions belong to a lineage that the recovery abandoned.
-            is_next = anchor.kind is Kind.RECOVER and anchor.generation == self._generation + 1
-            is_same_history = is_next and not self._replica.has_left_fork
-            self._generation = anchor.generation
-            last_step = anchor.published.step if is_same_history else 0
-            self._set_versions([item for item in self.versions if item.step <= last_step])
-            self._anchor_versions, self._stored_step = None, min(self._stored_step, last_step)
+            self._set_versions(self._list_recovered_versions(anchor))
+            self._generation, self._anchor_versions = anchor.generation, None
+            last_step = max((item.step for item in self.versions), default=0)
+            self._stored_step = min(self._stored_step, last_step)
         anchor_versions = (anchor.staged, anchor.published, anchor.review)
         if anchor_versions != self._anchor_versions:
             self._anchor_versions = anchor_versions
@@ -222,6 +220,15 @@ class Archive:
                 [r.published for r in records if r.generation == anchor.generation]
             )
             self._request_update()
+
+    def _list_recovered_versions(self, record: Record) -> list[Version]:
+        """Return the versions that stay after `record`, the first one of a new generation."""
+        if record.recovery is not None:
+            return list(record.recovery.versions)
+        # A record from before release 0.5.0 does not list them.
+        is_next = record.kind is Kind.RECOVER and record.generation == self._generation + 1
+        last_step = record.published.step if is_next and not self._replica.has_left_fork else 0
+        return [item for item in self.versions if item.step <= last_step]
 
     def _receive_list(self, origin: int, message: VersionList) -> None:
         previous, self._neighbor_lists[origin] = self._neighbor_lists.get(origin), message
@@ -246,18 +253,14 @@ class Archive:
         return [self._list_neighbor_sources(version), acceptors]
 
     def _recreate_initial_weights(self) -> None:
-        """Step 0 follows from the manifest, unless the training settings have changed."""
-        host, manifest = self._context.host, self._context.manifest
-
         def store_weights(result: Weights | ParallaxError) -> None:
-            if isinstance(result, Weights) and (
-                weights := result.match_hash(manifest.genesis.weights_hash)
-            ):
-                self.store_weights(weights)
+            self._is_deriving = False
+            if isinstance(result, Weights):
+                self.store_weights(result)
 
-        if self._neighbor_lists and not self._has_recreated_initial_weights:
-            self._has_recreated_initial_weights = True
-            host.run_compute(lambda: host.trainer.create_initial_weights(manifest), store_weights)
+        if self._neighbor_lists and self._initial.is_derivable and not self._is_deriving:
+            self._is_deriving = True
+            self._context.host.run_compute(self._initial.derive_weights, store_weights)
 
     def _get_scrub_interval_s(self) -> float:
         return max(MIN_SCRUB_INTERVAL_S, self._context.snapshot_size / SCRUB_BYTES_PER_S)

@@ -18,6 +18,7 @@ from parallax_walk.engine.versions.review import (
 )
 from parallax_walk.evaluation.types import EvaluationPlan
 from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Review
 from parallax_walk.walk.view import NetworkView
 
@@ -93,7 +94,8 @@ def get_max_distance(manifest: Manifest, review: Review) -> float:
 
 def compute_next_measurement_step(step: int, consortium_share: float) -> int:
     """`consortium_share` is what the measurement at `step` cost, of all sites' remaining budget."""
-    return int(step * (1 - consortium_share) ** -PACING_EXPONENT)
+    count = get_update_count(step)
+    return step - count + int(count * (1 - consortium_share) ** -PACING_EXPONENT)
 
 
 def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:

@@ -29,6 +29,7 @@ from parallax_walk.engine.versions.review import (
 from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Review, Version
 
 SPREAD_BASE_S = 0.5
@@ -109,7 +110,8 @@ class Publisher:
             return fields._replace(review=replace(review, held=review.held[:-1]))
         else:
             is_idle = self.is_walk_idle(parent)
-            if is_idle and current.step * IDLE_STEP_FACTOR >= review.next_measurement_step:
+            due_count = get_update_count(review.next_measurement_step)
+            if is_idle and get_update_count(current.step) * IDLE_STEP_FACTOR >= due_count:
                 review = replace(review, next_measurement_step=0)
             share = HELD_INTERVAL_SHARE if review.consecutive_held_count else 1
             may_be_close = review.is_plain_text and get_current_hold(parent) is None

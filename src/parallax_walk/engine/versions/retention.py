@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable
 
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
 MAX_CHECKPOINT_COUNT = 8
@@ -12,13 +13,13 @@ def select_retained_versions(
 ) -> list[Version]:
     """Return the newest versions, the pinned ones and the checkpoints, oldest first.
 
-    The run is divided into intervals of a power of two steps, and the first version of each is a
+    The run is divided into intervals of a power of two updates, and the first version of each is a
     checkpoint. When the intervals double, every new checkpoint already was one, so sites that
     merge their lists agree without coordination.
     """
     ordered = sorted(versions, key=lambda item: item.step)
     steps = [item.step for item in ordered]
-    shift = (steps[-1] // MAX_CHECKPOINT_COUNT).bit_length()
-    checkpoints = {step >> shift: step for step in reversed(steps)}
+    shift = (max(map(get_update_count, steps)) // MAX_CHECKPOINT_COUNT).bit_length()
+    checkpoints = {get_update_count(step) >> shift: step for step in reversed(steps)}
     retained = {*checkpoints.values(), *steps[-max(1, newest_count) :], *pinned_steps}
     return [item for item in ordered if item.step in retained]

@@ -27,6 +27,7 @@ from parallax_walk.engine.versions.review import (
 )
 from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS
 from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import (
     Abstention,
     AbstentionCause,
@@ -181,7 +182,9 @@ def _hold_damaged_version(
     decline = compute_lower_bound(evidence.change_without_worst)
     is_severe = decline > max(limit, _get_severe_decline(review, limit))
     is_overdue = (
-        decline > limit and manifest.training.privacy.enabled and held.step >= 2 * published_step
+        decline > limit
+        and manifest.training.privacy.enabled
+        and get_update_count(held.step) >= 2 * get_update_count(published_step)
     )
     if is_severe and review.consecutive_held_count < MAX_UNPACED_COUNT:
         # An early pause saves more budget than the pacing would.

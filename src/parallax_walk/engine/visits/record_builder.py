@@ -23,6 +23,7 @@ from parallax_walk.protocol.records import (
     Voter,
     get_quorum_size,
 )
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import choose_next_acceptors
@@ -205,6 +206,6 @@ def _update_estimates(parent: Record, visit: Visit) -> dict[str, Any]:
         typical_ms = min(visit_ms, int(typical_ms * VISIT_ESTIMATE_GROWTH) + 1)
     loss = parent.recent_loss
     if visit.held_out_loss is not None and math.isfinite(visit.held_out_loss):
-        weight = max(LOSS_SMOOTHING, 1 / (parent.step + 1))
+        weight = max(LOSS_SMOOTHING, 1 / (get_update_count(parent.step) + 1))
         loss = visit.held_out_loss if loss is None else loss + weight * (visit.held_out_loss - loss)
     return {"typical_visit_ms": typical_ms, "recent_loss": loss}

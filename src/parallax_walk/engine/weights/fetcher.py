@@ -13,7 +13,8 @@ from parallax_walk.engine.weights.assembly import Assembly
 from parallax_walk.engine.weights.cache import CachedWeights, WeightCache, decode_and_verify
 from parallax_walk.engine.weights.diff_inbox import LOST_SITE_TIMEOUT_S, DiffInbox
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.errors import CorruptDataError, ParallaxError
+from parallax_walk.engine.weights.initial import InitialWeights
+from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 
 STALL_TIMEOUT_S = 2.0
@@ -69,7 +70,7 @@ class Fetcher:
         self._files = files
         self._inbox = inbox
         self._fetches: dict[str, Fetch] = {}
-        self._can_create_initial_weights = True
+        self._initial = InitialWeights(context)
         # The versions that nearly every site stores, newest first. A diff from one is smaller
         # than a snapshot: see journal/weight-transfers.md.
         self._version_hashes: list[bytes] = []
@@ -115,9 +116,10 @@ class Fetcher:
         is_genesis = lineage[-1] == self._context.manifest.genesis.weights_hash
         if stored_hash is not None:
             self._files.load(stored_hash, self._start_job(fetch, priority))
-        elif is_genesis and priority < PUBLICATION_PRIORITY and self._can_create_initial_weights:
+        elif is_genesis and priority < PUBLICATION_PRIORITY and self._initial.is_derivable:
             self._context.host.run_compute(
-                self._create_initial_weights, self._start_job(fetch, priority)
+                lambda: CachedWeights(self._initial.derive_weights()),
+                self._start_job(fetch, priority),
             )
         else:
             self._send_request(fetch, lineage, find_sources, priority)
@@ -300,15 +302,6 @@ class Fetcher:
 
         fetch.is_busy = True
         return finish_job
-
-    def _create_initial_weights(self) -> CachedWeights:
-        manifest = self._context.manifest
-        initial = self._context.host.trainer.create_initial_weights(manifest)
-        weights = initial.match_hash(manifest.genesis.weights_hash)
-        if weights is None:
-            self._can_create_initial_weights = False
-            raise CorruptDataError("the current settings do not reproduce the genesis weights")
-        return CachedWeights(weights)
 
 
 def _decode_reply(

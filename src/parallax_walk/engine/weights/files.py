@@ -48,6 +48,10 @@ class WeightFiles:
     def has_snapshot(self, weights_hash: bytes) -> bool:
         return weights_hash in self._bases and self._bases[weights_hash] is None
 
+    def get_diff_count(self, weights_hash: bytes) -> int:
+        """Return the number of diffs between the stored weights and their snapshot."""
+        return len(self._get_lineage(weights_hash)) - 1
+
     def list_hashes(self) -> list[bytes]:
         return list(self._bases)
 

@@ -104,6 +104,9 @@ class WeightStore:
     def has_snapshot(self, weights_hash: bytes) -> bool:
         return self._files.has_snapshot(weights_hash)
 
+    def get_diff_count(self, weights_hash: bytes) -> int:
+        return self._files.get_diff_count(weights_hash)
+
     def list_file_hashes(self) -> list[bytes]:
         return self._files.list_hashes()
 

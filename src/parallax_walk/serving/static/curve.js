@@ -17,15 +17,22 @@ function getErrorRange({ loss, error }) {
   return [Math.max(0, loss - 2 * error), loss + 2 * error];
 }
 
+// A recovery that may have lost updates adds a multiple of this to the step.
+const STEPS_PER_GENERATION = 1e12;
+
+function getUpdateCount(step) {
+  return step % STEPS_PER_GENERATION;
+}
+
 // Draws the axes, and returns the functions that map a step and a loss to coordinates.
 function drawAxes(svg, plot, points) {
-  const [losses, steps] = [points.flatMap(getErrorRange), points.map((point) => point.step)];
+  const [losses, steps] = [points.flatMap(getErrorRange), points.map((point) => getUpdateCount(point.step))];
   const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)), 6);
   const lowTick = Math.floor(Math.min(...losses) / lossInterval);
   const highTick = Math.floor(Math.max(...losses) / lossInterval) + 1;
   const firstStep = Math.min(...steps);
   const stepSpan = Math.max(1, Math.max(...steps) - firstStep);
-  const scaleX = (step) => plot.left + ((step - firstStep) / stepSpan) * (plot.right - plot.left);
+  const scaleX = (step) => plot.left + ((getUpdateCount(step) - firstStep) / stepSpan) * (plot.right - plot.left);
   const scaleY = (loss) =>
     plot.bottom - ((loss / lossInterval - lowTick) / (highTick - lowTick)) * (plot.bottom - plot.top);
   const digitCount = Math.max(0, -Math.floor(Math.log10(lossInterval)));

@@ -49,6 +49,8 @@ def check_chain(genesis: Record, records: Sequence[Record]) -> Iterator[str]:
             continue
         if record.parent_hash != parent.hash:
             yield f"P4: slot {slot} does not extend slot {parent.slot}"
+        if record.published != parent.published and record.published.step <= parent.published.step:
+            yield f"P3: slot {slot} publishes step {record.published.step} after a newer version"
         if record.kind == Kind.RECOVER:
             continue
         if record.epoch != parent.epoch + (record.kind == Kind.REGENERATE):
@@ -61,8 +63,6 @@ def check_chain(genesis: Record, records: Sequence[Record]) -> Iterator[str]:
         holder = parent.next_holder
         if record.kind == Kind.UPDATE and (holder is None or holder.site != record.author):
             yield f"P1: the author of slot {slot} was not the holder"
-        if record.published != parent.published and record.published.step <= parent.published.step:
-            yield f"P3: slot {slot} publishes step {record.published.step} after a newer version"
     visits = Counter(
         (record.author, record.visit.data_position)
         for record in records
@@ -121,7 +121,16 @@ def check_saves(manifest: Manifest, history: History, records: Sequence[Record])
 def check_reads(reads: Sequence[Read], records: Sequence[Record]) -> Iterator[str]:
     """`reads` is in order of completion."""
     published = {(r.published.step, r.published.weights_hash.hex()) for r in records}
-    published &= {(record.step, record.weights_hash.hex()) for record in records}
+    committed = {(record.step, record.weights_hash.hex()) for record in records}
+    hashes = {weights_hash for _, weights_hash in published & committed}
+    # A recovery may publish an earlier version again, under a higher step.
+    renumbered_steps = {r.published.step for r in records if r.kind == Kind.RECOVER}
+    published = {
+        (step, weights_hash)
+        for step, weights_hash in published
+        if (step, weights_hash) in committed
+        or (step in renumbered_steps and weights_hash in hashes)
+    }
     newest_by_reader: dict[int, int] = {}
     end_times: list[float] = []
     newest_steps = [0]

@@ -7,6 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes
+from parallax_walk.admin.recovery import list_unfenced_sites
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.model import LookaheadDepth
 from parallax_walk.errors import ConfigurationError
@@ -93,6 +94,8 @@ class SimulatedAuthority:
     def _run_recovery(self) -> Iterator[float]:
         simulation = self._simulation
         generation = simulation.manifest.generation + 1
+        for machine in simulation.machines:
+            simulation.checker.survivors.record_files(machine.site, machine.disk)
         # Only the site that plans gets the manifests, so that a minority hears of them last.
         self._sign_manifest(replace(simulation.manifest, generation=generation))
         serial, results = simulation.manifest.serial, list[RecoveryPlan | ConfigurationError]()
@@ -109,6 +112,8 @@ class SimulatedAuthority:
             simulation.loop.call_later(0, host, planner.plan_recovery, results.append)
             is_done = partial(_has_answered_or_stopped, host, results)
             yield from self._wait_until(is_done, PLAN_TIMEOUT_S + MAX_LEASE_WAIT_S)
+            if results and isinstance(results[-1], RecoveryPlan) and self._is_refused(results[-1]):
+                results.append(ConfigurationError("an earlier majority is not fenced"))
         self.is_recovering, self.recovery_error = False, None
         has_loss = simulation.checker.check_recovery(plan)
         statement = "possible_loss" if plan.may_have_lost_saved_updates else "no_loss"
@@ -117,6 +122,15 @@ class SimulatedAuthority:
         simulation.record_event(host.site, "recovery_signed", fields)
         self._sign_manifest(changes.start_generation(simulation.manifest, plan.entry))
         simulation.install_newest_manifest(host.site)
+
+    def _is_refused(self, plan: RecoveryPlan) -> bool:
+        """The operator states that the absent sites are stopped only if all of them are removed."""
+        newest, manifests = self._simulation.manifest, self._simulation.manifests.values()
+        committed = next(
+            item for item in manifests if item.serial >= plan.committed_manifest_serial
+        )
+        sites = list_unfenced_sites(committed, newest, plan.fenced_sites)
+        return not all(newest.sites[site].removed for site in sites)
 
     def _wait_until(self, condition: Callable[[], object], timeout_s: float) -> Iterator[float]:
         deadline = self._simulation.loop.now + timeout_s

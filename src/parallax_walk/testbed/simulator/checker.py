@@ -24,6 +24,7 @@ from parallax_walk.testbed.simulator.exemption import (
 )
 from parallax_walk.testbed.simulator.history import History, get_required_vote_count
 from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.testbed.simulator.survivors import SurvivorChecker
 from parallax_walk.walk.bounds import get_max_gap_updates
 
 if TYPE_CHECKING:
@@ -56,6 +57,7 @@ class Checker:
         manifest, site_count = simulation.manifest, len(simulation.all_sites)
         self._simulation = simulation
         self.history = History(manifest, simulation.initial_weights)
+        self.survivors = SurvivorChecker(self.history)
         # Set by a conflict that no protocol could have prevented. It ends all further checks.
         self.is_exempt = False
         self._resumptions: list[Resumption] = []
@@ -180,8 +182,7 @@ class Checker:
         if publication not in self.seen_publications:
             self.seen_publications += (publication,)
         if min_step is None:
-            binding = (item for item in seen_publications if not self._is_lost(item, generation))
-            min_step = max((record.published.step for record in binding), default=0)
+            min_step = max((record.published.step for record in seen_publications), default=0)
         if version.step < min_step:
             # Restores can revive a generation that a recovery had ended.
             recoveries = [plan.entry.record for plan in self.plans]
@@ -207,21 +208,17 @@ class Checker:
         for violation in check_age_limits(record, self._get_manifest(record)):
             raise ViolationError(violation)
 
-    def _is_lost(self, record: Record, generation: int) -> bool:
-        """Return whether a recovery up to `generation` announced a loss and dropped `record`."""
-        return any(
-            record.generation < plan.entry.record.generation <= generation
-            and plan.may_have_lost_saved_updates
-            and record not in self.history.lineages[plan.entry.record.generation]
-            for plan in self.plans
-        )
-
     def check_recovery(self, plan: RecoveryPlan) -> bool:
         """Start the generation of `plan`, and return whether it loses a saved update."""
         if self.is_exempt:
             return True
         self._check_committee_size(plan.entry.record)
-        previous = self.history.newest
+        previous, first = self.history.newest, plan.entry.record
+        retained = filter(previous.has_retained, self.saved.values())
+        self.survivors.check_recovery(first, plan.fenced_sites, retained)
+        published_hashes = {item.published.weights_hash for item in self.proposed.values()}
+        if first.published.weights_hash not in published_hashes:
+            raise ViolationError("P3: recover publishes weights that no record has published")
         lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
         self.plans.append(plan)
         self._wait_counts = [0] * len(self._wait_counts)
@@ -232,6 +229,10 @@ class Checker:
         ]
         if lost:
             self._check_loss_was_announced(lost[0], [plan])
+        if any(item.step >= first.step for item in lost):
+            raise ViolationError(f"P3: recover reuses the lost steps after {first.step}")
+        if any(item.published.step > first.published.step for item in self.seen_publications):
+            raise ViolationError(f"P3: recover lowers the published step to {first.published.step}")
         return bool(lost)
 
     def _check_loss_was_announced(self, record: Record, plans: Sequence[RecoveryPlan]) -> None:

@@ -141,6 +141,7 @@ class FaultInjector:
                 return partial(simulation.set_paused, site, False)
             case "corrupt_blobs":
                 machine.disk.corrupt_blobs(random)
+                simulation.checker.survivors.reset_site(site, machine.disk)
                 return simulation.hold_site(site, False) if random.random() < 0.5 else lambda: None
             case "disk_full":
                 machine.disk.is_full = True

@@ -75,6 +75,9 @@ class Lineage:
                 f"P2: replaying the ledger gives other weights in slot {record.slot}"
             )
         self._versions.add((record.step, record.weights_hash))
+        if record.kind is Kind.RECOVER:
+            # `Checker.check_recovery` requires these weights to have been published before.
+            self._versions.add((record.published.step, record.published.weights_hash))
         if (record.published.step, record.published.weights_hash) not in self._versions:
             raise ViolationError(f"P3: slot {record.slot} publishes weights outside the ledger")
         self.published.setdefault(record.published, record)
@@ -112,6 +115,12 @@ class History:
 
     def start_generation(self, record: Record, now: float) -> Lineage:
         self.add_proposal(record, now)
+        if record.weights_hash not in self._weights:
+            # The weights of a proposal that was never chosen must follow from its ancestors too.
+            source = next(
+                r for r in self.proposed.values() if r.weights_hash == record.weights_hash
+            )
+            self._extend_lineage(Lineage(self.newest.records[0], self._weights), source)
         self.newest = Lineage(self.newest.records[0], self._weights)
         self.lineages[record.generation] = self.newest
         self._extend_lineage(self.newest, record)

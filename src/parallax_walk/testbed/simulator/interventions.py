@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.authority import MAX_LEASE_WAIT_S
-from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.liveness import STALL_TIMEOUT_S, wait_for_recovery
@@ -12,7 +11,6 @@ from parallax_walk.testbed.simulator.simulation import Simulation
 
 MAX_PAUSE_COUNT = 8
 ALARM_TIMEOUT_S = 30.0
-ALL_WEIGHTS_LOST = "all_weights_lost"
 
 
 def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[str]:
@@ -37,25 +35,13 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
             continue
         if injector.repair_sites(all_sites) and _wait_for_recovery_plan(simulation, injector):
             continue
-        if _has_published_weights(simulation):
-            raise ViolationError(f"liveness: recover fails: {authority.recovery_error}")
-        yield ALL_WEIGHTS_LOST
-        return
+        raise ViolationError(f"liveness: recover fails: {authority.recovery_error}")
     raise ViolationError(f"liveness: the walk is still paused after {MAX_PAUSE_COUNT} repairs")
 
 
 def _wait_for_recovery_plan(simulation: Simulation, injector: FaultInjector) -> bool:
     timeout_s = STALL_TIMEOUT_S + MAX_LEASE_WAIT_S
     return simulation.loop.run_until(lambda: not injector.authority.is_recovering, timeout_s)
-
-
-def _has_published_weights(simulation: Simulation) -> bool:
-    return any(
-        has_synced_weights(machine.disk, version.weights_hash)
-        for machine in simulation.machines
-        if not simulation.manifest.sites[machine.site].removed
-        for version in simulation.hosts[machine.site].engine.publisher.list_published()
-    )
 
 
 def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:

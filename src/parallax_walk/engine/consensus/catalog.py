@@ -1,0 +1,130 @@
+"""The steps of a site's weight files, and the files that a recovery may need from it.
+
+A certificate can name weights that no disk has any more. So a site keeps its own newest weights
+and its newest version until it has verified newer ones on its disk.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+
+from parallax_walk.engine.consensus.writer import DurableWriter
+from parallax_walk.engine.context import Context
+from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol.forks import is_conflict
+from parallax_walk.protocol.inventory import (
+    Inventory,
+    Provenance,
+    WeightLabel,
+    create_label,
+    list_record_labels,
+    merge_labels,
+)
+from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.state import ReplicaState
+from parallax_walk.protocol.versions import Version
+from parallax_walk.storage.layout import INVENTORY_KEY, VERSIONS_KEY, decode_versions
+
+# The files that are kept although they are unverified, or not known to be committed.
+MAX_UNCONFIRMED_COUNT = 8
+# The labels that are kept without a file, because its write may still be queued.
+MAX_UNWRITTEN_COUNT = 32
+
+
+class WeightCatalog:
+    def __init__(
+        self, context: Context, writer: DurableWriter, weights: WeightStore, state: ReplicaState
+    ) -> None:
+        self._context = context
+        self._writer = writer
+        self._weights = weights
+        store = context.host.disk.store
+        stored = store.read_value(INVENTORY_KEY)
+        self._inventory = msgspec.msgpack.decode(stored, type=Inventory) if stored else Inventory()
+        self._labels = {item.weights_hash: item for item in self._inventory.labels}
+        self._versions = {item.weights_hash: item for item in self._inventory.versions}
+        # The versions that the site lists, whose files may arrive later.
+        self.listed_versions: Sequence[Version] = decode_versions(store.read_value(VERSIONS_KEY))
+        # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
+        self._initial_hashes = sorted(weights.list_file_hashes(), key=weights.get_diff_count)
+        merge_labels(
+            self._labels,
+            (
+                WeightLabel(item, state.anchor.step, Provenance.UNKNOWN)
+                for item in self._initial_hashes
+            ),
+        )
+        self.update_inventory(state)
+
+    def update_inventory(self, state: ReplicaState) -> Inventory:
+        """Label the files that `state` names, and queue the result for the database."""
+        self._add_labels(state)
+        has_file = self._weights.has_file
+        unwritten = [item for item in self._labels if not has_file(item)]
+        for weights_hash in unwritten[:-MAX_UNWRITTEN_COUNT]:
+            del self._labels[weights_hash]
+        self._versions = {key: item for key, item in self._versions.items() if key in self._labels}
+        inventory = Inventory(
+            tuple(item for key, item in self._labels.items() if has_file(key)),
+            tuple(item for key, item in self._versions.items() if has_file(key)),
+        )
+        if inventory != self._inventory:
+            self._inventory = inventory
+            self._writer.set_value(INVENTORY_KEY, msgspec.msgpack.encode(inventory))
+        return inventory
+
+    def record_commits(self, old: ReplicaState, state: ReplicaState, records: list[Record]) -> None:
+        """Queue the labels of `old` for the write that replaces it by `state`."""
+        self._add_labels(old)
+        anchor = state.anchor
+        if old.fork is not None and anchor.generation != old.anchor.generation:
+            # The operator has chosen a history, and the recovery record names its weights.
+            self._labels, self._versions = {}, {}
+        for record_hash, entry in old.uncommitted.items():
+            record, label = entry.record, self._labels.get(entry.record.weights_hash)
+            is_discarded = record_hash not in state.uncommitted and (
+                record.step >= anchor.step or is_conflict(record, anchor)
+            )
+            if is_discarded and label is not None and label.provenance is Provenance.PROPOSED:
+                self._labels[label.weights_hash] = label._replace(step=0)
+        merge_labels(self._labels, map(create_label, records))
+        self.update_inventory(state)
+
+    def list_pinned_hashes(self, state: ReplicaState) -> list[bytes]:
+        inventory = self.update_inventory(state)
+        newest = list(self._select_newest(inventory.labels, state.anchor))
+        has_progress = any(
+            item not in self._initial_hashes and self._is_confirmed(self._labels[item])
+            for item in newest
+        )
+        if state.has_rejoined and has_progress:
+            self._initial_hashes = []
+        versions = self._select_newest(map(create_label, inventory.versions), state.anchor)
+        return [*self._initial_hashes, *newest, *versions]
+
+    def _select_newest(self, labels: Iterable[WeightLabel], anchor: Record) -> Iterator[bytes]:
+        """Yield the newest weights up to `anchor`, down to the first that are confirmed."""
+        passed = [item for item in labels if 0 < item.step <= anchor.step]
+        passed.sort(key=lambda item: (item.step, item.provenance), reverse=True)
+        for index, label in enumerate(passed):
+            if self._is_confirmed(label):
+                yield label.weights_hash
+                return
+            if index < MAX_UNCONFIRMED_COUNT:
+                yield label.weights_hash
+
+    def _is_confirmed(self, label: WeightLabel) -> bool:
+        is_committed = label.provenance is Provenance.COMMITTED
+        return is_committed and self._weights.is_stored(label.weights_hash)
+
+    def _add_labels(self, state: ReplicaState) -> None:
+        labels = [*map(create_label, self.listed_versions), *list_record_labels(state.anchor)]
+        if recovery := self._context.manifest.recovery:
+            labels += list_record_labels(recovery.record)
+        labels += (
+            WeightLabel(entry.record.weights_hash, entry.record.step, Provenance.PROPOSED)
+            for entry in state.uncommitted.values()
+        )
+        merge_labels(self._labels, labels)
+        for version in (state.anchor.published, *self.listed_versions):
+            self._versions[version.weights_hash] = version

@@ -1,0 +1,86 @@
+"""Which weights a recovery resumes from, and which published versions it keeps."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.inventory import (
+    Inventory,
+    Provenance,
+    WeightLabel,
+    create_label,
+    estimate_newest_unknown,
+    list_record_labels,
+    merge_labels,
+)
+from parallax_walk.protocol.records import Entry, Record
+from parallax_walk.protocol.versions import Version
+
+
+class RecoveryPoint(NamedTuple):
+    """The parent of a recovery record, and the weights from which it resumes."""
+
+    parent: Entry
+    weights: WeightLabel
+
+
+def select_recovery_point(
+    chain: Chain,
+    inventories: Collection[Inventory],
+    labels: Iterable[WeightLabel],
+    sources: Mapping[bytes, int],
+) -> RecoveryPoint:
+    """Return the newest weights in `sources`. `labels` are those that the planning site knows."""
+    anchor = chain.anchor
+    known: dict[bytes, WeightLabel] = {}
+    merge_labels(known, (label for item in inventories for label in item.labels))
+    merge_labels(known, (create_label(entry.record) for entry in chain.entries))
+    merge_labels(known, [*list_record_labels(anchor), *labels])
+    points = [RecoveryPoint(e, known[e.record.weights_hash]) for e in reversed(chain.entries)]
+    # Of equal steps the first is chosen. A proposal that `chain` leaves out was never saved.
+    others = [
+        *filter(None, (estimate_newest_unknown(item, known) for item in inventories)),
+        *(item for item in known.values() if item.provenance is Provenance.COMMITTED),
+        *(
+            item
+            for item in known.values()
+            if item.provenance is Provenance.PROPOSED and 0 < item.step < anchor.step
+        ),
+    ]
+    points += [RecoveryPoint(chain.entries[0], label) for label in others]
+    available = (item for item in points if item.weights.weights_hash in sources)
+    return max(available, key=lambda item: _get_rank(item.weights))
+
+
+def _get_rank(label: WeightLabel) -> int:
+    """Weights that no record names are not the initial ones."""
+    return max(label.step, label.provenance is Provenance.UNKNOWN)
+
+
+def list_kept_versions(
+    listed: Sequence[Version],
+    inventories: Iterable[Inventory],
+    weights: WeightLabel,
+    previous: Record | None,
+) -> list[Version]:
+    """Return the `listed` versions and the reported ones that precede `weights`, oldest first.
+
+    What the `previous` recovery record abandoned stays out, unless `weights` are among that.
+    """
+    abandoned = range(0)
+    if previous is not None:
+        kept = previous.recovery.versions if previous.recovery else ()
+        published = previous.published
+        steps = [item.step for item in kept if item.step != published.step]
+        is_renumbered = previous.recovery is not None and previous.recovery.loss is not None
+        last_step = max(steps, default=0) if is_renumbered else published.step
+        abandoned = range(last_step + 1, published.step if is_renumbered else previous.step)
+    reported = [
+        version
+        for inventory in inventories
+        for version in inventory.versions
+        if version.step <= weights.step
+        and (version.step not in abandoned or weights.step in abandoned)
+    ]
+    by_step = {item.step: item for item in (*reported, *listed)}
+    return [by_step[step] for step in sorted(by_step)]

@@ -1,0 +1,166 @@
+"""`parallax recover` against a stand-in for one node's API."""
+
+import functools
+import json
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from parallax_walk.admin import changes
+from parallax_walk.admin.recovery import RecoveryError
+from parallax_walk.cli import recover
+from parallax_walk.cli.app import app
+from parallax_walk.config.manifest import Site
+from parallax_walk.config.signed_manifest import decode_unverified_manifest
+from parallax_walk.protocol.records import Entry, Kind, RecoveryDetails
+from parallax_walk.status import PauseCause, RecoveryPlan
+from tests.admin.consortia import create_consortium, run_command
+
+LOSS = "The weights of step 30 are on no reachable site."
+
+
+class FakeNode:
+    def __init__(self, authority):
+        self.authority = authority
+        self.install_manifest(authority.read_signed_manifest())
+        self.reachable_sites = self.fenced_sites = tuple(range(7))
+        self.has_trainer = True
+
+    def install_manifest(self, signed):
+        self.signed, self.manifest = signed, decode_unverified_manifest(signed)
+
+    def get_signed_manifest(self):
+        return self.signed
+
+    def get_status(self):
+        is_started = self.manifest.generation == self.manifest.started_generation > 0
+        idle_cause = None if self.has_trainer else PauseCause.NO_TRAINER
+        cause = idle_cause if is_started else PauseCause.NEEDS_RECOVERY
+        return SimpleNamespace(
+            generation=self.manifest.started_generation,
+            slot=5 + (cause is None),
+            pause_cause=cause,
+            pause_reason=cause,
+            acceptors=range(7),
+            member_count=sum(not site.removed for site in self.manifest.sites),
+            reachable_count=len(self.reachable_sites),
+            committed_manifest_serial=1,
+        )
+
+    def list_sites(self):
+        return [
+            SimpleNamespace(
+                site_id=site.site_id,
+                is_reachable=index in self.reachable_sites,
+                manifest_serial=self.manifest.serial if index in self.reachable_sites else 1,
+            )
+            for index, site in enumerate(self.manifest.sites)
+        ]
+
+    def plan_recovery(self):
+        record = self.manifest.genesis.replace_fields(
+            kind=Kind.RECOVER,
+            generation=self.manifest.generation,
+            slot=5,
+            recovery=RecoveryDetails(4, (), LOSS),
+        )
+        return RecoveryPlan(Entry(record, b""), True, LOSS, 1, self.fenced_sites)
+
+    def run_recover(self, *options, answers=""):
+        arguments = ["recover", "--observe", 0, "--timeout", 0, "--json", *options]
+        arguments += ["--authority", self.authority.directory]
+        return CliRunner().invoke(app, list(map(str, arguments)), answers, catch_exceptions=False)
+
+
+@pytest.fixture
+def node(tmp_path, monkeypatch):
+    node = FakeNode(create_consortium(tmp_path, site_count=7))
+    monkeypatch.setattr(recover, "create_client", lambda *args: nullcontext(node))
+    return node
+
+
+def add_two_sites(manifest):
+    for name in ("a", "b"):
+        site = Site(name, "r0", (name.encode() * 32,))
+        manifest = changes.add_site(manifest, site, ["s0"])
+    return manifest
+
+
+def remove_four_sites(manifest):
+    return functools.reduce(changes.remove_site, ("s3", "s4", "s5", "s6"), manifest)
+
+
+@pytest.mark.parametrize("unpushed", ["recovery", "removal"])
+def test_declined_recovery_pushes_nothing(node, unpushed):
+    signed = node.signed
+    if unpushed == "recovery":
+        node.run_recover("--yes")
+        node.install_manifest(signed)
+    else:
+        node.authority.sign_successor(changes.remove_site(node.manifest, "s6"))
+    newest = node.authority.load_manifest()
+    result = node.run_recover(answers="n\n")
+    assert f"up to manifest {newest.serial}" in result.output
+    assert (result.exit_code, node.signed, node.authority.load_manifest()) == (1, signed, newest)
+    assert node.run_recover(answers="y\ny\n").exit_code == 0
+    assert node.manifest.started_generation == newest.generation + 1
+
+
+@pytest.mark.parametrize("options", [(), ("--force",)])
+def test_repeated_command_reports_the_interrupted_recovery(node, options):
+    node.has_trainer = False
+    for _ in range(2):
+        with pytest.raises(RecoveryError, match="generation 1 is signed and pushed"):
+            node.run_recover("--yes", *options)
+    node.has_trainer = True
+    result = json.loads(node.run_recover("--yes", *options).stdout)
+    assert (result["generation"], result["may_have_lost_saved_updates"]) == (1, True)
+    assert LOSS in result["explanation"]
+    assert json.loads(node.run_recover("--yes", "--force").stdout)["generation"] == 2
+
+
+def test_plan_that_was_signed_and_not_pushed_is_pushed_after_a_question(node):
+    node.run_recover(answers="y\nn\n")
+    fence = node.signed
+    node.run_recover(answers="y\n")
+    node.install_manifest(fence)
+    assert (node.run_recover(answers="n\n").exit_code, node.signed) == (1, fence)
+    assert node.run_recover(answers="y\n").exit_code == 0
+    assert (node.manifest.started_generation, node.manifest.serial) == (1, 3)
+
+
+@pytest.mark.parametrize(
+    ("change", "reachable_sites"),
+    [(add_two_sites, (0, 1, 2, 7, 8)), (remove_four_sites, (0, 1, 2))],
+)
+def test_unfenced_earlier_majority_needs_the_operators_statement(
+    node, tmp_path, change, reachable_sites
+):
+    node.authority.sign_successor(change(node.manifest))
+    node.install_manifest(node.authority.read_signed_manifest())
+    node.reachable_sites = node.fenced_sites = reachable_sites
+    refusal = "s3, s4, s5, s6 do not take part"
+    with pytest.raises(RecoveryError, match=refusal):
+        node.run_recover("--yes", "--force")
+    node.run_recover("--write-request", tmp_path / "request.json")
+    options = ("--yes", "--authority", node.authority.directory)
+    with pytest.raises(RecoveryError, match=refusal):
+        run_command("consortium", "sign-recovery", tmp_path / "request.json", *options)
+    assert node.authority.load_manifest().generation == 0
+    # Site 3 is reachable in phase 1, and does not store the fence.
+    node.reachable_sites = (*reachable_sites, 3)
+    with pytest.raises(RecoveryError, match=refusal):
+        node.run_recover("--yes")
+    assert (node.manifest.generation, node.manifest.started_generation) == (1, 0)
+    assert node.run_recover("--yes", "--absent-sites-stopped").exit_code == 0
+
+
+def test_later_manifests_keep_the_settings_of_step_0(node):
+    manifest = first = node.manifest
+    for rate in (0.01, 0.02):
+        training = replace(manifest.training, learning_rate=rate)
+        manifest = node.authority.sign_successor(replace(manifest, training=training))
+        assert manifest.initial_training == first.training

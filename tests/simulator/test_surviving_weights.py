@@ -1,0 +1,145 @@
+"""Sites keep the weights that a recovery needs, and `recover` resumes from the newest."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.adapter.weights import Weights
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.protocol.leases import RECOVERY_DELAY_S
+from parallax_walk.storage.layout import INVENTORY_KEY
+from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
+from tests.simulator.scripted import ScriptedSimulation
+
+RARE_VERSIONS = WalkSettings(publish_interval_s=1000.0)
+
+
+def get_saved_step(simulation):
+    return next(reversed(simulation.checker.saved.values())).step
+
+
+def restore_all_sites(simulation, backups):
+    """Restore `backups` beside the newest manifest, and let the sites run and restart."""
+    simulation.restore_sites(simulation.sites, backups, "file_copy")
+    for machine in simulation.machines:
+        machine.signed_manifest = next(reversed(simulation.manifests))
+    for _ in range(2):
+        simulation.stop_sites(simulation.sites)
+        simulation.start_sites(simulation.sites)
+        simulation.loop.run_for(10)
+
+
+def wipe_all_sites(simulation, keeps_weights):
+    simulation.stop_sites(simulation.sites)
+    for machine in simulation.machines:
+        blobs = machine.disk.blobs if keeps_weights else {}
+        machine.wipe_disk(simulation.create_disk(), simulation.loop.now)
+        machine.disk.blobs, machine.signed_manifest = blobs, next(reversed(simulation.manifests))
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(10)
+
+
+def recover_walk(simulation):
+    """Return the details of a recovery after which the walk saves updates and answers reads."""
+    record, reads = simulation.run_recover(waits_for_leases=True).entry.record, []
+    simulation.wait_for_saves(3)
+    simulation.send_read(0, None, lambda: reads.append(0))
+    assert simulation.loop.run_until(lambda: reads, 10)
+    return record.recovery
+
+
+@pytest.mark.parametrize("has_inventory", [True, False], ids=["current", "release_0_4_0"])
+def test_later_certificate_does_not_delete_the_weights_of_a_backup(has_inventory):
+    simulation = ScriptedSimulation(12, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(12)
+    saved_step, backups = get_saved_step(simulation), simulation.create_backups()
+    simulation.wait_for_saves(15)
+    backups[0] = simulation.create_backups()[0]
+    backups[0].blobs = {}
+    for backup in [] if has_inventory else backups:
+        backup.values = {key: item for key, item in backup.values.items() if key != INVENTORY_KEY}
+    restore_all_sites(simulation, backups)
+    assert simulation.get_status(1).step > saved_step + 3
+    assert recover_walk(simulation).source_step >= saved_step
+
+
+@pytest.mark.parametrize("recovery_count", [1, 2])
+def test_backups_from_before_recoveries_keep_their_weights_and_versions(recovery_count):
+    simulation = ScriptedSimulation(3)
+    simulation.wait_for_saves(20)
+    saved_step, backups = get_saved_step(simulation), simulation.create_backups()
+    versions = simulation.hosts[0].engine.publisher.list_published()[:-1]
+    for _ in range(recovery_count):
+        simulation.wait_for_saves(20)
+        assert recover_walk(simulation).loss is None
+    restore_all_sites(simulation, backups)
+    details = recover_walk(simulation)
+    assert details.source_step >= saved_step
+    assert len(versions) > 3
+    assert {item.step for item in versions} <= {item.step for item in details.versions}
+
+
+def test_backups_that_are_found_after_a_recovery_to_step_0_are_used():
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    saved_step, backups = get_saved_step(simulation), simulation.create_backups()
+    wipe_all_sites(simulation, keeps_weights=False)
+    assert recover_walk(simulation).source_step == 0
+    restore_all_sites(simulation, backups)
+    assert recover_walk(simulation).source_step >= saved_step
+
+
+def test_weight_files_without_any_database_are_used():
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(5)
+    expected_hash = simulation.checker.chosen[-1].weights_hash
+    wipe_all_sites(simulation, keeps_weights=True)
+    plan = simulation.run_recover()
+    assert plan.entry.record.weights_hash == expected_hash
+    assert "is an estimate" in plan.explanation
+
+
+def test_kept_files_are_deleted_once_the_walk_has_passed_them():
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    backups = simulation.create_backups()
+    restore_all_sites(simulation, backups)
+    recover_walk(simulation)
+    simulation.wait_for_saves(60)
+    for site, backup in enumerate(backups):
+        versions = simulation.hosts[site].engine.publisher.list_published()
+        names = backup.blobs.keys() & simulation.machines[site].disk.blobs.keys()
+        assert names <= {f"{item.weights_hash.hex()}.full" for item in versions}
+
+
+def test_step_0_is_derived_from_the_first_settings(monkeypatch):
+    simulation = ScriptedSimulation(3)
+    first = simulation.manifest
+
+    def create_initial_weights(_, manifest):
+        is_first = manifest.training == first.training
+        return simulation.initial_weights if is_first else Weights(np.ones(8, np.int16))
+
+    monkeypatch.setattr(SimulatedTrainer, "create_initial_weights", create_initial_weights)
+    training = replace(first.training, learning_rate=0.5)
+    simulation.sign_manifest(
+        replace(first, serial=2, training=training, initial_training=first.training)
+    )
+    wipe_all_sites(simulation, keeps_weights=False)
+    assert recover_walk(simulation).source_step == 0
+
+
+def test_site_counts_as_fenced_only_once_its_own_grants_have_expired():
+    simulation = ScriptedSimulation(12)
+    absent, first, plans = simulation.list_acceptors()[:5], simulation.manifest, []
+    site = simulation.list_others(absent)[0]
+    simulation.stop_sites(absent)
+    simulation.sign_manifest(replace(first, serial=2, generation=1))
+    simulation.install_newest_manifest(site)
+    for returning in ([], absent[:1]):
+        simulation.start_sites(returning)
+        simulation.loop.run_for(5)
+        started_at, plan_count = simulation.loop.now, len(plans)
+        simulation.hosts[site].engine.recovery_planner.plan_recovery(plans.append)
+        assert simulation.loop.run_until(lambda count=plan_count: len(plans) > count, 60)
+        assert simulation.loop.now - started_at >= RECOVERY_DELAY_S
+        assert set(plans[-1].fenced_sites) == {*simulation.list_others(absent), *returning}
