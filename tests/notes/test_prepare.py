@@ -222,3 +222,28 @@ def test_newer_format_version_is_refused(tmp_path):
         open_prepared(tmp_path)
     with pytest.raises(ConfigurationError, match="format version 5"):
         run_prepare(tmp_path, "a.csv", None)
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.json", b'{"data": [], "count": 0}'),
+        ("a.json", b'{"resourceType": "Bundle", "total": 0}'),
+        ("a.csv", b"id,text\n---,----\n\n(0 rows affected)\n"),
+        ("a.csv", b""),
+    ],
+)
+def test_export_without_rows_is_an_error_only_as_the_first(tmp_path, name, content):
+    assert "no valid note" in run_prepare(tmp_path, name, content)["error"]
+    run_prepare(tmp_path, "b.csv", encode_csv(["a"]))
+    assert run_prepare(tmp_path, name, content)["error"] is None
+
+
+@pytest.mark.parametrize("text", ["<Report><text>Cough</text></Report>", '<!-- CDA --><id a="1"/>'])
+def test_xml_without_a_declaration_is_markup(tmp_path, text):
+    assert "note is XML" in run_prepare(tmp_path, "a.csv", encode_csv([text]))["error"]
+
+
+def test_content_type_that_is_no_mime_type_is_not_plain_text(tmp_path):
+    report = run_prepare(tmp_path, "a.ndjson", encode_json_lines([build_document("a", "CCD")]))
+    assert "no inline text/plain" in report["first_problems"][0]["reason"]

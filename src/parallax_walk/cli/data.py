@@ -22,6 +22,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
 from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import ReadOptions
+from parallax_walk.notes.identifiers import add_prefix
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
 from parallax_walk.notes.reading import MAX_LISTED_PROBLEM_COUNT, SourceReader
 from parallax_walk.notes.removal import erase_directory, remove_notes
@@ -74,6 +75,8 @@ def prepare_data(
     ignores_other_columns: options.IgnoresOtherColumns = False,
     trusts_note_ids: options.TrustsNoteIds = False,
     same_text: options.SameTextOption = None,
+    has_complete_notes: options.HasCompleteNotes = False,
+    ignores_versions: options.IgnoresVersions = False,
     replaces_answers: options.ReplacesAnswers = False,
     allows_markup: Annotated[
         bool, typer.Option("--allow-markup", help="Store HTML, RTF and base64 as they are.")
@@ -125,6 +128,7 @@ def prepare_data(
                 not has_no_previous,
                 restores_withdrawn,
                 config_file,
+                ignores_versions,
             ),
             lambda completed, total: progress.update(task, completed=completed, total=total),
         )
@@ -179,7 +183,7 @@ def remove_data(
         raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
     reader = SourceReader(sources or (), directory, read_options)
     records = reader.read_records() if sources else ()
-    note_ids = [note_id_prefix + note_id for note_id in note_ids or ()]
+    note_ids = [add_prefix(note_id_prefix, note_id) for note_id in note_ids or ()]
     report = remove_notes(
         directory, patient_ids, note_ids, records, config_file, read_options.answers
     )

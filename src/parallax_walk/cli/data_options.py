@@ -61,7 +61,7 @@ DraftStatuses = Annotated[
     list[str] | None, _create_option("--draft-status", "A status of notes that are not final yet.")
 ]
 VersionFormat = Annotated[
-    str | None, _create_option("--version-format", "The times' format, such as '%d.%m.%Y %H:%M'.")
+    str | None, _create_option("--version-format", "Such as '%d.%m.%Y %H:%M', decimal or dotted.")
 ]
 VersionColumn = Annotated[
     str | None, _create_option("--version-column", "A number or time that grows with each change.")
@@ -82,6 +82,12 @@ TrustsNoteIds = Annotated[
 SameTextOption = Annotated[
     SameText | None,
     _create_option("--same-text", "Who a patient is whose texts are stored for another patient."),
+]
+HasCompleteNotes = Annotated[
+    bool, _create_option("--complete-notes", "The export has every line of a changed note.")
+]
+IgnoresVersions = Annotated[
+    bool, _create_option("--ignore-versions", "These rows replace stored notes of any version.")
 ]
 ReplacesAnswers = Annotated[
     bool, _create_option("--replace-answers", "This run's answers correct the remembered ones.")

@@ -71,13 +71,15 @@ class Answers:
             self._open_sources[key] = source
         return self._open_sources[key]
 
-    def encode_answers(self) -> bytes:
+    def encode_answers(self, last_unit_id: int) -> bytes:
         """Add this run's answers to the sources that they were given for, and return all."""
         for question, answer in self.given.items():
             for source in self._list_answered_sources(question):
                 values = source.stored.values
                 earlier_answers = () if self._replaces_stored else values.get(question, ())
                 values[question] = sorted({*earlier_answers, answer})
+        for source in self._open_sources.values():
+            source.stored.subject_forms |= dict.fromkeys(source.used_subject_forms, last_unit_id)
         return msgspec.json.encode(self.stored)
 
     def has_patient_source(self, names: Sequence[str]) -> bool:

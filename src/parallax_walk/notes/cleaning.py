@@ -18,6 +18,8 @@ _HTML_TAG = re.compile(
     r"|br ?/?>|p>|html[ >]|!doctype )",
     re.IGNORECASE,
 )
+_XML_START = re.compile(r"<(?:!--|[A-Za-z_][\w.:-]{0,100}[\s/>])")
+_XML_END = re.compile(r"""</[A-Za-z_][\w.:-]{0,100}>|["'] ?/>|\sxmlns[:=]""")
 _BASE64 = re.compile(r"(?:data:[\w/;=+.-]{0,100},)?([A-Za-z0-9+/]{14}[A-Za-z0-9+/\n]*+={0,2})")
 _MIN_BINARY_BASE64_LENGTH = 64
 
@@ -51,6 +53,8 @@ def detect_markup(text: str) -> str | None:
                 return name
     if "<" in text and _HTML_TAG.search(text):
         return "HTML"
+    if _XML_START.match(text) and _XML_END.search(text):
+        return "XML"
     match = _BASE64.fullmatch(text)
     return "base64" if match and _is_base64(match[1].replace("\n", "")) else None
 

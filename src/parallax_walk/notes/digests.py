@@ -3,14 +3,13 @@
 A hash is the same at every site. A digest depends on the key of one store.
 """
 
-import re
-import unicodedata
 from pathlib import Path
 
 from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from parallax_walk.errors import StorageError
+from parallax_walk.notes.identifiers import normalize_identifier
 
 KEY_FILE_NAME = "digest.key"
 KEY_BYTES = 32
@@ -20,21 +19,6 @@ DEFAULT_HELD_OUT_FRACTION = 0.1
 # and after any loss of files. Differential privacy needs a stable split, not a secret one.
 _TEXT_SPLIT_KEY = b"parallax-walk split of note text"
 _PATIENT_SPLIT_KEY = b"parallax-walk split of a patient"
-
-_FHIR_PATIENT_REFERENCE = re.compile(
-    r"(?:.*/)?patient/([^/]+)(?:/_history/.*)?|urn:uuid:(.+)", re.IGNORECASE
-)
-_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
-
-
-def normalize_identifier(identifier: str, folds_case: bool = False) -> bytes:
-    """Remove what differs between exports: padding, leading zeros and a FHIR prefix."""
-    identifier = unicodedata.normalize("NFKC", identifier).strip()
-    if match := _FHIR_PATIENT_REFERENCE.fullmatch(identifier):
-        identifier = match[1] or match[2]
-    if match := _INTEGER.fullmatch(identifier):
-        identifier = match[1]
-    return (identifier.casefold() if folds_case else identifier).encode(errors="surrogatepass")
 
 
 def hash_text(text: bytes) -> bytes:

@@ -1,77 +1,133 @@
 """Notes that an export spreads over several rows, as in `NOTE_ID,LINE,text`."""
 
 import itertools
+import pickle
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS, BadRow, SourceNote
+from parallax_walk.notes.identifiers import normalize_identifier
 from parallax_walk.notes.note import get_note_text
 from parallax_walk.notes.source_answers import SourceAnswers
+
+_SELECT_FRAGMENTS = """
+SELECT * FROM fragments WHERE version IS NOT NULL OR NOT EXISTS (
+    SELECT 1 FROM whole_notes WHERE note_key = fragments.note_key
+    AND patient_key = fragments.patient_key AND path_index > fragments.path_index)
+ORDER BY note_key, path_index, line_number"""
+
+
+class Fragment(NamedTuple):
+    """The keys are normalized identifiers. `identifiers` is the pickled pair as it was read."""
+
+    note_key: bytes
+    patient_key: bytes
+    version: bytes | None
+    path_index: int
+    line_number: int
+    position: str
+    identifiers: bytes
+    text: bytes
 
 
 class FragmentTable:
     """Collects rows in a temporary database, because they come in any order and from any file."""
 
     def __init__(self) -> None:
-        self._paths: list[Path] = []
-        self._answers: dict[Path, SourceAnswers] = {}
+        self._files: list[tuple[Path, SourceAnswers]] = []
         self._connection = sqlite3.connect("")
+        self._connection.execute(f"CREATE TABLE fragments ({', '.join(Fragment._fields)})")
         self._connection.execute(
-            """CREATE TABLE fragments (
-                note_id, version, patient_id, line_number, path_index, position, text)"""
+            "CREATE TABLE whole_notes (note_key, patient_key, path_index, "
+            "PRIMARY KEY (note_key, patient_key))"
         )
 
     def close(self) -> None:
         self._connection.close()
 
     def add_row(self, path: Path, row: SourceNote) -> None:
-        if not self._paths or self._paths[-1] is not path:
-            self._paths.append(path)
-            self._answers[path] = row.answers
-        note_id, patient_id, text = (
-            (value or "").encode(errors="surrogatepass")
-            for value in (row.note_id, row.patient_id, get_note_text(row.note))
+        if not self._files or self._files[-1][0] is not path:
+            self._files.append((path, row.answers))
+        fragment = Fragment(
+            *_get_keys(row),
+            row.version,
+            len(self._files) - 1,
+            row.line_number or 0,
+            row.position,
+            pickle.dumps((row.patient_id, row.note_id)),
+            get_note_text(row.note).encode(errors="surrogatepass"),
         )
-        path_index = len(self._paths) - 1
-        self._connection.execute(
-            "INSERT INTO fragments VALUES (?, ?, ?, ?, ?, ?, ?)",
-            (note_id, row.version, patient_id, row.line_number, path_index, row.position, text),
-        )
+        self._connection.execute("INSERT INTO fragments VALUES (?, ?, ?, ?, ?, ?, ?, ?)", fragment)
+
+    def record_whole_note(self, row: SourceNote) -> None:
+        """Lines are joined at the end of the run, and must not replace a later file's note."""
+        if self._files and row.note_id:
+            values = (*_get_keys(row), len(self._files))
+            self._connection.execute("REPLACE INTO whole_notes VALUES (?, ?, ?)", values)
 
     def join_notes(self) -> Iterator[tuple[Path, SourceNote | BadRow]]:
-        """Yield each note at the position of its first line. Identical rows count once."""
-        rows = self._connection.execute("SELECT * FROM fragments ORDER BY 1, 2, 3, 4")
-        for (note_id, version, patient_id), group in itertools.groupby(rows, lambda row: row[:3]):
-            lines: dict[int, bytes] = {}
-            locations = []
-            byte_count, has_conflict = 0, False
-            for *_, line_number, path_index, position, text in group:
-                locations.append((self._paths[path_index], position))
-                if byte_count <= 4 * MAX_NOTE_CHARACTERS:
-                    byte_count += len(text)
-                    has_conflict |= lines.setdefault(line_number, text) != text
-            path, position = locations[0]
-            if has_conflict or min(lines) > 1 or max(lines) - min(lines) >= len(lines):
-                cause = "occurs with different texts" if has_conflict else "is missing"
-                reason = (
-                    f"a line number of this row's note {cause}; export every line of the note, and "
-                    "check --note-id-column and --line-column"
+        """Yield each version of a note at the position of its first line, in the files' order."""
+        rows = map(Fragment._make, self._connection.execute(_SELECT_FRAGMENTS))
+        for _, fragments in itertools.groupby(rows, lambda fragment: fragment.note_key):
+            for lines in sorted(_split_versions(fragments), key=lambda lines: lines[-1].path_index):
+                yield from self._join_lines(sorted(lines, key=lambda line: line.line_number))
+
+    def _join_lines(self, lines: list[Fragment]) -> Iterator[tuple[Path, SourceNote | BadRow]]:
+        if cause := _find_defect(lines):
+            reason = (
+                f"a line number of this row's note {cause}; export every line of the note, and "
+                "check --note-id-column and --line-column"
+            )
+            for line in lines:
+                yield (
+                    self._files[line.path_index][0],
+                    BadRow(line.position, reason, is_uncertain=True),
                 )
-                yield from ((path, BadRow(at, reason, is_uncertain=True)) for path, at in locations)
-                continue
-            note, note_id, patient_id = (
-                value.decode(errors="surrogatepass")
-                for value in (b"\n".join(lines.values()), note_id, patient_id)
-            )
-            yield (
-                path,
-                SourceNote(
-                    position,
-                    note,
-                    patient_id or None,
-                    note_id,
-                    version=version,
-                    answers=self._answers[path],
-                ),
-            )
+            return
+        first, texts = lines[0], {line.line_number: line.text for line in lines}
+        path, answers = self._files[first.path_index]
+        text = b"\n".join(texts.values()).decode(errors="surrogatepass")
+        row = SourceNote(
+            first.position, text, version=first.version, answers=answers, is_joined=True
+        )
+        row.patient_id, row.note_id = pickle.loads(first.identifiers)
+        yield path, row
+
+
+def _get_keys(row: SourceNote) -> tuple[bytes, bytes]:
+    return normalize_identifier(row.note_id or ""), normalize_identifier(row.patient_id or "")
+
+
+def _split_versions(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
+    """Files that each have the note from its first line are successive exports of it."""
+    groups: dict[object, list[Fragment]] = {}
+    byte_counts: dict[object, int] = {}
+    for fragment in fragments:
+        key = (fragment.version, fragment.patient_key)
+        # Beyond this size the note is refused as too long, so further text is not kept.
+        if (byte_count := byte_counts.get((key, fragment.path_index), 0)) > 4 * MAX_NOTE_CHARACTERS:
+            fragment = fragment._replace(text=b"")
+        byte_counts[key, fragment.path_index] = byte_count + len(fragment.text)
+        groups.setdefault(key, []).append(fragment)
+    for group in groups.values():
+        exports: list[list[Fragment]] = []
+        first_number = min(line.line_number for line in group)
+        for _, items in itertools.groupby(group, lambda line: line.path_index):
+            lines = list(items)
+            if not exports or (
+                lines[0].line_number == first_number
+                and any(line.line_number == first_number for line in exports[-1])
+            ):
+                exports.append([])
+            exports[-1] += lines
+        yield from [group] if any(map(_find_defect, exports)) else exports
+
+
+def _find_defect(lines: list[Fragment]) -> str | None:
+    """Identical rows count once."""
+    texts: dict[int, bytes] = {}
+    if any(texts.setdefault(line.line_number, line.text) != line.text for line in lines):
+        return "occurs with different texts"
+    return "is missing" if min(texts) > 1 or max(texts) - min(texts) >= len(texts) else None

@@ -94,6 +94,9 @@ def _finish_migration(tables: NoteTables, old_tables: list[str]) -> None:
 
 def _convert_earlier_state(writer: StoreWriter, origin: NotesDatabase) -> None:
     """Convert what `writer` has from `origin`, a store of format version 3 or earlier."""
+    for table in ("note", "unit"):
+        last_id = writer.read_integer(f"SELECT max({table}_id) FROM {table}s")
+        writer.write_setting(f"last_version_3_{table}_id", last_id)
     answers = convert_answers(writer.read_setting("answers", b"{}"))
     if origin.read_format_version() > 1:
         query = "SELECT min(is_patient) FROM units WHERE unit_id IN (SELECT unit_id FROM notes)"
@@ -123,6 +126,8 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
                 rows = previous.read_rows(f"SELECT * FROM {table}")
                 writer.execute_many(f"INSERT INTO {table} VALUES ({values})", rows)
             writer.write_setting("answers", previous.read_setting("answers", b"{}"))
+            name = "last_version_3_unit_id"
+            writer.write_setting(name, previous.read_setting(name))
             _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
 
 

@@ -5,9 +5,19 @@ from dataclasses import dataclass
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
-from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink
+from parallax_walk.notes.earlier_identifiers import IdentifierConverter
+from parallax_walk.notes.note import (
+    CURRENT_STATUSES,
+    RETRACTED_STATUSES,
+    NoteRecord,
+    NoteStatus,
+    PatientLink,
+)
 from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.retractions import Retractions, compare_record
+from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
+from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -15,8 +25,7 @@ _ANY_MATCH = """
 SELECT 1 FROM notes WHERE id_digest = ?1
 UNION ALL SELECT 1 FROM notes WHERE text_digest = ?2
 UNION ALL SELECT 1 FROM units WHERE digest = ?2
-UNION ALL SELECT 1 FROM retractions WHERE digest = ?3
-UNION ALL SELECT 1 FROM retractions WHERE digest = ?4 LIMIT 1"""
+UNION ALL SELECT 1 FROM retractions WHERE digest IN (?3, ?4, ?5) LIMIT 1"""
 
 
 @dataclass
@@ -45,11 +54,18 @@ class NoteImporter:
         answers: Answers,
         held_out_fraction: float,
         restores_withdrawn: bool,
+        ignores_versions: bool = False,
+        skips_bad_rows: bool = False,
     ) -> None:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients = PatientTracker(withdrawals, answers, held_out_fraction)
         self._restores_withdrawn = restores_withdrawn
         self._withdrawal_filter = WithdrawalFilter(withdrawals, self._patients, restores_withdrawn)
+        self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
+        self._retractions = Retractions(self._tables)
+        self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
+        # By identifier, the location of each superseded text that is not the stored one.
+        self._unmatched_supersessions: dict[bytes | None, str] = {}
         self._counts = InsertionCounts()
         self._file: str | None = None
         self._last_note_id_before_file = self._last_old_note_id = self._tables.last_note_id
@@ -58,11 +74,20 @@ class NoteImporter:
         """Raise UncertainSourcesError if a note or a patient cannot be identified."""
         for record in records:
             if isinstance(record, PatientLink):
+                self._converter.convert_patient(record.former_patient_id)
+                self._converter.convert_patient(record.patient_id)
                 self._patients.record_link(record)
                 continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
+        if self._unmatched_supersessions and not self._skips_bad_rows:
+            raise UncertainSourcesError(
+                min(self._unmatched_supersessions.values()),
+                "a superseded document has a stored identifier and another text; export its "
+                "successor after it, erase the stored note with `parallax data remove --note-id`, "
+                "or keep it with --skip-bad-rows",
+            )
         self._counts.merged_patient_count = self._patients.resolve_patients()
         self._check_merged_identifiers()
         self._counts.withheld_count = self._tables.publish_changes()
@@ -70,7 +95,9 @@ class NoteImporter:
         return self._counts
 
     def _import_record(self, record: NoteRecord) -> None:
-        if record.status not in (NoteStatus.CURRENT, NoteStatus.ADMITTED):
+        record.text = select_text_form(self._withdrawals, record)
+        is_converted = self._converter.convert_record(record)
+        if record.status not in CURRENT_STATUSES:
             self._patients.record_skipped_row(record)
         if record.status == NoteStatus.DRAFT:
             return
@@ -84,8 +111,8 @@ class NoteImporter:
                 patient = self._patients.register_patient(record)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
-        stored = self._find_by_id(record, id_digest)
-        if stored and _is_newer(stored.version, record.version):
+        stored = self._find_by_id(record, id_digest, is_converted)
+        if stored and not self._ignores_versions and compare_record(record, stored.version) < 0:
             counts.outdated_count += 1
         elif record.status == NoteStatus.UNREADABLE:
             if stored and stored.note_id <= self._last_old_note_id:
@@ -95,28 +122,31 @@ class NoteImporter:
                     "the note with `parallax data remove --note-id`, or keep the stored text with "
                     "--skip-bad-rows",
                 )
-        elif record.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED):
+        elif record.status in RETRACTED_STATUSES:
             self._retract_note(record, stored, id_digest, text_digest)
         elif self._withdrawal_filter.exclude_record(record, text_hash, stored):
             counts.withdrawn_count += 1
-        elif self._is_retracted(record, id_digest, text_digest):
+        elif self._is_outdated(record, stored, id_digest, text_digest):
             counts.outdated_count += 1
         else:
+            self._unmatched_supersessions.pop(id_digest, None)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
         if self._tables.last_folded_note_id:
             return False
-        retractions = self._list_retractions(record, id_digest, text_digest)
+        retractions = self._retractions.list_digests(record, id_digest, text_digest)
         matches = self._tables.execute(_ANY_MATCH, (id_digest, text_digest, *retractions))
         return matches.fetchone() is None
 
-    def _find_by_id(self, record: NoteRecord, id_digest: bytes | None) -> StoredNote | None:
+    def _find_by_id(
+        self, record: NoteRecord, id_digest: bytes | None, is_converted: bool
+    ) -> StoredNote | None:
         tables = self._tables
         if record.note_id is None:
             return None
-        if not tables.last_folded_note_id:
+        if not (tables.last_folded_note_id or is_converted):
             return tables.find_note("id_digest = ?", id_digest)
         # Format version 2 ignored the identifier's case, and kept every amended or moved copy.
         folded_digest = tables.key.digest_folded_note_id(record.note_id)
@@ -160,8 +190,10 @@ class NoteImporter:
             self._counts.moved_count += source.is_patient
             self._counts.linked_count += not source.is_patient
             patients.record_move(record, source, patient, is_amended)
-        version = stored.version if record.version is None else record.version
+        version = record.version or (None if self._ignores_versions else stored.version)
         if is_amended:
+            if stored.version is None and version is not None:
+                self._retractions.add_replaced_text(stored)
             owner = tables.get_unit(unit_id)
             if not owner.is_patient and text_unit is None:
                 tables.add_unit(text_digest, False, owner.is_held_out)
@@ -223,12 +255,22 @@ class NoteImporter:
 
     def _check_amendment(self, record: NoteRecord, stored: StoredNote) -> None:
         is_from_this_file = stored.note_id > self._last_note_id_before_file
-        if is_from_this_file and not _is_newer(record.version, stored.version):
+        if is_from_this_file and compare_record(record, stored.version) <= 0:
             raise UncertainSourcesError(
                 record.format_location(),
                 "rows of one file have the same note identifier and different texts; pass "
                 "--line-column NAME to join them, --version-column NAME to keep the latest, or "
                 "--note-id-column '' if they are separate notes",
+            )
+        if (
+            record.is_joined
+            and _may_lack_lines(record.text, self._tables.read_text(stored))
+            and not record.answers.get_answer(Question.HAS_COMPLETE_NOTES)
+        ):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "this note has fewer lines than the stored one; export every line of a changed "
+                "note, and pass --complete-notes if this export does",
             )
         # Without a patient, nothing shows that an identifier was used again for another note.
         if (
@@ -247,12 +289,10 @@ class NoteImporter:
         self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
     ) -> None:
         tables, patient = self._tables, self._patients.find_patient(record.patient_id)
-        has_id_only = record.status == NoteStatus.RETRACTED or not record.text
-        tables.execute(
-            """INSERT INTO retractions VALUES (?, ?) ON CONFLICT (digest) DO UPDATE
-            SET version = excluded.version WHERE version IS NULL OR excluded.version > version""",
-            (self._list_retractions(record, id_digest, digest)[not has_id_only], record.version),
-        )
+        has_id_only = record.status != NoteStatus.SUPERSEDED or not record.text
+        note_row, text_row, label_row = self._retractions.list_digests(record, id_digest, digest)
+        row = label_row if record.status == NoteStatus.RESTRICTED else note_row
+        is_new = self._retractions.add_retraction(record, row if has_id_only else text_row, stored)
         if stored is None and (patient or record.patient_id is None):
             text_unit = tables.find_unit("digest = ?", digest)
             stored = self._find_by_text(patient, text_unit, id_digest, digest)
@@ -261,7 +301,11 @@ class NoteImporter:
                 "text_digest = ?1 AND unit_id = (SELECT unit_id FROM units WHERE digest = ?1)",
                 digest,
             )
-        if stored is None or not (has_id_only or stored.text_digest == digest):
+        if stored is None:
+            return
+        if not (has_id_only or stored.text_digest == digest):
+            if is_new and stored.note_id <= self._last_old_note_id:
+                self._unmatched_supersessions[id_digest] = record.format_location()
             return
         owner = tables.get_unit(stored.unit_id)
         has_other_patient = record.patient_id is not None and owner.is_patient and owner != patient
@@ -270,28 +314,31 @@ class NoteImporter:
         tables.delete_note(stored)
         self._counts.retracted_count += 1
 
-    def _list_retractions(
-        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
-    ) -> tuple[bytes, bytes]:
-        """Return the rows of `retractions` for all versions of the note, and for this one."""
-        if id_digest is not None:
-            return id_digest, id_digest + text_digest
-        digest = text_digest + self._tables.key.digest_patient_id(record.patient_id or "")
-        return digest, digest
-
-    def _is_retracted(
-        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
+    def _is_outdated(
+        self,
+        record: NoteRecord,
+        stored: StoredNote | None,
+        id_digest: bytes | None,
+        text_digest: bytes,
     ) -> bool:
-        """An export that is older than a retraction must not undo it."""
-        digests = self._list_retractions(record, id_digest, text_digest)
-        query = "SELECT version FROM retractions WHERE digest IN (?, ?)"
-        if not (rows := self._tables.execute(query, digests).fetchall()):
-            return False
-        is_forced = self._restores_withdrawn or record.status == NoteStatus.ADMITTED
-        if not is_forced and not all(_is_newer(record.version, version) for (version,) in rows):
+        """An export that is older than a retraction or an amendment must not undo it."""
+        digests = self._retractions.list_digests(record, id_digest, text_digest)
+        if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
             return True
-        self._tables.execute("DELETE FROM retractions WHERE digest IN (?, ?)", digests)
-        return False
+        if record.version or stored is None or stored.version is None or self._ignores_versions:
+            return False
+        if stored.text_digest == text_digest:
+            owner = self._tables.get_unit(stored.unit_id)
+            patient = self._patients.find_patient(record.patient_id)
+            if record.patient_id is None or not owner.is_patient or owner == patient:
+                return False
+        if self._skips_bad_rows or self._retractions.is_text_replaced(stored, text_digest):
+            return True
+        raise UncertainSourcesError(
+            record.format_location(),
+            "this row has no version, and differs from a stored note that has one; pass "
+            "--skip-bad-rows to keep the stored note, or --ignore-versions to replace it",
+        )
 
     def _check_merged_identifiers(self) -> None:
         """Apply the withdrawals and retractions of texts under all numbers of a patient."""
@@ -308,16 +355,16 @@ class NoteImporter:
             elif any(map(withdrawals.is_withdrawn, entries)):
                 withdrawals.withdraw_notes("note_id = ?", note.note_id)
             elif note.id_digest is None and any(
-                self._has_retraction(note, digest) for digest in patients
+                self._retractions.is_text_retracted(note, digest) for digest in patients
             ):
                 tables.delete_note(note)
                 self._counts.retracted_count += 1
 
-    def _has_retraction(self, note: StoredNote, patient_digest: bytes) -> bool:
-        query = "SELECT version FROM retractions WHERE digest = ?"
-        row = self._tables.execute(query, (note.text_digest + patient_digest,)).fetchone()
-        return row is not None and not _is_newer(note.version, row[0])
 
-
-def _is_newer(version: float | None, other: float | None) -> bool:
-    return version is not None and other is not None and version > other
+def _may_lack_lines(text: bytes, stored_text: bytes) -> bool:
+    """An export of changed lines alone repeats no stored line."""
+    lines, stored_lines = text.split(b"\n"), stored_text.split(b"\n")
+    repeats_line = any(
+        line and line == other for line, other in zip(lines, stored_lines, strict=False)
+    )
+    return len(lines) < len(stored_lines) and not repeats_line

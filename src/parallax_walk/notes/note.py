@@ -1,5 +1,6 @@
 """A note: plain text, or a supervised example in one of the forms that TRL reads."""
 
+import unicodedata
 from enum import Enum, auto
 
 import msgspec
@@ -37,10 +38,23 @@ class NoteStatus(Enum):
     # Not final yet, or left out. It names its patient, and changes no stored note.
     DRAFT = auto()
     RETRACTED = auto()
+    # Retracted, at an unknown time after its stored version.
+    DELETED = auto()
+    # Retracted only by a security label.
+    RESTRICTED = auto()
     # Only this text is retracted. Another version may have the same identifier.
     SUPERSEDED = auto()
     # Current, but the source has no usable text for it, so a stored text may be out of date.
     UNREADABLE = auto()
+
+
+CURRENT_STATUSES = (NoteStatus.CURRENT, NoteStatus.ADMITTED)
+RETRACTED_STATUSES = (
+    NoteStatus.RETRACTED,
+    NoteStatus.DELETED,
+    NoteStatus.RESTRICTED,
+    NoteStatus.SUPERSEDED,
+)
 
 
 class NoteRecord(msgspec.Struct, gc=False):
@@ -49,13 +63,15 @@ class NoteRecord(msgspec.Struct, gc=False):
     text: bytes
     patient_id: str | None = None
     note_id: str | None = None
-    version: float | None = None
+    version: bytes | None = None
     status: NoteStatus = NoteStatus.CURRENT
     file: str = ""
     position: str = ""
     answers: SourceAnswers = NO_ANSWERS
     # The position of `file` in the order of the run.
     file_index: int = 0
+    # Whether `text` was joined from rows with line numbers.
+    is_joined: bool = False
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"
@@ -66,6 +82,8 @@ class PatientLink(msgspec.Struct, gc=False):
 
     former_patient_id: str
     patient_id: str
+    # If set, `former_patient_id` names this patient only among the units up to this one.
+    last_unit_id: int | None = None
 
 
 # A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.
@@ -78,6 +96,15 @@ _MIN_READ_SIZE, _READ_SIZE_PER_TOKEN, _MAX_READ_MESSAGE_COUNT = 64 * 1024, 32, 2
 def encode_note(note: Note) -> bytes:
     """Raise UnicodeEncodeError if `note` contains a lone surrogate."""
     return note.encode() if isinstance(note, str) else _EXAMPLE_PREFIX + msgspec.json.encode(note)
+
+
+def list_equivalent_texts(data: bytes) -> list[bytes]:
+    """Return the encoded note, and its other forms with composed or decomposed accents."""
+    if data.isascii():
+        return [data]
+    text = data.decode(errors="replace")
+    forms = (unicodedata.normalize("NFC", text), unicodedata.normalize("NFD", text))
+    return list(dict.fromkeys([data, *(form.encode() for form in forms)]))
 
 
 def decode_note(data: bytes) -> Note:

@@ -123,9 +123,20 @@ class PatientTracker:
         return self._tables.add_unit(text_digest, False, is_held_out)
 
     def record_link(self, link: PatientLink) -> None:
-        units = map(self._get_unit, (link.former_patient_id, link.patient_id))
-        unit_ids = [unit.unit_id for unit in units if unit]
-        self._tables.execute("INSERT INTO links VALUES (?, ?)", unit_ids)
+        if link.last_unit_id is not None:
+            digest = self._tables.key.digest_patient_id(link.former_patient_id)
+            unit = self._tables.find_unit("digest = ?", digest)
+            is_earlier = unit is not None and unit.unit_id <= link.last_unit_id
+            if not is_earlier and (
+                unit or not self._withdrawals.is_withdrawn((Kind.PATIENT, digest))
+            ):
+                return
+        self.link_units(
+            *filter(None, map(self._get_unit, (link.former_patient_id, link.patient_id)))
+        )
+
+    def link_units(self, source: Unit, target: Unit) -> None:
+        self._tables.execute("INSERT INTO links VALUES (?, ?)", (source.unit_id, target.unit_id))
 
     def record_move(self, record: NoteRecord, source: Unit, target: Unit, is_amended: bool) -> None:
         is_sibling = (
@@ -207,7 +218,7 @@ class PatientTracker:
 
     def resolve_patients(self) -> int:
         """Merge units and select the splits of new ones. Return the number of merges."""
-        links = self._tables.execute("SELECT * FROM links")
+        links = self._tables.execute("SELECT DISTINCT * FROM links")
         merged_count = sum(self._merge_units(*link) for link in links)
         for row in self._list_evidence("move"):
             merged_count += self._resolve_moves(*row)

@@ -35,6 +35,7 @@ class StoreOptions:
     finds_previous: bool = True
     restores_withdrawn: bool = False
     config_file: Path | None = None
+    ignores_versions: bool = False
 
 
 @dataclass
@@ -73,9 +74,15 @@ def prepare_notes(
                 apply_list(withdrawals, site.withdrawals_path)
                 answers.inherit_answers(writer.read_setting("answers", b"{}"))
                 report.counts = NoteImporter(
-                    withdrawals, answers, options.held_out_fraction, options.restores_withdrawn
+                    withdrawals,
+                    answers,
+                    options.held_out_fraction,
+                    options.restores_withdrawn,
+                    options.ignores_versions,
+                    read_options.skips_bad_rows,
                 ).import_records(records)
-                writer.write_setting("answers", answers.encode_answers())
+                last_unit_id = writer.read_integer("SELECT max(unit_id) FROM units")
+                writer.write_setting("answers", answers.encode_answers(last_unit_id))
         except UncertainSourcesError as error:
             report.error = str(error)
             return report

@@ -1,10 +1,11 @@
 """Turns source files into records to store, and accounts for every row that gives none."""
 
 import contextlib
+import copy
 import json
 import os
 from collections.abc import Callable, Generator, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import IO
 
@@ -16,11 +17,26 @@ from parallax_walk.notes.formats.rows import (
     Notice,
     ReadOptions,
     SourceFileError,
+    SourceFormat,
     SourceNote,
 )
 from parallax_walk.notes.fragments import FragmentTable
-from parallax_walk.notes.note import NoteRecord, NoteStatus, PatientLink, get_note_text
-from parallax_walk.notes.sources import find_source_files, open_source_file, read_source
+from parallax_walk.notes.identifiers import add_prefix
+from parallax_walk.notes.note import (
+    CURRENT_STATUSES,
+    RETRACTED_STATUSES,
+    NoteRecord,
+    NoteStatus,
+    PatientLink,
+    get_note_text,
+)
+from parallax_walk.notes.source_answers import Question
+from parallax_walk.notes.sources import (
+    find_source_files,
+    get_source_format,
+    open_source_file,
+    read_source,
+)
 
 PROBLEMS_FILE_NAME = "problems.jsonl"
 MAX_LISTED_PROBLEM_COUNT = 20
@@ -73,7 +89,7 @@ class SourceReader:
         self._options = options
         self._report_progress = report_progress
         self._window_characters = options.sequence_length * CHARACTERS_PER_TOKEN
-        self._long_note_characters = 0
+        self._long_note_characters = self._decoration_count = 0
         self._first_cause: tuple[str, str] | None = None
 
     def read_records(self) -> Generator[NoteRecord | PatientLink, None, None]:
@@ -85,6 +101,7 @@ class SourceReader:
             open(report.problems_file, "w", opener=_open_private_file) as self._problems_file,
             contextlib.closing(FragmentTable()) as fragments,
         ):
+            self._collect_fhir_patients()
             for path, size in zip(self._paths, sizes, strict=True):
                 yield from self._read_file(path, fragments, read_bytes, total_bytes)
                 read_bytes += size
@@ -98,8 +115,24 @@ class SourceReader:
         if self._first_cause is not None:
             raise UncertainSourcesError(*self._first_cause)
         record_count = report.note_count + report.retraction_count + report.patient_link_count
-        if record_count == 0 and not (self._allows_empty and not report.bad_row_count):
+        if record_count == 0 and not (
+            self._allows_empty and report.bad_row_count == self._decoration_count
+        ):
             raise UncertainSourcesError(None, "the sources contain no valid note")
+
+    def _collect_fhir_patients(self) -> None:
+        """Fill `fhir_patients`, because a bulk export may list a Patient after their documents."""
+        answers = self._options.answers
+        known_questions = (answers.given, *(source.values for source in answers.stored.sources))
+        if not any(Question.PATIENT_SYSTEM in questions for questions in known_questions):
+            return
+        options = replace(self._options, answers=copy.deepcopy(answers))
+        for path in self._paths:
+            if get_source_format(path, options) in (SourceFormat.JSON, SourceFormat.JSONL):
+                # The second pass reports every problem.
+                with contextlib.suppress(SourceFileError), open_source_file(path) as file:
+                    for _ in read_source(path, file, options):
+                        pass
 
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
@@ -126,6 +159,8 @@ class SourceReader:
                         self.report.joined_row_count += 1
                         fragments.add_row(path, row)
                     elif record := self._convert_row(path, row):
+                        if isinstance(row, SourceNote) and record.status in CURRENT_STATUSES:
+                            fragments.record_whole_note(row)
                         yield record
         except SourceFileError as error:
             self.report.failed_file_count += 1
@@ -138,7 +173,7 @@ class SourceReader:
             report.draft_count += 1
             return self._create_record(path, row, b"", NoteStatus.DRAFT)
         if isinstance(row, SourceNote):
-            is_retraction = row.status in (NoteStatus.RETRACTED, NoteStatus.SUPERSEDED)
+            is_retraction = row.status in RETRACTED_STATUSES
             text = clean_note(row, self._options.allows_markup or is_retraction)
             if is_retraction and row.note_id is not None and isinstance(text, BadRow):
                 text = b""
@@ -152,6 +187,7 @@ class SourceReader:
             report.note_count += 1
             return self._create_record(path, row.source, b"", NoteStatus.UNREADABLE)
         report.bad_row_count += 1
+        self._decoration_count += row.is_decoration
         report.uncertain_row_count += row.is_uncertain
         is_fatal = row.is_uncertain and not self._options.skips_bad_rows
         remedy = "; --skip-bad-rows leaves such rows out" if is_fatal else ""
@@ -165,7 +201,7 @@ class SourceReader:
     def _create_record(
         self, path: Path, row: SourceNote, text: bytes, status: NoteStatus
     ) -> NoteRecord:
-        note_id = row.note_id and self._options.note_id_prefix + row.note_id
+        note_id = row.note_id and add_prefix(self._options.note_id_prefix, row.note_id)
         return NoteRecord(
             text,
             row.patient_id,
@@ -176,6 +212,7 @@ class SourceReader:
             row.position,
             row.answers,
             self._file_indices[path],
+            row.is_joined,
         )
 
     def _count_note(self, row: SourceNote) -> None:

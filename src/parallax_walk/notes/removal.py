@@ -1,5 +1,6 @@
 """Carries out a request to withdraw patients and notes."""
 
+import collections
 import contextlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -8,10 +9,12 @@ from pathlib import Path
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
+from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.site_files import find_site
-from parallax_walk.notes.tables import NoteTables, StoredNote
+from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
+from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.withdrawal_list import apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
@@ -51,18 +54,7 @@ def remove_notes(
             apply_list(withdrawals, list_path)
             if answers is not None:
                 answers.inherit_answers(writer.read_setting("answers", b"{}"))
-            matches = {
-                "patient": (
-                    _apply_request(withdrawals, withdrawals.list_patient_entries(patient_id))
-                    for patient_id in patient_ids
-                ),
-                "note id": (_withdraw_note_id(withdrawals, note_id) for note_id in note_ids),
-                "note": (
-                    _withdraw_record(withdrawals, record)
-                    for record in records
-                    if isinstance(record, NoteRecord) and (record.text or record.note_id)
-                ),
-            }
+            matches = _apply_requests(withdrawals, patient_ids, note_ids, records)
             report.unmatched = [
                 f"{kind} {number}"
                 for kind, results in matches.items()
@@ -95,6 +87,44 @@ def complete_removal(writer: StoreWriter, list_path: Path) -> str | None:
     except StorageError as error:
         errors.append(str(error))
     return "; ".join(errors) or None
+
+
+def _apply_requests(
+    withdrawals: Withdrawals,
+    patient_ids: Sequence[str],
+    note_ids: Sequence[str],
+    records: Iterable[NoteRecord | PatientLink],
+) -> dict[str, Iterable[bool]]:
+    """Return lazily, for each kind of request, whether each has matched a note."""
+    earlier_units: dict[bytes, list[Unit]] = collections.defaultdict(list)
+    converter = IdentifierConverter(
+        withdrawals, lambda earlier, unit: earlier_units[unit.digest].append(earlier)
+    )
+
+    def withdraw_patient(patient_id: str) -> bool:
+        converter.convert_patient(patient_id)
+        entries, removed_count = (
+            withdrawals.list_patient_entries(patient_id),
+            withdrawals.removed_count,
+        )
+        for unit in earlier_units[entries[0][1]]:
+            withdrawals.withdraw_unit(unit)
+        return _apply_request(withdrawals, entries, withdrawals.removed_count > removed_count)
+
+    def withdraw_record(record: NoteRecord) -> bool:
+        record.text = select_text_form(withdrawals, record)
+        converter.convert_record(record)
+        return _withdraw_record(withdrawals, record)
+
+    return {
+        "patient": map(withdraw_patient, patient_ids),
+        "note id": (withdraw_record(NoteRecord(b"", note_id=note_id)) for note_id in note_ids),
+        "note": (
+            withdraw_record(record)
+            for record in records
+            if isinstance(record, NoteRecord) and (record.text or record.note_id)
+        ),
+    }
 
 
 def _apply_request(

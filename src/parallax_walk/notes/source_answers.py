@@ -15,6 +15,7 @@ class Question(StrEnum):
     FHIR_NOTE_ID = "fhir_note_id"
     SAME_TEXT = "same_text"
     TRUSTS_NOTE_IDS = "trusts_note_ids"
+    HAS_COMPLETE_NOTES = "has_complete_notes"
 
 
 class SameText(StrEnum):
@@ -55,6 +56,8 @@ class StoredSource(msgspec.Struct):
 
     key: SourceKey = SourceKey()
     values: dict[str, list[str]] = {}
+    # Each way in which FHIR subjects have named patients, and the last unit at its latest use.
+    subject_forms: dict[str, int] = {}
 
 
 class SourceAnswers:
@@ -63,6 +66,7 @@ class SourceAnswers:
     def __init__(self, stored: StoredSource, given: Mapping[str, str]) -> None:
         self.stored, self._given = stored, given
         self.used_questions: set[str] = set()
+        self.used_subject_forms: set[str] = set()
 
     def list_answers(self, question: str) -> list[str] | None:
         """Return None for a question without any earlier answer, which may have a default."""

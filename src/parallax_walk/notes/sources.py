@@ -2,7 +2,6 @@
 
 import codecs
 import gzip
-import os
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -43,19 +42,22 @@ def find_source_files(sources: Sequence[Path], output_directory: Path) -> Iterat
             raise ConfigurationError(f"source {source} is not a regular file or a directory")
         if source.resolve() == excluded:
             raise ConfigurationError(f"--output must differ from the source directory {source}")
-        for parent, directories, files in os.walk(source, onerror=raise_error, followlinks=True):
-            directories[:] = sorted(
-                name
-                for name in directories
-                if not IGNORED_NAME.fullmatch(name) and Path(parent, name).resolve() != excluded
-            )
-            yield from (
-                Path(parent, name) for name in sorted(files) if not IGNORED_NAME.fullmatch(name)
-            )
+        yield from _list_directory(source, excluded)
 
 
-def raise_error(error: OSError) -> None:
-    raise error
+def _list_directory(directory: Path, excluded: Path) -> Iterator[Path]:
+    for path in sorted(directory.iterdir()):
+        if IGNORED_NAME.fullmatch(path.name):
+            continue
+        if not path.is_dir():
+            yield path
+        elif path.resolve() != excluded:
+            yield from _list_directory(path, excluded)
+
+
+def get_source_format(path: Path, options: ReadOptions) -> SourceFormat | None:
+    suffix = Path(path.name.lower().removesuffix(".gz")).suffix
+    return options.source_format or SUFFIX_FORMATS.get(suffix)
 
 
 def open_source_file(path: Path) -> IO[bytes]:
@@ -70,8 +72,7 @@ def open_source_file(path: Path) -> IO[bytes]:
 def read_source(path: Path, file: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     """Read `file`, which was opened from `path`."""
     name = path.name.lower()
-    suffix = Path(name.removesuffix(".gz")).suffix
-    source_format = options.source_format or SUFFIX_FORMATS.get(suffix)
+    source_format = get_source_format(path, options)
     if source_format is None:
         raise SourceFileError(
             f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"

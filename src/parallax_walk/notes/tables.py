@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from parallax_walk.notes.database import NUMBER_INDICES
 from parallax_walk.notes.digests import DigestKey
+from parallax_walk.notes.versions import Version
 from parallax_walk.notes.writer import StoreWriter
 
 
@@ -27,7 +28,7 @@ class StoredNote(NamedTuple):
     unit_id: int
     text_digest: bytes
     id_digest: bytes | None
-    version: float | None
+    version: Version | None
     is_held_out: int | None
     number: int | None
     ordinal: int | None
@@ -85,7 +86,7 @@ class NoteTables:
         text: bytes,
         text_digest: bytes,
         id_digest: bytes | None = None,
-        version: float | None = None,
+        version: Version | None = None,
         is_held_out: int | None = None,
     ) -> None:
         note_id = self.last_note_id = self.last_note_id + 1

@@ -38,6 +38,8 @@ class Kind(StrEnum):
     MISFILED_NOTE = "misfiled_note"
     # Not a withdrawal: the value of an entry that has matched no note so far.
     UNMATCHED = "unmatched"
+    # Not a withdrawal: the entries that are older than this one are from format version 3.
+    VERSION_4_START = "version_4_start"
 
 
 Entry = tuple[str, bytes]
@@ -60,7 +62,7 @@ class Withdrawals:
         ]
 
     def is_withdrawn(self, entry: Entry) -> bool:
-        return self._read_state(entry) == 1
+        return self.read_state(entry) == 1
 
     def is_misfiled(self, id_digest: bytes | None, patient_digest: bytes) -> bool:
         return id_digest is not None and self.is_withdrawn(
@@ -72,7 +74,7 @@ class Withdrawals:
     ) -> bool:
         """Whether having this PATIENT_NOTE_ID suggests that the patient is a withdrawn one."""
         states = self.read_owner_states(text_hash) | {
-            self._read_state((Kind.PATIENT, patient_digest))
+            self.read_state((Kind.PATIENT, patient_digest))
         }
         is_owner_restored = 0 in states and 1 not in states
         return not (is_owner_restored or self.is_misfiled(id_digest, patient_digest))
@@ -84,7 +86,7 @@ class Withdrawals:
         rows = self.tables.execute(
             query, (Kind.TEXT_OF_PATIENT, text, text + b"\xff" * DIGEST_BYTES)
         )
-        return {self._read_state((Kind.PATIENT, value[len(text) :])) for (value,) in rows}
+        return {self.read_state((Kind.PATIENT, value[len(text) :])) for (value,) in rows}
 
     def has_matched(self, entry: Entry) -> bool:
         """Whether `entry` is an earlier withdrawal that has erased or kept out a note."""
@@ -115,8 +117,13 @@ class Withdrawals:
         if record.note_id is not None:
             note_id = key.digest_note_id(record.note_id)
             entries += [(Kind.NOTE_ID, note_id), (Kind.PATIENT_NOTE_ID, note_id)]
+        return [*filter(self.is_withdrawn, entries), *self.find_version_2_entries(record)]
+
+    def find_version_2_entries(self, record: NoteRecord) -> list[Entry]:
+        key = self._key
+        entries: list[Entry] = []
         for old_key in self._version_2_keys:
-            unit = old_text = old_key.digest_hash(text_hash)
+            unit = old_text = old_key.digest_hash(hash_text(record.text))
             if record.patient_id is not None:
                 unit = old_key.digest_hash(hash_folded_patient_id(record.patient_id))
             digests = [unit, old_text, old_text + unit]
@@ -148,14 +155,25 @@ class Withdrawals:
             text + b"\xff" * DIGEST_BYTES,
         )
 
+    def read_version_4_start_ms(self) -> int:
+        read_integer = self.tables.writer.read_integer
+        query = "SELECT changed_ms FROM withdrawal_entries WHERE kind = ?"
+        return read_integer(query, Kind.VERSION_4_START) or 1 + read_integer(
+            "SELECT max(changed_ms) FROM withdrawal_entries"
+        )
+
     def record_entries(self, entries: Iterable[Entry], is_withdrawn: bool = True) -> None:
+        if not (rows := [(*entry, is_withdrawn, time.time_ns() // 10**6) for entry in entries]):
+            return
         self.is_empty = False
+        marker = (Kind.VERSION_4_START, b"", self.read_version_4_start_ms())
+        self.tables.execute("INSERT OR IGNORE INTO withdrawal_entries VALUES (?, ?, 0, ?)", marker)
         self.tables.writer.execute_many(
             """INSERT INTO withdrawal_entries VALUES (?, ?, ?, ?) ON CONFLICT (kind, value)
             DO UPDATE SET is_withdrawn = excluded.is_withdrawn,
                 changed_ms = max(changed_ms + 1, excluded.changed_ms)
             WHERE is_withdrawn != excluded.is_withdrawn""",
-            [(*entry, is_withdrawn, time.time_ns() // 10**6) for entry in entries],
+            rows,
         )
 
     def clear_entries(self, entries: Iterable[Entry]) -> None:
@@ -224,7 +242,7 @@ class Withdrawals:
         self.tables.delete_note(note)
         self.removed_count += 1
 
-    def _read_state(self, entry: Entry) -> int | None:
+    def read_state(self, entry: Entry) -> int | None:
         query = "SELECT is_withdrawn FROM withdrawal_entries WHERE kind = ? AND value = ?"
         row = self.tables.execute(query, entry).fetchone()
         return row and row[0]

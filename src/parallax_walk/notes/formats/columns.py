@@ -103,6 +103,30 @@ def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool
     return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
 
 
+def list_omitted_names(names: Sequence[str], options: ReadOptions) -> list[str]:
+    """Return the fields that a JSON object with a note identifier lacks, as if they were null."""
+    name_set = fold_names(names)
+    tables = [
+        table for table in options.answers.stored.tables if name_set <= fold_names(table.names)
+    ]
+    table = max(reversed(tables), key=lambda table: len(table.columns), default=None)
+    given = {role: getattr(options, f"{role}_column") for role in _ROLES}
+    columns = (table.columns if table else {}) | {
+        role: name for role, name in given.items() if name is not None
+    }
+    if not _match_role(names, "note_id", columns.get("note_id")):
+        return []
+    expected_names = {*(table.names if table else ()), *filter(None, columns.values())}
+    if not has_note_column([*names, *expected_names], options):
+        expected_names.add("text")
+    if "patient" not in columns and not _match_role([*names, *expected_names], "patient", None):
+        expected_names.update(
+            _DEFAULT_NAMES["patient"][:1] if options.answers.has_patient_source(names) else ()
+        )
+    omitted_names = {name.strip().casefold(): name for name in sorted(expected_names)}
+    return [name for folded_name, name in omitted_names.items() if folded_name not in name_set]
+
+
 def open_table_source(names: Sequence[str], layout: Layout, options: ReadOptions) -> SourceAnswers:
     columns = (
         None if index is None else names[index].strip().casefold()

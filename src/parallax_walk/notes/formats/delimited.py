@@ -30,6 +30,10 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     csv.field_size_limit(MAX_NOTE_CHARACTERS)
     lines = read_lines(stream, options.encoding)
     first_lines = _take_lines(lines, MAX_HEADER_LINE_NUMBER + (options.header_line or 0))
+    if len(first_lines) < MAX_HEADER_LINE_NUMBER and all(
+        line in ("", "\n") for line in first_lines
+    ):
+        return
     header = require_header(first_lines, options)
     try:
         layout = find_layout(header.names, options)
@@ -46,7 +50,7 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     note_column_name = next(header.names[index] for index in layout if index is not None)
     for position, fields in _read_records(lines, header, layout, options, skips_spaces):
         if note_column_name in fields and _is_header(position, fields, header.names):
-            yield BadRow(position, "repeats the header")
+            yield BadRow(position, "repeats the header", is_decoration=True)
         elif any(map(str.strip, fields)):
             yield _read_fields(position, fields, header.names, layout, options, answers)
 
@@ -106,7 +110,7 @@ def _read_fields(
     while len(fields) > len(names) and not fields[-1].strip():
         fields.pop()
     if len(fields[0]) < 64 and _is_decoration(fields):
-        return BadRow(position, "an underline or a total, not a note")
+        return BadRow(position, "an underline or a total, not a note", is_decoration=True)
     if len(fields) != len(names):
         reason = (
             f"has {len(fields)} fields, and the header has {len(names)}; quote each field that "

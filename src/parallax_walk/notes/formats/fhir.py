@@ -1,6 +1,7 @@
 """The text and patient of FHIR DocumentReference resources. Attachment URLs are never fetched."""
 
 import base64
+import contextlib
 import re
 from collections.abc import Iterator, Mapping
 from email.message import Message
@@ -13,11 +14,13 @@ from parallax_walk.notes.formats.rows import (
     BadRow,
     ReadOptions,
     Row,
+    SourceFileError,
     SourceNote,
     get_settled_answer,
 )
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.note import NoteStatus, PatientLink
+from parallax_walk.notes.identifiers import normalize_identifier
+from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientLink
 from parallax_walk.notes.source_answers import Question, SourceAnswers, SourceKey
 
 MAX_BUNDLE_DEPTH = 4
@@ -25,6 +28,7 @@ _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
 _DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)(?:/_history/.*)?")
+_PATIENT_REQUEST = re.compile(r"(?:[^?]*/)?Patient[/?]")
 _OTHER_RESOURCE = re.compile(r"(?!DocumentReference)[A-Z]\w+[/?]")
 _CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
 
@@ -112,13 +116,20 @@ class Request(msgspec.Struct):
     url: str = ""
 
 
+class Response(msgspec.Struct, rename="camel"):
+    last_modified: str | None = None
+
+
 class Entry(Element):
     full_url: str | None = None
     resource: dict[str, Any] = {}
     request: Request = msgspec.field(default_factory=Request)
+    response: Response = msgspec.field(default_factory=Response)
 
 
 class Bundle(Resource):
+    type: str = ""
+    timestamp: str | None = None
     entry: list[Entry] = []
 
 
@@ -156,9 +167,20 @@ def read_resource(
         elif resource_type == "Bundle" and context.depth < MAX_BUNDLE_DEPTH:
             yield from _read_bundle(position, msgspec.convert(resource, Bundle), options, context)
         elif resource_type == "Patient":
-            yield from _read_links(position, msgspec.convert(resource, Patient), options, context)
+            patient = msgspec.convert(resource, Patient)
+            if patient.id and context.depth == 0:
+                options.fhir_patients[normalize_identifier(patient.id)] = patient
+            yield from _read_links(position, patient, options, context)
+            if (system := get_patient_system(options)) is not None:
+                with contextlib.suppress(ValueError):
+                    patient_id = _select_patient_id(patient, system)
+                    yield from _link_earlier_forms(patient, patient_id, options)
         else:
-            yield BadRow(position, "resourceType is not DocumentReference")
+            yield BadRow(
+                position,
+                "resourceType is not DocumentReference",
+                is_decoration=resource_type == "OperationOutcome",
+            )
     except (msgspec.ValidationError, ValueError):
         reason = f"not a valid {resource_type}; check content[].attachment and meta.lastUpdated"
         yield BadRow(position, reason, is_uncertain=True)
@@ -168,21 +190,35 @@ def _read_bundle(
     position: str, bundle: Bundle, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
     if not bundle.entry:
-        yield BadRow(position, "Bundle has no entry")
+        yield BadRow(position, "Bundle has no entry", is_decoration=True)
     patients = dict(context.patients)
     for entry in bundle.entry:
         if entry.resource.get("resourceType") == "Patient":
             patient = msgspec.convert(entry.resource, Patient)
             references = (entry.full_url or "", f"Patient/{patient.id}")
+            if patient.id and entry.request.method != "POST":
+                options.fhir_patients[normalize_identifier(patient.id)] = patient
             # A server ignores the id of a POST, so the sender need not keep it between Bundles.
             is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
             if is_doubtful and get_patient_system(options) is None:
                 patient = Patient()
             patients |= dict.fromkeys(references, patient)
+    # A history lists the newest change first.
+    is_history, later_references = bundle.type == "history", set()
     for number, entry in enumerate(bundle.entry, 1):
         entry_position = f"{position}, entry {number}"
+        resource_type = entry.resource.get("resourceType")
+        if is_history and resource_type == "DocumentReference" and entry.request.method != "DELETE":
+            later_references.add(str(entry.resource.get("id")))
         if entry.request.method == "DELETE":
-            yield from _retract_reference(entry_position, entry.request.url)
+            match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
+            if not (match and match[1] in later_references):
+                yield _read_deletion(entry_position, entry, bundle, options)
+        elif entry.request.method == "PATCH" and resource_type in (None, "Binary", "Parameters"):
+            url = entry.request.url
+            is_uncertain = bool(_PATIENT_REQUEST.match(url)) or not _OTHER_RESOURCE.match(url)
+            reason = "a PATCH is not applied, and may retract a note; export the changed resource"
+            yield BadRow(entry_position, reason, is_uncertain)
         else:
             status = _apply_restrictions(context.status, bundle, [entry], options)
             inner_context = Context(patients, status, context.depth + 1)
@@ -204,7 +240,7 @@ def _read_links(
         try:
             patient_ids = [
                 _select_patient_id(item, system)
-                for item in (patient, _resolve_reference(link.other, [], system, context))
+                for item in (patient, _resolve_reference(link.other, [], options, context))
             ]
         except ValueError:
             yield BadRow(position, "a linked Patient has no identifier; check --patient-system")
@@ -213,13 +249,32 @@ def _read_links(
             yield PatientLink(*(patient_ids if is_replaced else reversed(patient_ids)))
 
 
-def _retract_reference(position: str, reference: str) -> Iterator[Row]:
-    if match := _DOCUMENT_REFERENCE.fullmatch(reference):
-        yield SourceNote(position, "", note_id=match[1], status=NoteStatus.RETRACTED)
-    else:
+def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOptions) -> Row:
+    if _PATIENT_REQUEST.match(entry.request.url):
+        reason = (
+            "deletes a Patient, which may be a withdrawal or the end of a merge; for a withdrawal, "
+            "first run `parallax data remove --patient`"
+        )
+        return BadRow(position, reason, is_uncertain=True)
+    row = _retract_reference(position, entry.request.url, options)
+    if isinstance(row, SourceNote):
+        bundle_time = bundle.timestamp or (bundle.meta and bundle.meta.last_updated)
+        row.version = read_version(entry.response.last_modified or bundle_time)
+        # In a history, the versions that follow a deletion preceded it.
+        if row.version is None and bundle.type != "history":
+            row.status = NoteStatus.DELETED
+    return row
+
+
+def _retract_reference(position: str, reference: str, options: ReadOptions) -> Row:
+    if (match := _DOCUMENT_REFERENCE.fullmatch(reference)) is None:
         reason = "deletes or replaces something other than DocumentReference/ID"
-        is_other_type = _OTHER_RESOURCE.match(reference) is not None
-        yield BadRow(position, reason, is_uncertain=not is_other_type)
+        return BadRow(position, reason, is_uncertain=not _OTHER_RESOURCE.match(reference))
+    if not has_note_ids(options):
+        reason = "retracts a document by its id, which --note-id-column '' has kept from the store"
+        return BadRow(position, reason, is_uncertain=True)
+    answers = open_fhir_source(options)
+    return SourceNote(position, "", note_id=match[1], status=NoteStatus.RETRACTED, answers=answers)
 
 
 def _read_document(
@@ -229,17 +284,26 @@ def _read_document(
     row.answers = open_fhir_source(options)
     row.version = read_version(document.meta and document.meta.last_updated)
     row.status = _apply_restrictions(context.status, document, list(document.content), options)
-    if "entered-in-error" in (document.status, document.doc_status):
+    is_in_error = "entered-in-error" in (document.status, document.doc_status)
+    if is_in_error:
         row.status = NoteStatus.RETRACTED
     elif document.status == "superseded":
         # Unlike an identifier, an `id` is not shared with the successor.
-        has_history = document.id is not None and row.version is not None
-        row.status = NoteStatus.RETRACTED if has_history else NoteStatus.SUPERSEDED
-    is_current = row.status in (NoteStatus.CURRENT, NoteStatus.ADMITTED)
+        row.status = NoteStatus.RETRACTED if document.id else NoteStatus.SUPERSEDED
+    is_current = row.status in CURRENT_STATUSES
     is_final = document.doc_status in _FINAL_DOCUMENT_STATUSES
+    # A replacement takes effect whether or not the successor itself can be stored.
+    for relation in document.relates_to if is_final and not is_in_error else ():
+        reference = relation.target.reference or ""
+        is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
+        if relation.is_replacement and not (is_itself or options.is_removal):
+            yield _retract_reference(position, reference, options)
     subject_problem = None
     try:
-        row.patient_id = _get_patient_id(document, options, context)
+        if document.subject is not None:
+            patient = _resolve_reference(document.subject, document.contained, options, context)
+            row.patient_id = _get_patient_id(patient, options)
+            yield from _link_earlier_forms(patient, row.patient_id, options)
     except ValueError as error:
         subject_problem = BadRow(position, str(error), is_uncertain=True)
     is_final = is_final and document.status in (None, "current")
@@ -260,11 +324,6 @@ def _read_document(
         yield subject_problem
         return
     yield row
-    for relation in document.relates_to if is_current else ():
-        reference = relation.target.reference or ""
-        is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
-        if relation.is_replacement and not is_itself:
-            yield from _retract_reference(position, reference)
 
 
 def _read_attachment(document: DocumentReference) -> str:
@@ -272,7 +331,8 @@ def _read_attachment(document: DocumentReference) -> str:
     for content in document.content:
         headers = Message()
         headers["Content-Type"] = content.attachment.content_type
-        if content.attachment.data is None or headers.get_content_type() != "text/plain":
+        media_type = content.attachment.content_type.partition(";")[0].strip().lower()
+        if content.attachment.data is None or media_type not in ("", "text/plain"):
             continue
         try:
             data = base64.b64decode("".join(content.attachment.data.split()), validate=True)
@@ -289,20 +349,47 @@ def _get_note_id(document: DocumentReference, options: ReadOptions) -> str | Non
     return document.id or next((identifier.value for identifier in identifiers), None)
 
 
-def _get_patient_id(
-    document: DocumentReference, options: ReadOptions, context: Context
-) -> str | None:
+def _get_patient_id(patient: Patient, options: ReadOptions) -> str:
     """Raise ValueError if the subject does not name the same patient in every export."""
-    if document.subject is None:
-        return None
-    system = get_patient_system(options)
-    patient = _resolve_reference(document.subject, document.contained, system, context)
-    return _select_patient_id(patient, system)
+    system, source = get_patient_system(options), open_fhir_source(options)
+    patient_id = _select_patient_id(patient, system)
+    form = system or ("id" if patient.id else "identifier")
+    is_selected = system or (system == "" and form == "id")
+    if not is_selected and {*source.stored.subject_forms, *source.used_subject_forms} - {form}:
+        raise ValueError(
+            "some subjects of this source are named by id and others by identifier; include the "
+            "Patient resources, and pass --patient-system URL with the system of the record number"
+        )
+    source.used_subject_forms.add(form)
+    return patient_id
+
+
+def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions) -> Iterator[Row]:
+    """After a change of `--patient-system`, a patient keeps their unit and their withdrawal."""
+    for form, last_unit_id in open_fhir_source(options).stored.subject_forms.items():
+        subject = Patient(patient.id) if form == "id" else Patient(None, patient.identifier)
+        try:
+            former_id = _select_patient_id(subject, None if form in ("id", "identifier") else form)
+        except ValueError:
+            continue
+        if former_id == patient_id:
+            continue
+        if (
+            form == "id"
+            and options.fhir_patients.get(normalize_identifier(patient_id), patient).id
+            != patient.id
+        ):
+            raise SourceFileError(
+                "a record number is also the id under which another Patient may be stored; keep "
+                "--patient-system ''"
+            )
+        yield PatientLink(former_id, patient_id, last_unit_id)
 
 
 def _resolve_reference(
-    subject: Reference, contained: list[dict[str, Any]], system: str | None, context: Context
+    subject: Reference, contained: list[dict[str, Any]], options: ReadOptions, context: Context
 ) -> Patient:
+    system = get_patient_system(options)
     reference = subject.reference or ""
     patient = Patient(None, list(filter(None, [subject.identifier])))
     if reference and reference in context.patients:
@@ -316,6 +403,8 @@ def _resolve_reference(
     # A URN is valid in one Bundle only.
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference
+        if system and all(item.system != system for item in patient.identifier):
+            patient = options.fhir_patients.get(normalize_identifier(reference), patient)
     return patient
 
 
@@ -328,7 +417,8 @@ def _select_patient_id(patient: Patient, system: str | None) -> str:
         return value
     raise ValueError(
         "the subject does not identify one patient; pass --patient-system URL with the system of "
-        "the record number, or --patient-system '' if the patient's id is the same in every export"
+        "the record number and include the Patient resources, "
+        "or --patient-system '' if the patient's id is the same in every export"
     )
 
 
@@ -342,6 +432,8 @@ def _apply_restrictions(
     ]
     labels = {coding.code for coding in codings}.difference(_UNRESTRICTED_LABELS)
     is_modified = any(part.modifier_extension for part in (resource, *parts))
-    if is_modified or resource.implicit_rules or labels.difference(options.allowed_security_labels):
+    if is_modified or resource.implicit_rules or status == NoteStatus.RETRACTED:
         return NoteStatus.RETRACTED
+    if labels.difference(options.allowed_security_labels):
+        return NoteStatus.RESTRICTED
     return NoteStatus.ADMITTED if labels and status == NoteStatus.CURRENT else status

@@ -12,6 +12,7 @@ from parallax_walk.notes.formats.columns import (
     describe_note_columns,
     find_layout,
     has_note_column,
+    list_omitted_names,
     open_table_source,
 )
 from parallax_walk.notes.formats.fhir import read_resource
@@ -74,23 +75,52 @@ class RecordParser:
             yield from read_resource(position, record, self._options)
         else:
             fields = _flatten_objects(record)
-            if table := self._get_layout(tuple(fields)):
-                layout, answers = table
-                if list in map(type, fields.values()):
-                    self._check_not_wrapper(position, fields)
-                row = read_values(position, list(fields.values()), layout, self._options, answers)
-                if isinstance(row, SourceNote) and row.status == NoteStatus.CURRENT:
-                    self._check_patient_field(row)
-                yield row
-            else:
-                yield from self._parse_wrapper(position, fields, depth)
+            try:
+                row = self._read_fields(position, fields)
+            except SourceFileError:
+                row = self._read_incomplete_fields(position, fields)
+                if not isinstance(row, SourceNote) or row.status == NoteStatus.CURRENT:
+                    raise
+            yield from [row] if row else self._parse_wrapper(position, fields, depth)
+
+    def _read_fields(self, position: str, fields: dict[str, Any]) -> SourceNote | BadRow | None:
+        """Return None if no field holds a note."""
+        if (table := self._get_layout(tuple(fields))) is None:
+            return None
+        layout, answers = table
+        if list in map(type, fields.values()):
+            self._check_not_wrapper(position, fields)
+        row = read_values(position, list(fields.values()), layout, self._options, answers)
+        if isinstance(row, SourceNote) and row.status == NoteStatus.CURRENT:
+            self._check_patient_field(row)
+        return row
+
+    def _read_incomplete_fields(self, position: str, fields: dict[str, Any]) -> SourceNote | BadRow:
+        """Exporters omit null fields, and a retraction needs only its identifier and status."""
+        reason = f"no field named {describe_note_columns(self._options)}; check --text-column"
+        omitted_names = list_omitted_names(list(fields), self._options)
+        try:
+            row = self._read_fields(position, fields | dict.fromkeys(omitted_names))
+        except SourceFileError as error:
+            return BadRow(position, f"{reason}. If it is a retraction: {error}", is_uncertain=True)
+        if row is None:
+            is_empty_wrapper = any(
+                value == [] and _is_wrapper_name(name) for name, value in fields.items()
+            )
+            return BadRow(position, reason, is_decoration=is_empty_wrapper)
+        if (
+            isinstance(row, SourceNote)
+            and row.status == NoteStatus.CURRENT
+            and row.line_number is None
+        ):
+            return BadRow(position, reason, source=row)
+        return row
 
     def _parse_wrapper(self, position: str, fields: dict[str, Any], depth: int) -> Iterator[Row]:
         """Read the objects in `{"data": [...]}`. They inherit the wrapper's other fields."""
         items = _list_wrapped_items(fields)
         if not items or depth == MAX_WRAPPER_DEPTH:
-            names = describe_note_columns(self._options)
-            yield BadRow(position, f"no field named {names}; check --text-column")
+            yield self._read_incomplete_fields(position, fields)
             return
         shared = {name: value for name, value in fields.items() if not isinstance(value, list)}
         for number, item in enumerate(items, 1):
@@ -126,11 +156,15 @@ class RecordParser:
         return layout, open_table_source(names, layout, self._options)
 
 
+def _is_wrapper_name(name: str) -> bool:
+    return name.rpartition(".")[2].lower() in WRAPPER_FIELDS
+
+
 def _list_wrapped_items(fields: dict[str, Any]) -> list[Any]:
     return [
         item
         for name, value in fields.items()
-        if isinstance(value, list) and name.rpartition(".")[2].lower() in WRAPPER_FIELDS
+        if isinstance(value, list) and _is_wrapper_name(name)
         for item in value
     ]
 

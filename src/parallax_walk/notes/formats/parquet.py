@@ -41,12 +41,19 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         )
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=selected_names, use_threads=False):
             table = pyarrow.Table.from_batches([batch]).flatten()
-            columns = [table.column(name).to_pylist() for name in selected_names]
+            columns = [_list_values(table.column(name)) for name in selected_names]
             for values in zip(*columns, strict=True):
                 row_number += 1
                 yield read_values(f"row {row_number}", values, layout, options, answers)
-    except (pyarrow.ArrowException, OSError, UnicodeError):
+    except (pyarrow.ArrowException, OSError, OverflowError, ValueError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
+
+
+def _list_values(column: pyarrow.ChunkedArray) -> list[object]:
+    """A time becomes whole microseconds in UTC, which is all that `datetime` holds."""
+    if pyarrow.types.is_timestamp(column.type):
+        column = column.cast(pyarrow.timestamp("us"), safe=False)
+    return column.to_pylist()
 
 
 def check_text_column(column: pyarrow.ChunkedArray) -> None:

@@ -4,7 +4,7 @@ import io
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import StrEnum
-from typing import IO, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import msgspec
 
@@ -51,9 +51,10 @@ class SourceNote(msgspec.Struct, gc=False):
     patient_id: str | None = None
     note_id: str | None = None
     line_number: int | None = None
-    version: float | None = None
+    version: bytes | None = None
     status: NoteStatus = NoteStatus.CURRENT
     answers: SourceAnswers = NO_ANSWERS
+    is_joined: bool = False
 
 
 class BadRow(NamedTuple):
@@ -64,6 +65,8 @@ class BadRow(NamedTuple):
     is_uncertain: bool = False
     # The identity of the note whose text is unusable.
     source: SourceNote | None = None
+    # An export without notes may have this row, such as a total.
+    is_decoration: bool = False
 
 
 class Notice(NamedTuple):
@@ -107,6 +110,8 @@ class ReadOptions:
     is_removal: bool = False
     note_id_prefix: str = ""
     answers: Answers = field(default_factory=Answers)
+    # The FHIR Patient resources of all files of the run, by their normalized `id`.
+    fhir_patients: dict[bytes, Any] = field(default_factory=dict)
     source_format: SourceFormat | None = None
     separator: str | None = None
     quoting: Quoting | None = None

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Sequence
-from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
@@ -18,16 +17,17 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
     is_missing,
 )
+from parallax_walk.notes.identifiers import decode_identifier
 from parallax_walk.notes.note import Note, NoteStatus
 from parallax_walk.notes.source_answers import Question, SourceAnswers
+from parallax_walk.notes.versions import encode_version
 
 # The codes of FHIR.
 _DEFAULT_STATUSES = {
     **dict.fromkeys(("current", "final", "amended"), NoteStatus.CURRENT),
     "entered-in-error": NoteStatus.RETRACTED,
 }
-_VERSION_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
-_LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0)?")
+_LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0+)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
 
@@ -67,7 +67,7 @@ def read_values(
         version_format = get_settled_answer(answers, Question.VERSION_FORMAT, "--version-format")
         try:
             row.version = read_version(values[layout.version], version_format)
-        except (ValueError, re.error):
+        except ValueError:
             reason = (
                 "the version is neither a number nor an ISO 8601 time; check --version-column, or "
                 "pass its format, as in --version-format '%m/%d/%Y %H:%M'"
@@ -82,24 +82,22 @@ def read_values(
     return row
 
 
-def read_version(value: object, time_format: str | None = None) -> float | None:
-    """A time without a zone is in UTC. Raise ValueError for any other text."""
-    text = "" if value is None else str(value).strip()
-    if is_missing(text):
-        return None
-    if _VERSION_NUMBER.fullmatch(text):
-        return float(text)
-    try:
-        time = datetime.fromisoformat(text)
-    except ValueError:
-        time = datetime.strptime(text, time_format or "")
-    return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+def read_version(value: object, version_format: str | None = None) -> bytes | None:
+    """Raise ValueError for a value that is neither missing, a number nor a time."""
+    text = (value.decode() if isinstance(value, bytes) else _format_value(value)).strip()
+    return None if is_missing(text) else encode_version(text, version_format)
+
+
+def _format_value(value: object) -> str:
+    return format(value, "f") if isinstance(value, Decimal) else str(value)
 
 
 def _read_status(
     position: str, value: object, options: ReadOptions, answers: SourceAnswers
 ) -> NoteStatus:
     name = "" if value is None else str(value).strip().casefold()
+    if isinstance(value, bytes) and answers.list_answers(Question.STATUS + name) is None:
+        name = value.decode(errors="replace").strip().casefold()
     meanings = answers.list_answers(Question.STATUS + name)
     if meanings is None and name in _DEFAULT_STATUSES:
         return _DEFAULT_STATUSES[name]
@@ -123,10 +121,11 @@ def _read_status(
 
 def _read_identifier(value: object) -> str | None:
     if isinstance(value, bytes):
-        value = value.hex()
-    if isinstance(value, bool) or not isinstance(value, (str, int, float, Decimal, UUID)):
+        identifier = decode_identifier(value)
+    elif isinstance(value, bool) or not isinstance(value, (str, int, float, Decimal, UUID)):
         return None
-    identifier = str(value).strip()
+    else:
+        identifier = _format_value(value).strip()
     return None if is_missing(identifier) else identifier
 
 

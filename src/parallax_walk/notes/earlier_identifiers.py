@@ -1,0 +1,128 @@
+"""Converts the digests of identifiers that earlier releases normalized differently.
+
+A digest does not reveal its identifier, so each is converted when an import or a removal names it.
+"""
+
+import functools
+from collections.abc import Callable, Sequence
+
+from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
+from parallax_walk.notes.identifiers import list_earlier_forms, may_be_other_identifier
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.tables import Unit
+from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
+
+_CACHED_PATIENT_COUNT = 1 << 16
+
+
+class IdentifierConverter:
+    """Valid for one transaction. `link_units` gets two stored units that are one patient."""
+
+    def __init__(self, withdrawals: Withdrawals, link_units: Callable[[Unit, Unit], None]) -> None:
+        self._withdrawals, self._tables, self._link_units = (
+            withdrawals,
+            withdrawals.tables,
+            link_units,
+        )
+        writer = self._tables.writer
+        self._last_note_id = writer.read_setting("last_version_3_note_id")
+        self._last_unit_id = writer.read_setting("last_version_3_unit_id")
+        self._entry_end_ms = withdrawals.read_version_4_start_ms()
+        query = "SELECT 1 FROM withdrawal_entries WHERE changed_ms < ?"
+        self._has_earlier_data = self._last_unit_id or writer.read_integer(
+            query, self._entry_end_ms
+        )
+        self._convert_unit_once = functools.lru_cache(_CACHED_PATIENT_COUNT, typed=True)(
+            self._convert_unit
+        )
+
+    def convert_patient(self, patient_id: str | None) -> Sequence[str]:
+        """Return the earlier forms of `patient_id` that may have rows."""
+        return self._convert_unit_once(patient_id) if patient_id and self._has_earlier_data else ()
+
+    def convert_record(self, record: NoteRecord) -> bool:
+        """Return whether a stored note got the record's identifier, which two may then have."""
+        if not self._has_earlier_data:
+            return False
+        key, text_hash = self._tables.key, hash_text(record.text)
+        text, patient = (
+            key.encrypt_hashes(text_hash),
+            key.digest_patient_id(record.patient_id or ""),
+        )
+        patient_forms = self.convert_patient(record.patient_id)
+        for digest in map(key.digest_patient_id, patient_forms):
+            self._copy_entry((Kind.TEXT_OF_PATIENT, text + digest), text + patient)
+            text_digest = key.digest_hash(text_hash)
+            self._move_retractions(text_digest + digest, text_digest + patient)
+        for form in patient_forms:
+            self._copy_version_2_entry(
+                NoteRecord(record.text, form), (Kind.TEXT_OF_PATIENT, text + patient)
+            )
+        return record.note_id is not None and self._convert_note(record.note_id)
+
+    def _convert_unit(self, patient_id: str) -> list[str]:
+        tables, key = self._tables, self._tables.key
+        digest, own_forms = key.digest_patient_id(patient_id), list_earlier_forms(patient_id, False)
+        is_known = tables.find_unit("digest = ? AND unit_id <= ?", digest, self._last_unit_id)
+        forms: list[str] = []
+        for form in list_earlier_forms(patient_id, True):
+            if is_known and may_be_other_identifier(form):
+                continue
+            digests = (key.digest_patient_id(form), key.digest_hash(hash_folded_patient_id(form)))
+            earlier = tables.find_unit(
+                "digest IN (?, ?) AND unit_id <= ?", *digests, self._last_unit_id
+            )
+            if earlier and (unit := tables.find_unit("digest = ?", digest)):
+                self._link_units(earlier, unit)
+            elif earlier:
+                alias = tables.add_unit(digest, True, earlier.is_held_out)
+                query = "UPDATE units SET successor_id = ? WHERE unit_id = ?"
+                tables.execute(query, (tables.get_survivor(earlier).unit_id, alias.unit_id))
+            self._copy_entry((Kind.PATIENT, digests[0]), digest)
+            if earlier or form in own_forms:
+                forms.append(form)
+        return forms
+
+    def _convert_note(self, note_id: str) -> bool:
+        tables, key = self._tables, self._tables.key
+        digest, converted_count = key.digest_note_id(note_id), 0
+        is_known = tables.find_note("id_digest = ?", digest) is not None
+        for form in list_earlier_forms(note_id, self._last_note_id > 0 and not is_known):
+            if is_known and may_be_other_identifier(form):
+                continue
+            earlier_digest = key.digest_note_id(form)
+            converted_count += tables.execute(
+                "UPDATE notes SET id_digest = ? WHERE id_digest IN (?, ?) AND +note_id <= ?",
+                (digest, earlier_digest, key.digest_folded_note_id(form), self._last_note_id),
+            ).rowcount
+            self._move_retractions(earlier_digest, digest)
+            for kind in (Kind.NOTE_ID, Kind.PATIENT_NOTE_ID):
+                self._copy_entry((kind, earlier_digest), digest)
+            self._copy_version_2_entry(NoteRecord(b"", note_id=form), (Kind.NOTE_ID, digest))
+        return converted_count > 0
+
+    def _copy_entry(self, entry: Entry, value: bytes) -> None:
+        """An existing entry for `value` prevails, because it may be a restoration."""
+        query = """SELECT 1 FROM withdrawal_entries
+            WHERE kind = ?1 AND value = ?2 AND is_withdrawn AND changed_ms < ?3
+            AND NOT EXISTS (SELECT 1 FROM withdrawal_entries WHERE kind = ?1 AND value = ?4)"""
+        if self._tables.writer.read_integer(query, *entry, self._entry_end_ms, value):
+            self._withdrawals.withdraw_entries([(entry[0], value)])
+
+    def _copy_version_2_entry(self, earlier_record: NoteRecord, entry: Entry) -> None:
+        withdrawals = self._withdrawals
+        if (
+            withdrawals.find_version_2_entries(earlier_record)
+            and withdrawals.read_state(entry) is None
+        ):
+            withdrawals.withdraw_entries([entry])
+
+    def _move_retractions(self, earlier_digest: bytes, digest: bytes) -> None:
+        """Move the rows whose digest starts with `earlier_digest`."""
+        if not self._last_unit_id:
+            return
+        query = "SELECT digest FROM retractions WHERE digest BETWEEN ? AND ?"
+        rows = self._tables.execute(query, (earlier_digest, earlier_digest + b"\xff" * 32))
+        for (value,) in rows.fetchall():
+            query = "UPDATE OR IGNORE retractions SET digest = ? WHERE digest = ?"
+            self._tables.execute(query, (digest + value[len(digest) :], value))

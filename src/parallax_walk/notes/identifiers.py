@@ -1,0 +1,78 @@
+"""Normalizes the identifiers of patients and notes, and lists the forms of earlier releases."""
+
+import re
+import unicodedata
+
+_FHIR_PATIENT_REFERENCE = re.compile(
+    r"(?:.*/)?patient/([^/]+)(?:/_history/.*)?|urn:uuid:(.+)", re.IGNORECASE
+)
+# Three zeros after a comma are thousands.
+_INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
+_VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
+_MAX_ZERO_COUNT = 18
+
+
+class Identifier(str):
+    """A normalized identifier. Format version 3 read it as `prefix` and `earlier_text`."""
+
+    prefix = earlier_text = ""
+
+
+def normalize_identifier(identifier: str, folds_case: bool = False) -> bytes:
+    """Remove what differs between exports: padding, zeros around a number and a FHIR prefix."""
+    text = _normalize_text(identifier)
+    return (text.casefold() if folds_case else text).encode(errors="surrogatepass")
+
+
+def decode_identifier(value: bytes) -> str:
+    """A binary column holds text without a declared type, or bytes such as those of a UUID."""
+    text = value.decode(errors="surrogateescape")
+    if not text.isprintable():
+        return value.hex()
+    identifier = Identifier(_normalize_text(text))
+    identifier.earlier_text = value.hex()
+    return identifier
+
+
+def add_prefix(prefix: str, note_id: str) -> str:
+    if not prefix:
+        return note_id
+    # Without a separator, the prefix 1 and the identifier 23 would be another system's 123.
+    separator = ":" if prefix[-1].isdigit() else ""
+    identifier = Identifier(_normalize_text(prefix + separator + _normalize_text(note_id)))
+    identifier.prefix, identifier.earlier_text = prefix, getattr(note_id, "earlier_text", note_id)
+    return identifier
+
+
+def list_earlier_forms(identifier: str, includes_other_types: bool) -> list[Identifier]:
+    """Return the other forms under which format version 3 or earlier may have stored it.
+
+    With `includes_other_types`, also those of an export with another type of column.
+    """
+    prefix, text = (
+        getattr(identifier, "prefix", ""),
+        getattr(identifier, "earlier_text", identifier),
+    )
+    texts = [text]
+    if includes_other_types:
+        value = _normalize_text(text)
+        if not may_be_other_identifier(hex_text := text.encode(errors="surrogatepass").hex()):
+            texts.append(hex_text)
+        for zero_count in range(1, _MAX_ZERO_COUNT + 1) if value.isdigit() else ():
+            texts += [value, f"{value}.{'0' * zero_count}", "0" * zero_count + value]
+    forms = {_normalize_text(prefix + text, _VERSION_3_INTEGER) for text in texts}
+    return [Identifier(form) for form in sorted(forms - {_normalize_text(identifier)})]
+
+
+def may_be_other_identifier(earlier_form: str) -> bool:
+    """The bytes of `12` were stored as 3132, which a site may use as a number too."""
+    return earlier_form.isdigit() and len(earlier_form) < 10
+
+
+def _normalize_text(text: str, integer_pattern: re.Pattern[str] = _INTEGER) -> str:
+    if isinstance(text, Identifier):
+        return text
+    text = unicodedata.normalize("NFKC", text).strip()
+    if match := _FHIR_PATIENT_REFERENCE.fullmatch(text):
+        text = match[1] or match[2]
+    return match[1] if (match := integer_pattern.fullmatch(text)) else text

@@ -1,0 +1,88 @@
+"""Remembers retracted and replaced notes, so that an older export does not bring them back."""
+
+from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.note import NoteRecord, NoteStatus
+from parallax_walk.notes.source_answers import Question
+from parallax_walk.notes.tables import NoteTables, StoredNote
+from parallax_walk.notes.versions import DECIMAL_FORMAT, Version, compare_versions
+
+# These follow the digest of a note that a security label retracts, and that of a text without a
+# version that one with a version replaced.
+_LABEL_SUFFIX, _REPLACED_SUFFIX = b"label", b"replaced"
+
+
+class Retractions:
+    """Valid for one transaction."""
+
+    def __init__(self, tables: NoteTables) -> None:
+        self._tables = tables
+
+    def list_digests(
+        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
+    ) -> tuple[bytes, bytes, bytes]:
+        """Return the rows for all versions of the note, for this text, and for a label."""
+        if id_digest is not None:
+            return id_digest, id_digest + text_digest, id_digest + _LABEL_SUFFIX
+        digest = text_digest + self._tables.key.digest_patient_id(record.patient_id or "")
+        return digest, digest, digest + _LABEL_SUFFIX
+
+    def add_retraction(self, record: NoteRecord, digest: bytes, stored: StoredNote | None) -> bool:
+        """Return whether `digest` had no retraction before."""
+        version = (
+            stored.version if stored and record.status == NoteStatus.DELETED else record.version
+        )
+        earlier_versions = self._read_versions(digest)
+        if all(
+            earlier is None or compare_record(record, earlier) > 0 for earlier in earlier_versions
+        ):
+            self._tables.execute("REPLACE INTO retractions VALUES (?, ?)", (digest, version))
+        return not earlier_versions
+
+    def lift_retractions(
+        self, record: NoteRecord, digests: tuple[bytes, bytes, bytes], is_forced: bool
+    ) -> bool:
+        """Return False if a retraction still holds for the current `record`."""
+        rows = [(digest, version) for digest in digests for version in self._read_versions(digest)]
+        for digest, version in () if is_forced else rows:
+            order = compare_record(record, version)
+            # Format version 3 did not store the cause, but only a label retracts a current version.
+            is_label = digest == digests[2] or (isinstance(version, float) and record.version)
+            if order < 0 or (
+                order == 0 and not (is_label and record.status == NoteStatus.ADMITTED)
+            ):
+                return False
+        for digest, _ in rows:
+            self._tables.execute("DELETE FROM retractions WHERE digest = ?", (digest,))
+        return True
+
+    def is_text_retracted(self, note: StoredNote, patient_digest: bytes) -> bool:
+        """`note` has no identifier."""
+        return any(
+            note.version is None
+            or version is None
+            or compare_versions(note.version, version, DECIMAL_FORMAT) <= 0
+            for version in self._read_versions(note.text_digest + patient_digest)
+        )
+
+    def add_replaced_text(self, note: StoredNote) -> None:
+        digest = (note.id_digest or b"") + note.text_digest + _REPLACED_SUFFIX
+        self._tables.execute("REPLACE INTO retractions VALUES (?, NULL)", (digest,))
+
+    def is_text_replaced(self, note: StoredNote, text_digest: bytes) -> bool:
+        return bool(self._read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
+
+    def _read_versions(self, digest: bytes) -> list[Version | None]:
+        query = "SELECT version FROM retractions WHERE digest = ?"
+        return [version for (version,) in self._tables.execute(query, (digest,))]
+
+
+def compare_record(record: NoteRecord, version: Version | None) -> int:
+    """Return 1 if `record` is later than `version`, -1 if earlier, and 0 if either has none."""
+    if record.version is None or version is None or record.version == version:
+        return 0
+    try:
+        return compare_versions(
+            record.version, version, record.answers.get_answer(Question.VERSION_FORMAT)
+        )
+    except ValueError as error:
+        raise UncertainSourcesError(record.format_location(), str(error)) from None

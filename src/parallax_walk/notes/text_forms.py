@@ -1,0 +1,37 @@
+"""Finds a text that the store knows with another encoding of its accents."""
+
+from parallax_walk.notes.digests import hash_text
+from parallax_walk.notes.note import NoteRecord, list_equivalent_texts
+from parallax_walk.notes.retractions import Retractions
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+_SAME_NOTE = """
+SELECT 1 FROM notes WHERE id_digest = ?2 AND +text_digest = ?1
+UNION ALL SELECT 1 FROM notes WHERE text_digest = ?1
+    AND unit_id = (SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = ?3)
+UNION ALL SELECT 1 FROM retractions WHERE digest = ?4"""
+_SAME_TEXT = """
+SELECT 1 FROM notes WHERE text_digest = ?1 UNION ALL SELECT 1 FROM units WHERE digest = ?1"""
+
+
+def select_text_form(withdrawals: Withdrawals, record: NoteRecord) -> bytes:
+    """Return the form of `record.text` with the closest match, or that text if none has one."""
+    forms = list_equivalent_texts(record.text)
+    if len(forms) == 1:
+        return record.text
+    tables, key = withdrawals.tables, withdrawals.tables.key
+    patient = key.digest_patient_id(record.patient_id or "")
+    id_digest = None if record.note_id is None else key.digest_note_id(record.note_id)
+
+    def rank_form(form: bytes) -> tuple[int, ...]:
+        text, digest = key.encrypt_hashes(text_hash := hash_text(form)), key.digest_hash(text_hash)
+        _, retraction, _ = Retractions(tables).list_digests(record, id_digest, digest)
+        return (
+            withdrawals.is_withdrawn((Kind.TEXT, text)),
+            withdrawals.is_withdrawn((Kind.TEXT_OF_PATIENT, text + patient)),
+            tables.writer.read_integer(_SAME_NOTE, digest, id_digest, patient, retraction),
+            tables.writer.read_integer(_SAME_TEXT, digest),
+            withdrawals.is_withdrawn((Kind.TEXT_WITHOUT_PATIENT, text)),
+        )
+
+    return max(forms, key=rank_form)

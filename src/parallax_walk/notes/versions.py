@@ -1,0 +1,83 @@
+"""Reads and compares the versions of a note."""
+
+import contextlib
+import re
+from datetime import UTC, datetime
+from decimal import Decimal
+from typing import Any
+
+# A number as it was written, or _TIME_PREFIX and seconds since 1970. Format version 3 stored
+# either as a float.
+Version = bytes | float
+DECIMAL_FORMAT, DOTTED_FORMAT = "decimal", "dotted"
+_TIME_PREFIX = "@"
+_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
+_DOTTED_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20}){0,9}")
+
+
+def encode_version(text: str, version_format: str | None) -> bytes:
+    """A time without a zone is in UTC. Raise ValueError if `text` is no number or time."""
+    time = _parse_time(text, version_format)
+    if time is None and (_DOTTED_NUMBER if version_format == DOTTED_FORMAT else _NUMBER).fullmatch(
+        text
+    ):
+        if version_format and _NUMBER.fullmatch(datetime(2000, 1, 1).strftime(version_format)):
+            raise ValueError("the digits do not match version_format")
+        return text.encode()
+    return f"{_TIME_PREFIX}{_get_timestamp(time or datetime.fromisoformat(text))}".encode()
+
+
+def compare_versions(version: Version, other: Version, version_format: str | None) -> int:
+    """Return 1 if `version` is later and -1 if earlier. Raise ValueError if that is in doubt."""
+    texts = [_decode_version(item, version_format) for item in (version, other)]
+    numbers = [text.removeprefix(_TIME_PREFIX) for text in texts]
+    time_count = sum(text.startswith(_TIME_PREFIX) for text in texts)
+    has_float = isinstance(version, float) or isinstance(other, float)
+    if time_count == 1 and not has_float and version_format != DECIMAL_FORMAT:
+        raise ValueError(
+            "one version of this note is a time and another a number; pass the number's format, as "
+            "in --version-format %Y%m%d, or --version-format decimal to compare it with "
+            "seconds since 1970"
+        )
+    if time_count:
+        return _compare_values(*map(float, numbers))
+    parts = [re.sub(r"(\.0+)+$", "", number).split(".") for number in numbers]
+    dotted_order = _compare_values(*(list(map(int, items)) for items in parts))
+    if version_format == DOTTED_FORMAT or any(number.count(".") > 1 for number in numbers):
+        return dotted_order
+    order = _compare_values(*map(float if has_float else Decimal, numbers))
+    if order != dotted_order and version_format != DECIMAL_FORMAT and (order or not has_float):
+        raise ValueError(
+            "the order of this note's versions is in doubt; pass --version-format dotted if 1.10 "
+            "follows 1.9, or --version-format decimal if it precedes it"
+        )
+    return order
+
+
+def _decode_version(version: Version, version_format: str | None) -> str:
+    """A stored number may be a time whose format was given later, or was ignored."""
+    if isinstance(version, bytes):
+        text = version.decode()
+        time = _parse_time(text, version_format)
+    else:
+        text = format(Decimal(repr(version)), "f").removesuffix(".0")
+        time = _parse_time(text, version_format) or _parse_time(f"0{text}", version_format)
+    return text if time is None else f"{_TIME_PREFIX}{_get_timestamp(time)}"
+
+
+def _parse_time(text: str, time_format: str | None) -> datetime | None:
+    if time_format and "%" in time_format:
+        with contextlib.suppress(ValueError, re.error):
+            time = datetime.strptime(text, time_format)
+            # Without its leading zero, 01052027 would be read as 10/5/2027.
+            if not text.isdigit() or "%f" in time_format or time.strftime(time_format) == text:
+                return time
+    return None
+
+
+def _get_timestamp(time: datetime) -> float:
+    return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+
+
+def _compare_values(first: Any, second: Any) -> int:
+    return (first > second) - (first < second)

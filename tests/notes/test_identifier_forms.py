@@ -1,0 +1,91 @@
+"""An identifier or a text is the same in every form in which exports write it."""
+
+import unicodedata
+from decimal import Decimal
+
+import pytest
+
+from tests.notes.note_files import (
+    build_document,
+    encode_json_lines,
+    list_units,
+    read_all_notes,
+    run_remove,
+    run_unanswered,
+)
+from tests.notes.test_ambiguous_sources import encode_table
+from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
+from tests.notes.test_removal_scope import remove_records
+from tests.notes.test_uncertain_identity import NO_HELD_OUT, build_patient_document
+
+
+def build_patient(patient_id, number):
+    return {
+        "resourceType": "Patient",
+        "id": patient_id,
+        "identifier": [{"system": "urn:mrn", "value": number}],
+    }
+
+
+@pytest.mark.parametrize("prefix", ["", "lab", "2"])
+@pytest.mark.parametrize(
+    "convert",
+    [
+        "{}.00".format,
+        "00{}".format,
+        "{},00".format,
+        str.encode,
+        lambda text: Decimal(f"{text}.0000"),
+    ],
+)
+def test_column_type_does_not_change_an_identifier(tmp_path, convert, prefix):
+    option = f"--note-id-prefix={prefix}"
+    prepare_rows(tmp_path, (1, 1, "old"), (2, 2, "b"), (31, 31, "c"), options=[option])
+    run_remove(tmp_path, "--patient=2", "--patient=31")
+    records = [
+        {"mrn": convert(patient_id), "note_id": convert(note_id), "text": text}
+        for patient_id, note_id, text in (("1", "1", "new"), ("2", "3", "later"))
+    ]
+    assert run_unanswered(tmp_path, "a.parquet", encode_table(records), option)["error"] is None
+    assert read_all_notes(tmp_path) == ["new"]
+    assert run_remove(tmp_path, "--note-id=01", option)["removed_count"] == 1
+
+
+def test_numeric_prefix_separates_identifiers(tmp_path):
+    prepare_rows(tmp_path, (1, 123, "a"))
+    prepare_rows(tmp_path, (1, 23, "b"), options=["--note-id-prefix=1"])
+    assert read_all_notes(tmp_path) == ["a", "b"]
+
+
+def test_subject_that_changes_from_id_to_identifier_asks_and_keeps_its_unit(tmp_path):
+    documents = [build_patient_document(name, name) for name in "ab"]
+    prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
+    run_remove(tmp_path, "--patient=b")
+    patients = [build_patient("a", "1"), build_patient("b", "2")]
+    documents = [
+        build_document(f"later {patient['id']}", subject={"identifier": patient["identifier"][0]})
+        for patient in patients
+    ]
+    assert "--patient-system" in prepare_resources(tmp_path, *documents)["error"]
+    options = ["--patient-system=urn:mrn", *NO_HELD_OUT]
+    assert prepare_resources(tmp_path, *documents, *patients, options=options)["error"] is None
+    assert list_units(tmp_path) == [["a", "later a"]]
+
+
+def test_bulk_export_finds_its_patients_in_a_later_file(tmp_path):
+    (tmp_path / "DocumentReference.ndjson").write_bytes(
+        encode_json_lines([build_patient_document("a", "p")])
+    )
+    (tmp_path / "Patient.ndjson").write_bytes(encode_json_lines([build_patient("p", "48213")]))
+    assert run_unanswered(tmp_path, ".", None, "--patient-system=urn:mrn")["error"] is None
+    assert run_remove(tmp_path, "--patient=48213")["removed_count"] == 1
+
+
+@pytest.mark.parametrize("forms", [("NFC", "NFD"), ("NFD", "NFC")])
+def test_encoding_of_accents_does_not_make_another_text(tmp_path, forms):
+    first, second = (unicodedata.normalize(form, "Fièvre") for form in forms)
+    prepare_rows(tmp_path, (1, "", first))
+    assert prepare_rows(tmp_path, (1, "", second))["duplicate_count"] == 1
+    assert read_all_notes(tmp_path) == [first]
+    assert remove_records(tmp_path, {"mrn": 1, "text": second})["removed_count"] == 1
+    assert prepare_rows(tmp_path, (1, "", first), (1, "", second))["withdrawn_count"] == 2

@@ -1,0 +1,99 @@
+"""An older or partial export never replaces a newer note without a question."""
+
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from tests.notes.note_files import encode_rows, list_units, read_all_notes, run_unanswered
+from tests.notes.test_nightly_exports import HEADER, prepare_rows
+from tests.notes.test_uncertain_identity import NO_HELD_OUT
+
+LINE_HEADER = ("mrn", "note_id", "line", "text")
+
+
+def prepare_version(tmp_path, text, version, *options):
+    header, options = (*HEADER, "changed"), ["--version-column=changed", *options]
+    return prepare_rows(tmp_path, (1, 1, text, version), header=header, options=options)["error"]
+
+
+def prepare_nights(tmp_path, *nights, options=()):
+    for index, rows in enumerate(nights):
+        header = LINE_HEADER if len(rows[0]) == 4 else HEADER
+        (tmp_path / f"{index}.csv").write_bytes(encode_rows(header, *rows))
+    return run_unanswered(tmp_path, ".", None, *NO_HELD_OUT, *options)["error"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "version_format", "is_in_doubt"),
+    [
+        ("12282026", "01052027", "%m%d%Y", False),
+        ("2026-12-01", "2026-02-03", "%Y-%d-%m", False),
+        ("1.9", "1.10", "dotted", True),
+        ("1.25", "1.5", "decimal", True),
+        ("20261228083000", "2027-01-05", "%Y%m%d%H%M%S", True),
+    ],
+)
+def test_format_orders_versions(tmp_path, old, new, version_format, is_in_doubt):
+    if is_in_doubt:
+        prepare_version(tmp_path, "old", old)
+        assert "--version-format" in prepare_version(tmp_path, "new", new)
+    prepare_version(tmp_path, "old", old, f"--version-format={version_format}")
+    assert prepare_version(tmp_path, "new", new) is None
+    assert prepare_version(tmp_path, "old", old) is None
+    assert read_all_notes(tmp_path) == ["new"]
+
+
+def test_date_without_its_leading_zero_is_refused(tmp_path):
+    assert "--version-format" in prepare_version(tmp_path, "a", 1052027, "--version-format=%m%d%Y")
+
+
+def test_row_without_a_version_does_not_replace_a_note_with_one(tmp_path):
+    for text, version in (("first", ""), ("second", 2), ("first", "")):
+        assert prepare_version(tmp_path, text, version) is None
+    assert "--ignore-versions" in prepare_version(tmp_path, "unknown", "")
+    options = ["--version-column="]
+    assert (
+        "--ignore-versions" in prepare_rows(tmp_path, (1, 1, "unknown"), options=options)["error"]
+    )
+    assert prepare_version(tmp_path, "unknown", "", "--skip-bad-rows") is None
+    assert read_all_notes(tmp_path) == ["second"]
+    prepare_version(tmp_path, "unknown", "", "--ignore-versions")
+    assert read_all_notes(tmp_path) == ["unknown"]
+
+
+def test_nanosecond_times_are_versions(tmp_path):
+    times = pyarrow.array([2 * 10**18 + 700, 10**18 + 700], pyarrow.timestamp("ns", "UTC"))
+    table = pyarrow.table({"note_id": [1, 1], "changed": times, "text": ["new", "old"]})
+    pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+    run_unanswered(tmp_path, "a.parquet", None, "--version-column=changed")
+    assert read_all_notes(tmp_path) == ["new"]
+
+
+def test_files_and_subdirectories_are_read_in_one_order(tmp_path):
+    (tmp_path / "2026").mkdir()
+    for name, text in (("2026/12-31.csv", "old"), ("2027-01-01.csv", "new")):
+        (tmp_path / name).write_bytes(encode_rows(HEADER, (1, 1, text)))
+    run_unanswered(tmp_path, ".", None)
+    assert read_all_notes(tmp_path) == ["new"]
+
+
+def test_export_of_only_a_changed_first_line_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 1, 1, "a"), (1, 1, 2, "b"), header=LINE_HEADER)
+    assert "--complete-notes" in prepare_rows(tmp_path, (1, 1, 1, "A"), header=LINE_HEADER)["error"]
+    assert read_all_notes(tmp_path) == ["a\nb"]
+    prepare_rows(tmp_path, (1, 1, 1, "A"), header=LINE_HEADER, options=["--complete-notes"])
+    assert read_all_notes(tmp_path) == ["A"]
+
+
+@pytest.mark.parametrize("night", [[(1, 1, 1, "a"), (1, "01", 2, "b")], [(1, 1, "a\nb")]])
+def test_second_night_of_a_run_deletes_a_last_line(tmp_path, night):
+    assert not prepare_nights(tmp_path, [(1, 1, 1, "a"), (1, 1, 2, "b"), (1, 1, 3, "c")], night)
+    assert read_all_notes(tmp_path) == ["a\nb"]
+
+
+@pytest.mark.parametrize("line", [(), (1,)])
+def test_second_night_of_a_run_changes_a_record_number(tmp_path, line):
+    nights = [(9, 1, *line, "a"), (9, 2, *line, "b")], [(5, 1, *line, "a")]
+    assert "--same-text" in prepare_nights(tmp_path, *nights)
+    prepare_nights(tmp_path, *nights, options=["--same-text=same-patient"])
+    assert list_units(tmp_path) == [["a", "b"]]

@@ -1,0 +1,112 @@
+"""Every form of a retraction takes effect, or fails the run."""
+
+import pytest
+
+from tests.notes.note_files import build_document, read_all_notes
+from tests.notes.test_nightly_exports import prepare_resources
+
+RESTRICTED = {"securityLabel": [{"coding": [{"code": "R"}]}]}
+REPLACEMENT = {"relatesTo": [{"code": "replaces", "target": {"reference": "DocumentReference/1"}}]}
+DELETION = {"request": {"method": "DELETE", "url": "DocumentReference/1"}}
+
+
+def build_version(text, day, **fields):
+    meta, subject = {"lastUpdated": f"2026-01-0{day}"}, {"reference": "Patient/1"}
+    return build_document(text, id="1", meta=meta, subject=subject) | fields
+
+
+def wrap_entries(*entries, **fields):
+    return {"resourceType": "Bundle", "entry": entries, **fields}
+
+
+@pytest.mark.parametrize("names", [("note_id", "mrn", "text"), ("DOC", "PAT", "BODY")])
+@pytest.mark.parametrize("omitted_indices", [[1], [2], [1, 2]])
+def test_json_retraction_may_omit_its_null_fields(tmp_path, names, omitted_indices):
+    record = dict(zip(names, (1, 1, "a"), strict=True)) | {"state": "final"}
+    roles = ("note-id", "patient", "text", "status")
+    options = [f"--{role}-column={name}" for role, name in zip(roles, record, strict=True)]
+    prepare_resources(tmp_path, record, options=options)
+    for index in omitted_indices:
+        del record[names[index]]
+    assert prepare_resources(tmp_path, record)["error"]
+    report = prepare_resources(tmp_path, record | {"state": "entered-in-error"})
+    assert (report["error"], report["retracted_count"]) == (None, 1)
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        build_document("b", "application/pdf", id="2", **REPLACEMENT),
+        build_document("b", id="2", **RESTRICTED, **REPLACEMENT),
+        build_document("b", id="2", status="superseded", **REPLACEMENT),
+        build_document("VOID a", id="1", status="superseded"),
+    ],
+)
+def test_replacement_does_not_depend_on_a_usable_successor(tmp_path, document):
+    prepare_resources(tmp_path, build_document("a", id="1"))
+    prepare_resources(tmp_path, document, build_document("other"))
+    assert read_all_notes(tmp_path) == ["other"]
+
+
+@pytest.mark.parametrize("fields", [{"status": "entered-in-error"}, {"docStatus": "preliminary"}])
+def test_draft_or_erroneous_successor_replaces_nothing(tmp_path, fields):
+    prepare_resources(
+        tmp_path, build_version("a", 1), build_version("b", 2, id="2", **REPLACEMENT, **fields)
+    )
+    assert read_all_notes(tmp_path) == ["a"]
+
+
+def test_superseded_text_that_shares_only_an_identifier_asks(tmp_path):
+    fields = {"identifier": [{"value": "1"}], "subject": {"reference": "Patient/1"}}
+    prepare_resources(tmp_path, build_document("a", **fields))
+    superseded = build_document("VOID a", status="superseded", **fields)
+    assert "successor" in prepare_resources(tmp_path, superseded)["error"]
+    prepare_resources(tmp_path, superseded, build_document("b", **fields))
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.parametrize(
+    "retraction",
+    [
+        build_version("a", 2, status="entered-in-error"),
+        build_version("a", 2, securityLabel=[{"coding": [{"code": "V"}]}]),
+        build_version("b", 2, id="2", **REPLACEMENT),
+        wrap_entries(DELETION),
+    ],
+)
+def test_allowed_label_undoes_no_other_retraction(tmp_path, retraction):
+    original = build_version("a", 1, **RESTRICTED)
+    for resource in (original, retraction, original):
+        report = prepare_resources(tmp_path, resource, options=["--allow-security-label=R"])
+    assert report["outdated_count"] == 1 and "a" not in read_all_notes(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("method", "url"),
+    [("PATCH", "DocumentReference/1"), ("PATCH", "Patient/1"), ("DELETE", "Patient/1")],
+)
+def test_request_that_may_retract_notes_fails_the_run(tmp_path, method, url):
+    bundle = wrap_entries({"request": {"method": method, "url": url}})
+    assert "--skip-bad-rows" in prepare_resources(tmp_path, build_document("a"), bundle)["error"]
+
+
+@pytest.mark.parametrize(
+    "bundle",
+    [
+        wrap_entries(DELETION | {"response": {"lastModified": "2026-01-02"}}, type="history"),
+        wrap_entries(DELETION, type="history", timestamp="2026-01-02"),
+        wrap_entries(DELETION, type="transaction"),
+    ],
+)
+def test_only_a_later_version_follows_a_deletion(tmp_path, bundle):
+    for resource in (build_version("a", 1), bundle, bundle, build_version("a", 1)):
+        prepare_resources(tmp_path, resource)
+    assert read_all_notes(tmp_path) == []
+    prepare_resources(tmp_path, build_version("b", 3))
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_history_is_read_with_its_newest_change_first(tmp_path):
+    entries = [{"resource": build_version("b", 3)}, DELETION, {"resource": build_version("a", 1)}]
+    prepare_resources(tmp_path, wrap_entries(*entries, type="history"))
+    assert read_all_notes(tmp_path) == ["b"]
