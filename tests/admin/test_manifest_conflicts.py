@@ -21,14 +21,8 @@ from parallax_walk.engine.manifests import load_newest_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.overlay.tls import LinkRefusedError, authorize_peer, parse_identity
 from parallax_walk.serving.client import Client
-from tests.admin.consortia import create_consortium, run_command
+from tests.admin.consortia import run_command
 from tests.admin.test_live_operations import OperatedCluster
-
-
-@pytest.fixture
-def authorities(tmp_path):
-    authority = create_consortium(tmp_path)
-    return authority, Authority(shutil.copytree(authority.directory, tmp_path / "copy"))
 
 
 def sign_setting(authority, assignment):
@@ -75,9 +69,14 @@ def test_reconciliation_keeps_what_no_manifest_may_undo(authorities):
     check_successor(conflicting, merged)
     assert merged.walk.publish_interval_s == 5
     assert merged.sites[1].public_keys[-1] == bytes(32)
-    assert [site.site_id for site in merged.sites if site.removed] == ["s2", "first"]
-    assert merged.sites[-1].site_id == "third"
-    for text in ("publish_interval_s = 9.0 of", "first and second", "differs in its links"):
+    assert [site.site_id for site in merged.sites if site.removed] == ["s2", "retired-index-8"]
+    assert [site.site_id for site in merged.sites[9:]] == ["third", "first", "second"]
+    for text in (
+        "publish_interval_s = 9.0 of",
+        "first gets a new",
+        "second gets a new",
+        "differs in its links",
+    ):
         assert any(text in warning for warning in warnings)
     with pytest.raises(ConfigurationError, match="already replaces"):
         sign_reconciliation(authority, [conflicting])

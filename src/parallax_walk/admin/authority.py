@@ -24,7 +24,7 @@ from parallax_walk.config.keys import (
     load_private_key,
 )
 from parallax_walk.config.manifest import Manifest, Site
-from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.config.manifest_lineage import check_successor, is_descendant
 from parallax_walk.config.signed_manifest import sign_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.storage.files import write_file
@@ -71,6 +71,7 @@ class Authority:
             raise ConfigurationError(
                 f"{self.directory} has no manifest; run `parallax consortium init`"
             )
+        complete_signature(self.directory)
         return paths[-1].read_bytes()
 
     def load_manifest(self) -> Manifest:
@@ -81,6 +82,12 @@ class Authority:
         paths = self._list_manifest_files()
         earlier = [path for path in paths if int(path.stem) <= max_serial]
         return self.verify_manifest((earlier or paths[:1])[-1].read_bytes())
+
+    def find_ancestor(self, manifest: Manifest) -> Manifest | None:
+        """Return the newest manifest of this directory from which `manifest` descends."""
+        paths = reversed(self._list_manifest_files())
+        archived = (self.verify_manifest(path.read_bytes()) for path in paths)
+        return next((item for item in archived if is_descendant(manifest, item)), None)
 
     def verify_manifest(self, signed: bytes) -> Manifest:
         return verify_manifest(signed, certificates.encode_certificate(self.ca_certificate))
@@ -159,10 +166,24 @@ class Authority:
         return bool(serials) and serials.issubset(manifest.revoked_certificate_serials)
 
     def _list_manifest_files(self) -> list[Path]:
-        """Return the archived manifests, oldest first."""
-        return sorted((self.directory / "manifests").glob("[0-9]" * 8 + ".json"))
+        return _list_archived_manifests(self.directory)
 
     def _store_manifest(self, serial: int, signed: bytes) -> None:
         # The exclusive write prevents two commands from signing different manifests as `serial`.
         write_file(self.directory / "manifests" / f"{serial:08d}.json", signed, overwrite=False)
         write_file(self.manifest_file, signed)
+
+
+def complete_signature(directory: Path) -> None:
+    """Update manifest.json if `directory` is an authority whose last signature was interrupted."""
+    paths, copy_path = _list_archived_manifests(directory), directory / "manifest.json"
+    if not paths:
+        return
+    copy, newest = copy_path.read_bytes() if copy_path.exists() else None, paths[-1].read_bytes()
+    if copy != newest and (copy is None or any(copy == path.read_bytes() for path in paths)):
+        write_file(copy_path, newest)
+
+
+def _list_archived_manifests(directory: Path) -> list[Path]:
+    """Return the files oldest first."""
+    return sorted((directory / "manifests").glob("[0-9]" * 8 + ".json"))

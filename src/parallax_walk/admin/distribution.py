@@ -78,9 +78,23 @@ def check_push_safety(
             "`parallax recover`"
         )
     reachable_ids = {site.site_id for site in sites if site.is_reachable}
-    removed_ids = reachable_ids & {site.site_id for site in manifest.sites if site.removed}
+    pairs = zip(current.sites, manifest.sites, strict=False)
+    all_removed_ids = {old.site_id for old, new in pairs if new.removed and not old.removed}
+    removed_ids = reachable_ids & all_removed_ids
     live_acceptor_count = len(reachable_ids.intersection(status.acceptors))
-    spare_count = max(0, live_acceptor_count - get_quorum_size(len(status.acceptors)))
+    quorum_size = get_quorum_size(len(status.acceptors))
+    member_count = sum(not site.removed for site in current.sites)
+    if all_removed_ids and (
+        live_acceptor_count < quorum_size or 2 * len(reachable_ids) <= member_count
+    ):
+        raise ConfigurationError(
+            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but this "
+            f"node reaches only {len(reachable_ids)} of {member_count} members and "
+            f"{live_acceptor_count} of {len(status.acceptors)} acceptors, so it cannot tell "
+            "whether the walk needs them; push at another node, or start the sites that are down. "
+            "After --force, the walk may need `parallax recover`"
+        )
+    spare_count = max(0, live_acceptor_count - quorum_size)
     # Acceptors rotate, so any removed site may be one by the time that the manifest arrives.
     if len(removed_ids) > spare_count:
         remedy = (
@@ -92,6 +106,15 @@ def check_push_safety(
             f"manifest {manifest.serial} removes {', '.join(sorted(removed_ids))}, but the "
             f"acceptors can lose only {spare_count} and keep their quorum; {remedy}. After "
             "--force, the walk may need `parallax recover`"
+        )
+    new_member_count = sum(not site.removed for site in manifest.sites)
+    remaining_count = len(reachable_ids - removed_ids)
+    if 2 * len(reachable_ids) > member_count and 2 * remaining_count <= new_member_count:
+        raise ConfigurationError(
+            f"under manifest {manifest.serial}, only {remaining_count} of {new_member_count} "
+            "members would be connected, and the walk needs a majority; push the files in the "
+            "authority's manifests directory one at a time and start each added site, or start "
+            "the sites that are down. After --force, the walk pauses until more sites connect"
         )
 
 

@@ -1,22 +1,31 @@
 """Merges the manifests that two copies of the authority directory signed."""
 
 from collections.abc import Iterator, Sequence
-from itertools import zip_longest
 
 import msgspec
 from msgspec.structs import replace
 
 from parallax_walk.admin.authority import Authority
+from parallax_walk.admin.change_validation import check_manifest
 from parallax_walk.admin.changes import format_assignments, get_settings, revoke_certificates
-from parallax_walk.config.manifest import Manifest, Site
+from parallax_walk.admin.membership_merge import (
+    get_sites_by_id,
+    has_same_description,
+    merge_links,
+    merge_sites,
+)
+from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.config.manifest_lineage import is_descendant
 from parallax_walk.errors import ConfigurationError
 
 
 def sign_reconciliation(
-    authority: Authority, others: Sequence[Manifest]
+    authority: Authority, others: Sequence[Manifest], is_from_node: bool = False
 ) -> tuple[Manifest, list[str]]:
-    """Sign a descendant of `others`. Return it, and a warning for each change that it undoes."""
+    """Sign a descendant of `others`. Return it, and a warning for each change that it undoes.
+
+    `is_from_node` means that `others` are all manifests that a node holds.
+    """
     merged = authority.load_manifest()
     conflicting = [
         other
@@ -25,13 +34,81 @@ def sign_reconciliation(
     ]
     if not conflicting:
         raise ConfigurationError(f"manifest {merged.serial} already replaces these; push it")
+    serial = max(merged.serial, conflicting[-1].serial) + 1
+    is_unpushed = is_from_node and len(conflicting) == len(others)
+    warnings: list[str] = []
     for incoming in conflicting:
+        kept, base = merged, authority.find_ancestor(incoming)
+        revoked_ids = {*_list_revoked_ids(authority, kept), *_list_revoked_ids(authority, incoming)}
         # A copy that is merely out of date has no changes of its own to keep.
-        merged = incoming if is_descendant(incoming, merged) else merge_manifests(merged, incoming)
-    warnings = [
+        if is_descendant(incoming, kept) and kept in (base, *conflicting):
+            merged = incoming
+        else:
+            merged = merge_manifests(kept, incoming, base)
+            # A revocation is meant for the site, so it covers keys that its copy did not know.
+            for site_id in sorted(revoked_ids - _list_revoked_ids(authority, base)):
+                merged = revoke_certificates(
+                    merged, (), get_sites_by_id(merged)[site_id].public_keys
+                )
+            order = _merge_orders(kept, incoming, base, serial if is_unpushed else None)
+            merged = replace(merged, rollback=order)
+            warnings += _describe_order(kept, merged)
+            for parent in (kept, incoming):
+                warnings += _describe_moved_sites(merged, parent)
+        for site_id in sorted(revoked_ids):
+            is_revoked = site_id in _list_revoked_ids(authority, merged)
+            if not get_sites_by_id(merged)[site_id].removed:
+                warnings.append(
+                    f"{site_id} stays revoked until `parallax consortium renew --request`"
+                    if is_revoked
+                    else f"{site_id} got a new key after its revocation, and is not locked out"
+                )
+    warnings += [
         warning for incoming in conflicting for warning in _describe_undone(merged, incoming)
     ]
-    return authority.sign_successor(merged, conflicting), warnings
+    # The settings were checked when one of the copies signed them.
+    warnings += check_manifest(
+        replace(kept, **msgspec.structs.asdict(get_settings(merged))), merged
+    )
+    return authority.sign_successor(merged, conflicting), list(dict.fromkeys(warnings))
+
+
+def _list_revoked_ids(authority: Authority, manifest: Manifest | None) -> set[str]:
+    if manifest is None:
+        return set()
+    return {
+        site.site_id
+        for site in manifest.sites
+        if not site.removed and authority.is_key_revoked(manifest, site)
+    }
+
+
+def _merge_orders(
+    kept: Manifest, incoming: Manifest, base: Manifest | None, new_serial: int | None
+) -> Rollback | None:
+    """`new_serial` is None if a node may have carried out the order of `kept` already.
+
+    The ledger treats each order up to the serial of its last rollback as carried out, and the
+    other history may have used a higher serial.
+    """
+    if kept.rollback in (incoming.rollback, base and base.rollback):
+        return incoming.rollback
+    if kept.rollback is None or new_serial is None:
+        return None
+    return replace(kept.rollback, serial=new_serial)
+
+
+def _describe_order(kept: Manifest, merged: Manifest) -> Iterator[str]:
+    if (order := kept.rollback) is None or order == merged.rollback:
+        return
+    name = "an import" if order.is_import else f"a rollback to step {order.version.step}"
+    if merged.rollback is not None and merged.rollback.version == order.version:
+        yield f"the order for {name} is kept; `rollback --cancel` withdraws it"
+    else:
+        yield (
+            f"the order for {name} is withdrawn, because it may have been carried out or "
+            "canceled; if `parallax versions` shows that you still need it, order it again"
+        )
 
 
 def _describe_undone(merged: Manifest, incoming: Manifest) -> Iterator[str]:
@@ -42,31 +119,33 @@ def _describe_undone(merged: Manifest, incoming: Manifest) -> Iterator[str]:
     for setting in incoming_settings:
         if setting not in kept_settings:
             yield f"{setting} of manifest {incoming.identifier} is dropped"
-    for kept, other in zip(merged.sites, incoming.sites, strict=False):
-        if kept.site_id != other.site_id:
-            yield f"{kept.site_id} and {other.site_id} were added at one index; enrol both again"
-        elif replace(other, public_keys=kept.public_keys, removed=kept.removed) != kept:
-            yield f"manifest {incoming.identifier} describes {kept.site_id} differently"
+    sites = get_sites_by_id(merged)
+    for site_id, other in get_sites_by_id(incoming).items():
+        if (site := sites.get(site_id)) is None or site.removed:
+            continue
+        if not has_same_description(site, other):
+            yield f"manifest {incoming.identifier} describes {site_id} differently"
+        if site.public_keys[-1] != other.public_keys[-1]:
+            yield f"{site_id} must use the newest key that this copy certified"
     for name in ("links", "evaluation_texts", "rollback"):
         if getattr(merged, name) != getattr(incoming, name):
             yield f"manifest {incoming.identifier} differs in its {name.replace('_', ' ')}"
 
 
-def merge_manifests(kept: Manifest, incoming: Manifest) -> Manifest:
+def _describe_moved_sites(merged: Manifest, parent: Manifest) -> Iterator[str]:
+    for old, new in zip(parent.sites, merged.sites, strict=False):
+        if old.site_id != new.site_id and not old.removed:
+            yield f"{old.site_id} gets a new index, so restart its node after the push"
+
+
+def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = None) -> Manifest:
     """Return `kept` with the changes of `incoming` that no later manifest may undo.
 
     Those are revocations, removals, keys, added sites and recoveries. Settings stay as in `kept`.
+    `base` is the newest manifest from which both descend.
     """
-    sites = tuple(
-        _merge_sites(own, other) if own and other else own or other
-        for own, other in zip_longest(kept.sites, incoming.sites)
-    )
-    added_links = [link for link in incoming.links if max(link.a, link.b) >= len(kept.sites)]
-    links = tuple(
-        link
-        for link in (*kept.links, *added_links)
-        if not sites[link.a].removed and not sites[link.b].removed
-    )
+    sites = merge_sites(kept, incoming, base)
+    links = merge_links(kept, incoming, sites)
     recovered = max(kept, incoming, key=lambda manifest: manifest.started_generation)
     return replace(
         revoke_certificates(
@@ -77,16 +156,4 @@ def merge_manifests(kept: Manifest, incoming: Manifest) -> Manifest:
         generation=max(kept.generation, incoming.generation),
         recovery=recovered.recovery,
         earlier_recovery_positions=recovered.earlier_recovery_positions,
-    )
-
-
-def _merge_sites(kept: Site, incoming: Site) -> Site:
-    """An index that the two histories gave to different sites is retired."""
-    is_incoming_newer = set(kept.public_keys) < set(incoming.public_keys)
-    older, newer = (kept, incoming) if is_incoming_newer else (incoming, kept)
-    retired_keys = [key for key in older.public_keys if key not in newer.public_keys]
-    return replace(
-        kept,
-        public_keys=(*retired_keys, *newer.public_keys),
-        removed=kept.removed or incoming.removed or kept.site_id != incoming.site_id,
     )

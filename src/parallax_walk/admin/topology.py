@@ -70,6 +70,10 @@ def propose_neighbors(sites: Sequence[Site], links: Sequence[Link], index: int) 
     return _select_neighbors(sites, _create_graph(sites, links), index)
 
 
+def list_disconnected_sites(sites: Sequence[Site], links: Sequence[Link]) -> set[int]:
+    return _find_disconnected_sites(_create_graph(sites, links))
+
+
 def check_topology(sites: Sequence[Site], links: Sequence[Link]) -> TopologyReport:
     graph = _create_graph(sites, links)
     degrees = dict(graph.degree)

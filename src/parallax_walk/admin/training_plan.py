@@ -22,6 +22,7 @@ _TYPICAL_UNIT_COUNT = 20_000
 _MIN_STEP_SCALE = 0.005
 # Above this multiple of the default learning rate, the measured models got worse.
 _MAX_RATE_FACTOR = 2.5
+_MIN_RATE_FACTOR = 0.01
 # The gain of lookahead is shown for this step.
 _LOOKAHEAD_STEPS = (600, 3000)
 
@@ -53,6 +54,11 @@ def check_training(settings: TrainingSettings, model: ModelSpec) -> list[str]:
         warnings.append(
             f"training.learning_rate is {settings.learning_rate:g}, which can damage this model; "
             f"the rate that was measured to suit it is {default.learning_rate:g}"
+        )
+    if settings.learning_rate < _MIN_RATE_FACTOR * default.learning_rate:
+        warnings.append(
+            f"training.learning_rate is {settings.learning_rate:g}, so the model will hardly "
+            f"learn; the default is {default.learning_rate:g}"
         )
     if not settings.privacy.enabled:
         return warnings

@@ -34,6 +34,9 @@ AuthorityOption = Annotated[
         help="The directory with the CA key and the signed manifests.",
     ),
 ]
+ModelDirectoryOption = Annotated[
+    Path | None, typer.Option(help="A copy of the base model.", show_default="its name")
+]
 ValidityOption = Annotated[
     int, typer.Option("--days", min=1, max=3650, help="Validity of the certificates, in days.")
 ]

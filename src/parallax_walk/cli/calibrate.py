@@ -1,13 +1,9 @@
 """`parallax consortium calibrate`: adopt the default training settings for the model."""
 
-from pathlib import Path
-from typing import Annotated
-
-import typer
-
 from parallax_walk.cli.admin_options import (
     DEFAULT_AUTHORITY_DIRECTORY,
     AuthorityOption,
+    ModelDirectoryOption,
     open_authority,
 )
 from parallax_walk.cli.api_options import JsonOption
@@ -15,9 +11,7 @@ from parallax_walk.cli.consortium_changes import sign_change
 
 
 def calibrate_training(
-    model_directory: Annotated[
-        Path | None, typer.Option(help="A copy of the base model.", show_default="its name")
-    ] = None,
+    model_directory: ModelDirectoryOption = None,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:

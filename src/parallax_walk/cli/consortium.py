@@ -106,6 +106,7 @@ def initialize_consortium(
     from parallax_walk.admin import inventory, topology, training_plan
     from parallax_walk.admin.authority import Authority
     from parallax_walk.admin.certificates import load_signing_requests
+    from parallax_walk.admin.change_validation import check_manifest, check_settings
     from parallax_walk.admin.changes import create_initial_settings
     from parallax_walk.admin.genesis import create_first_manifest
     from parallax_walk.admin.versions import order_import
@@ -117,6 +118,7 @@ def initialize_consortium(
     report.raise_for_errors()
     requests = load_signing_requests(request_directory, [site.site_id for site in sites])
     settings = create_initial_settings(assignments or [])
+    check_settings(None, settings)
     if adapter_directory is not None and model_name != TINY_MODEL_NAME:
         config = read_adapter_config(adapter_directory)
         rank, alpha = rank or config.r, alpha or config.lora_alpha
@@ -132,13 +134,13 @@ def initialize_consortium(
         model_name, settings.training, rank, alpha, target_modules, dtype, revision
     )
     settings = create_initial_settings(assignments or [], measure_noise_tolerance(loaded))
-    warnings = training_plan.check_training(settings.training, loaded.spec)
     manifest = create_first_manifest(
         name, sites, requests, links, loaded.spec, settings.training, settings.walk
     )
     manifest = replace(manifest, evaluation=settings.evaluation)
     if adapter_directory is not None:
         manifest = order_import(manifest, adapter_directory, manifest.serial)
+    warnings = check_manifest(None, manifest)
     for request in requests:
         authority.create_certificate(
             request.site_id, request.public_key, timedelta(days=validity_days)
@@ -226,11 +228,13 @@ def push_manifest(
 ) -> None:
     """Hand a signed manifest to one node, which spreads it. This needs no CA key."""
     from parallax_walk.admin import distribution
+    from parallax_walk.admin.authority import complete_signature
     from parallax_walk.config.loading import read_text_file
 
     if manifest_file is None:
         signed = open_authority(authority_directory).read_signed_manifest()
     else:
+        complete_signature(manifest_file.parent)
         signed = read_text_file(manifest_file).encode()
     with create_client(urls, api_key, ca_file) as client:
         manifest = distribution.push_manifest(client, signed, force)

@@ -11,6 +11,7 @@ from parallax_walk.admin import DEFAULT_VALIDITY_DAYS
 from parallax_walk.cli.admin_options import (
     DEFAULT_AUTHORITY_DIRECTORY,
     AuthorityOption,
+    ModelDirectoryOption,
     SiteArgument,
     ValidityOption,
     open_authority,
@@ -178,6 +179,7 @@ def set_settings(
     assignments: Annotated[
         list[str], typer.Argument(help="training.NAME=VALUE, or the same for walk or evaluation.")
     ],
+    model_directory: ModelDirectoryOption = None,
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
@@ -185,21 +187,22 @@ def set_settings(
     from parallax_walk.admin import changes
 
     authority = open_authority(authority_directory)
-    sign_change(authority, changes.set_settings(authority.load_manifest(), assignments), as_json)
+    manifest = changes.set_settings(authority.load_manifest(), assignments)
+    sign_change(authority, manifest, as_json, model_directory=model_directory)
 
 
 def pause_walk(
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY, as_json: JsonOption = False
 ) -> None:
     """Stop training. The nodes keep serving the newest published version."""
-    set_settings(["walk.paused=true"], authority_directory, as_json)
+    set_settings(["walk.paused=true"], None, authority_directory, as_json)
 
 
 def resume_walk(
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY, as_json: JsonOption = False
 ) -> None:
     """Continue training after a pause."""
-    set_settings(["walk.paused=false"], authority_directory, as_json)
+    set_settings(["walk.paused=false"], None, authority_directory, as_json)
 
 
 def _select_given_options(**options: Any) -> dict[str, Any]:
@@ -212,23 +215,15 @@ def sign_change(
     as_json: bool,
     certified_site_ids: Sequence[str] = (),
     validity_days: int = DEFAULT_VALIDITY_DAYS,
+    model_directory: Path | None = None,
 ) -> None:
     """Sign `manifest` if it differs from the newest one, then issue the certificates."""
-    from parallax_walk.admin.changes import describe_weakened_privacy, get_member_index
+    from parallax_walk.admin.change_validation import check_manifest
+    from parallax_walk.admin.changes import get_member_index
     from parallax_walk.admin.members import get_newest_key
-    from parallax_walk.admin.topology import check_topology
-    from parallax_walk.admin.training_plan import check_training
-    from parallax_walk.config.manifest_validation import validate_manifest
 
     current = authority.load_manifest()
-    validate_manifest(manifest)
-    warnings = describe_weakened_privacy(current, manifest)
-    if manifest.training != current.training:
-        warnings += check_training(manifest.training, manifest.model)
-    if (manifest.sites, manifest.links) != (current.sites, current.links):
-        report = check_topology(manifest.sites, manifest.links)
-        report.raise_for_errors()
-        warnings += report.warnings
+    warnings = check_manifest(current, manifest, model_directory)
     lines = [f"warning: {warning}" for warning in warnings]
     if manifest == current:
         lines.append(f"Manifest {manifest.serial} is unchanged.")

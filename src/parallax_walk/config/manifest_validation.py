@@ -10,6 +10,8 @@ from parallax_walk.config.manifest import Link, Manifest, Site, WalkSettings
 from parallax_walk.errors import ConfigurationError
 
 MIN_MEMBER_COUNT = 3
+# Names an index that two copies of the authority gave to different sites.
+RETIRED_INDEX_PREFIX = "retired-index-"
 
 # A site id is a certificate's common name, which is limited to 64 characters, and a file name.
 _SITE_ID_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
@@ -22,11 +24,18 @@ def validate_manifest(manifest: Manifest) -> None:
     validate_evaluation_texts(manifest.evaluation_texts)
     owners: dict[bytes, str] = {}
     for site in manifest.sites:
+        if is_retired_index(site):
+            continue
         if not site.public_keys:
             raise ConfigurationError(f"site {site.site_id} has no public key")
         for key in site.public_keys:
             if owners.setdefault(key, site.site_id) != site.site_id:
                 raise ConfigurationError(f"sites {owners[key]} and {site.site_id} share a key")
+
+
+def is_retired_index(site: Site) -> bool:
+    """Such an entry only verifies old votes. Its sites have other indexes, with the same keys."""
+    return site.removed and site.site_id.startswith(RETIRED_INDEX_PREFIX)
 
 
 def validate_site_id(site_id: str) -> None:

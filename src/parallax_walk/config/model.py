@@ -192,7 +192,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # A model that was not measured is assumed to tolerate the learning rate alone.
         margin = (self.delay_tolerance or self.learning_rate) / visit_rate
         depth = min(margin / factor - 1, margin * step / _DEPTH_RAMP_STEP_COUNT)
-        return min(MAX_LOOKAHEAD_DEPTH, max(0, int(depth)))
+        return int(min(MAX_LOOKAHEAD_DEPTH, max(0, depth)))
 
     def get_max_age(self, step: int) -> int:
         """Return the most updates between the weights that a slow site trains on and changes."""

@@ -5,14 +5,16 @@ import warnings
 from typing import Any
 
 import torch
+from transformers import AutoConfig
 
 from parallax_walk.adapter.weights import IntegerArray, split_tensors
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.model.files import find_model_directory
 from parallax_walk.model.lora import attach_lora
 from parallax_walk.model.pretrained import load_pretrained_model
-from parallax_walk.model.tiny import create_seeded_llama
+from parallax_walk.model.tiny import CONTEXT_LENGTH, create_seeded_llama
 from parallax_walk.model.tokenizer import ByteTokenizer, Tokenizer
 
 # The context length of a model whose configuration states none.
@@ -48,10 +50,7 @@ class AdapterModel:
             base_model, self.tokenizer = load_pretrained_model(
                 spec, config.model_directory, self.device
             )
-        text_config = base_model.config.get_text_config()
-        self.context_length: int = (
-            getattr(text_config, "max_position_embeddings", None) or _DEFAULT_CONTEXT_LENGTH
-        )
+        self.context_length = _get_context_length(base_model.config)
         self.peft_model, self.factors = attach_lora(base_model, spec)
         # Evaluation mode disables dropout, so that a visit is a function of its inputs.
         self.module = self.peft_model.to(self.device).eval().get_base_model()
@@ -73,6 +72,30 @@ class AdapterModel:
             factor.grad = None
 
 
+def read_context_length(spec: ModelSpec, model_directory: str | None) -> int:
+    """Return the model's context in tokens, without loading its weights."""
+    if spec.tiny is not None:
+        return CONTEXT_LENGTH
+    directory = find_model_directory(spec, model_directory)
+    try:
+        return _get_context_length(AutoConfig.from_pretrained(directory, trust_remote_code=False))
+    except (OSError, ValueError):
+        raise ConfigurationError(f"{directory} has no readable config.json") from None
+
+
+def _get_context_length(config: Any) -> int:
+    length = getattr(config.get_text_config(), "max_position_embeddings", None)
+    return length or _DEFAULT_CONTEXT_LENGTH
+
+
+def check_context_length(spec: ModelSpec, context_length: int, sequence_length: int) -> None:
+    if sequence_length > context_length:
+        raise ConfigurationError(
+            f"training.sequence_length is {sequence_length}, but the context of "
+            f"{spec.name} has {context_length} tokens"
+        )
+
+
 def get_max_shared_length(model: AdapterModel) -> int:
     """Return the batch width up to which a row's results are independent of the padding."""
     config = model.module.config.get_text_config()
@@ -92,9 +115,17 @@ def select_device(name: str) -> torch.device:
     try:
         device = torch.device(name)
     except RuntimeError:
-        raise ConfigurationError(f"worker.device {name!r} is not auto, cpu or cuda:N") from None
+        device = None
+    if device is None or not _is_available(device):
+        raise ConfigurationError(f"worker.device {name!r} is not auto, cpu or cuda:N")
     if device.type == "cuda" and (device.index or 0) >= torch.cuda.device_count():
         raise ConfigurationError(
             f"worker.device is {name}, but torch finds {torch.cuda.device_count()} CUDA devices"
         )
     return device
+
+
+def _is_available(device: torch.device) -> bool:
+    """torch parses the names of many types that its build cannot compute on."""
+    is_available = getattr(getattr(torch, device.type, None), "is_available", None)
+    return device.type == "cuda" or bool(is_available and is_available())

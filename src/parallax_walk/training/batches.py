@@ -9,8 +9,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import ConfigurationError
-from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.adapter_model import AdapterModel, check_context_length
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import Note
@@ -94,11 +93,7 @@ def create_batch(
 
 
 def check_sequence_length(model: AdapterModel, sequence_length: int) -> None:
-    if sequence_length > model.context_length:
-        raise ConfigurationError(
-            f"training.sequence_length is {sequence_length}, but the context of "
-            f"{model.spec.name} has {model.context_length} tokens"
-        )
+    check_context_length(model.spec, model.context_length, sequence_length)
 
 
 def stack_rows(rows: Sequence[Row], padding: NDArray[np.int64]) -> Batch:

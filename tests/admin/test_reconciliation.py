@@ -1,0 +1,135 @@
+"""What `reconcile` signs can be pushed, connects every member and locks out revoked sites."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.admin import changes
+from parallax_walk.admin.change_validation import check_manifest
+from parallax_walk.admin.reconciliation import sign_reconciliation
+from parallax_walk.admin.topology import check_topology
+from parallax_walk.config.manifest import Link, Site
+from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.versions import Version
+from tests.admin.consortia import run_command
+from tests.admin.test_manifest_conflicts import sign_new_site, sign_setting
+
+FIRST_VERSION, SECOND_VERSION = Version(3, bytes(32), 0), Version(7, b"7" * 32, 0)
+
+
+def sign_edit(authority, edit, *arguments, **fields):
+    return authority.sign_successor(edit(authority.load_manifest(), *arguments, **fields))
+
+
+def revoke_site(authority, site_id):
+    run_command("consortium", "revoke", site_id, "--authority", authority.directory)
+
+
+def list_member_ids(manifest):
+    return {site.site_id for site in manifest.sites if not site.removed}
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_revocation_covers_a_key_that_its_copy_did_not_know(authorities, step):
+    revoking, rekeying = authorities
+    revoke_site(revoking, "s1")
+    sign_edit(rekeying, changes.append_public_key, "s1", bytes(32))
+    kept, other = authorities[::step]
+    merged, warnings = sign_reconciliation(kept, [other.load_manifest()])
+    assert merged.is_revoked("", merged.sites[1].public_keys[-1])
+    assert any("s1 stays revoked" in warning for warning in warnings)
+
+
+def test_site_that_returned_with_a_new_key_stays_admitted(authorities):
+    authority, copy = authorities
+    revoke_site(authority, "s1")
+    sign_reconciliation(copy, [authority.load_manifest()])
+    sign_setting(authority, "walk.publish_interval_s=5")
+    incoming = sign_edit(copy, changes.append_public_key, "s1", bytes(32))
+    merged, warnings = sign_reconciliation(authority, [incoming])
+    assert not merged.is_revoked("", bytes(32))
+    assert any("s1 got a new key" in warning for warning in warnings)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_site_that_both_copies_added_is_one_member(authorities, step):
+    sign_new_site(authorities[0], "west")
+    parents = [sign_new_site(authority, "east") for authority in authorities]
+    merged, _ = sign_reconciliation(authorities[::step][0], parents)
+    assert list_member_ids(merged) == list_member_ids(parents[0])
+    assert not check_topology(merged.sites, merged.links).errors
+
+
+def test_member_keeps_the_link_that_replaced_its_removed_neighbor(authorities):
+    authority, copy = authorities
+    manifest = authority.load_manifest()
+    links = tuple(link for link in manifest.links if 7 not in (link.a, link.b))
+    authority.sign_successor(replace(manifest, links=(*links, Link(6, 7))))
+    moved = changes.remove_site(replace(manifest, links=(*links, Link(0, 7))), "s6")
+    incoming = copy.sign_successor(changes.update_site(moved, "s7", address="new:1"))
+    merged, _ = sign_reconciliation(authority, [incoming])
+    assert [link for link in merged.links if 7 in (link.a, link.b)] == [Link(0, 7)]
+    assert merged.sites[7].address == "new:1"
+
+
+@pytest.mark.parametrize("is_pushed", [False, True])
+def test_order_is_carried_out_once_or_withdrawn_with_a_warning(authorities, is_pushed):
+    authority, copy = authorities
+    own = sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    incoming = sign_edit(copy, changes.order_rollback, SECOND_VERSION)
+    merged, warnings = sign_reconciliation(authority, [incoming, own][: 1 + is_pushed], True)
+    if is_pushed:
+        assert merged.rollback is None
+        assert any("step 3 is withdrawn" in warning for warning in warnings)
+    else:
+        assert merged.rollback.version == FIRST_VERSION
+        assert merged.rollback.serial == merged.serial > incoming.rollback.serial
+
+
+def test_canceled_order_is_not_revived(authorities):
+    authority, copy = authorities
+    sign_reconciliation(copy, [sign_edit(authority, changes.order_rollback, FIRST_VERSION)])
+    sign_setting(authority, "walk.publish_interval_s=5")
+    canceled = sign_edit(copy, changes.order_rollback, None)
+    assert sign_reconciliation(authority, [canceled], True)[0].rollback is None
+
+
+def sign_random_edit(authority, generator):
+    manifest = authority.load_manifest()
+    first, second = generator.sample(sorted(list_member_ids(manifest)), 2)
+    site_id, key = generator.choice("xyz"), generator.randbytes(32)
+    address = generator.choice([None, f"{site_id}:1"])
+    edits = [
+        lambda: changes.add_site(manifest, Site(site_id, "r0", (key,), address), [first]),
+        lambda: changes.remove_site(manifest, first),
+        lambda: changes.append_public_key(manifest, first, key),
+        lambda: changes.update_site(manifest, first, address=address),
+        lambda: changes.set_link(manifest, first, second),
+        lambda: changes.remove_link(manifest, first, second),
+    ]
+    try:
+        changed = generator.choices(edits, [3, 1, 1, 3, 1, 6])[0]()
+        check_manifest(manifest, changed)
+    except ConfigurationError:
+        return
+    authority.sign_successor(changed)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_histories_merge(authorities, seed):
+    generator = random.Random(seed)
+    for authority in authorities * 14:
+        sign_random_edit(authority, generator)
+    parents = [authority.load_manifest() for authority in authorities]
+    removed_ids = {site.site_id for parent in parents for site in parent.sites if site.removed}
+    expected_ids = set().union(*map(list_member_ids, parents)) - removed_ids
+    results = [sign_reconciliation(authority, parents)[0] for authority in authorities]
+    results.append(sign_reconciliation(authorities[0], results)[0])
+    for merged in results:
+        for parent in parents:
+            check_successor(parent, merged)
+        assert list_member_ids(merged) == expected_ids
+        assert not check_topology(merged.sites, merged.links).errors
