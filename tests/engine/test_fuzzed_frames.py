@@ -15,7 +15,7 @@ from parallax_walk.overlay.router import Envelope
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.messages import ForkProof, Message
 from parallax_walk.protocol.records import LedgerRow
-from parallax_walk.protocol.spending import Account, Spending
+from parallax_walk.protocol.spending import Account, RunCost, Spending
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.host import SimulatedHost
 from parallax_walk.testbed.simulator.liveness import check_liveness
@@ -74,7 +74,9 @@ class FuzzedNetwork:
         row = LedgerRow(engine.replica.anchor, engine.replica.committed.certificate)
         engine.context.network.send(1, ForkProof(Fork(row, row)))
         engine.context.network.send(1, messages.AncestryRequest(1))
-        engine.spendings.announce_spending(Spending(1, {(1, Account(4, "training")): 0.5}))
+        costs, runs = {(1, Account(4, "training")): 0.5}, {(1, "training"): RunCost(1, {4: 0.5})}
+        engine.spendings.announce_spending(Spending(1, costs, runs))
+        engine.spendings.request_replies()
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):

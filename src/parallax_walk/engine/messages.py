@@ -45,6 +45,8 @@ class Propose(Message, frozen=True, tag=4):
     proposal: Proposal
     is_repeat: bool
     diff_end: DiffEnd | None = None
+    # The author's newest cost, because an update can be saved before a flooded cost arrives.
+    spending: Spending | None = None
 
 
 class VisitReady(Message, frozen=True, tag=30):
@@ -161,6 +163,17 @@ class Spendings(Message, frozen=True, tag=52):
     spendings: dict[int, Spending]
 
 
+class SpendingRequest(Message, frozen=True, tag=57):
+    """A restored site asks what the receiver knows of its spending. A reply repeats `boot_id`."""
+
+    boot_id: int
+
+
+class SpendingReply(Message, frozen=True, tag=58):
+    boot_id: int
+    spending: Spending
+
+
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     ProtocolMessage
     | Advertisements
@@ -180,6 +193,8 @@ _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | VersionList
     | EvaluationReports
     | Spendings
+    | SpendingRequest
+    | SpendingReply
     | PauseNotice
     | LeaseRequest
     | LeaseGrant

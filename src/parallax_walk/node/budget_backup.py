@@ -37,7 +37,7 @@ class BudgetBackup:
         self._announced_key: object = None
         # Called after lost releases were written to the files.
         self.on_restore: Callable[[], None] = lambda: None
-        table.on_own_change = self._apply_own_change
+        table.own_change_listeners.append(self._apply_own_change)
         self._apply_own_change()
 
     def announce_spending(

@@ -1,40 +1,130 @@
 """What the consortium knows of one site's privacy spending. Every value in it is public."""
 
 import math
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
+
+K = TypeVar("K")
+Order = Annotated[int, msgspec.Meta(ge=2, le=256)]
+SplitName = Literal["training", "held_out"]
+# The bound leaves room for later ids in a 64-bit column.
+RunId = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
 class Account(NamedTuple):
     """Costs add up only within one split and one Renyi order."""
 
-    order: Annotated[int, msgspec.Meta(ge=2, le=256)]
-    split: Literal["training", "held_out"]
+    order: Order
+    split: SplitName
+
+
+class Guarantee(NamedTuple):
+    """The privacy guarantee under which a site enrolled."""
+
+    is_private: bool
+    epsilon: float
+    delta: float
+
+    def select_stricter(self, other: "Guarantee | None") -> "Guarantee":
+        other = other or self
+        return Guarantee(
+            self.is_private or other.is_private,
+            min(self.epsilon, other.epsilon),
+            min(self.delta, other.delta),
+        )
+
+
+class RunCost(msgspec.Struct, frozen=True, array_like=True):
+    """The total cost of the first `release_count` releases of one run and split, by Renyi order."""
+
+    release_count: int
+    costs: Annotated[dict[Order, float], msgspec.Meta(min_length=1)]
+
+    def compute_bound(self, order: int) -> float | None:
+        """Return the cost at `order`, an upper bound of it, or None above the highest order."""
+        upper = min((other for other in self.costs if other >= order), default=None)
+        lower = max((other for other in self.costs if other < order), default=None)
+        if upper is None:
+            return None
+        if upper == order or lower is None:
+            return self.costs[upper]
+        # (order - 1) times a Renyi divergence is convex in the order.
+        low, high = ((other - 1) * self.costs[other] for other in (lower, upper))
+        return (low + (high - low) * (order - lower) / (upper - lower)) / (order - 1)
+
+    def merge_copy(self, other: "RunCost | None") -> "RunCost":
+        if other is None or other.release_count < self.release_count:
+            return self
+        if other.release_count > self.release_count:
+            return other
+        return RunCost(self.release_count, self.costs | other.costs)
 
 
 class Spending(msgspec.Struct, frozen=True, array_like=True):
-    """Each process of the site has its own counters, which only grow.
+    """Every field only grows, so copies merge in any order.
 
-    So a release that a restored site hears of late is added to those that it has made since.
+    A run is a sequence of releases during which the site's budget files cannot have gone back. Runs
+    add up, so a release that a restored site hears of late is added to those it has made since.
     """
 
-    # The site's data position up to which `costs` covers every step.
+    # The site's data position up to which the costs cover every private step.
     data_position: int = 0
-    # By the boot id of the process that first announced them.
+    # What release 0.4.0 announced, by the boot id of the process. It describes run 0.
     costs: dict[tuple[int, Account], float] = {}
+    runs: dict[tuple[RunId, SplitName], RunCost] = {}
+    # An operator's upper bound of all runs with a lower id. Those of run 0 come from a file of
+    # release 0.4.0, and add to that run's cost instead.
+    declarations: dict[tuple[RunId, Account], float] = {}
+    # The newest recovery generation that the site entered with its spending known.
+    generation: int = 0
+    guarantee: Guarantee | None = None
 
     @property
     def is_valid(self) -> bool:
-        return all(0 <= cost < math.inf for cost in self.costs.values())
+        values = [*self.costs.values(), *self.declarations.values()]
+        values += [cost for run in self.runs.values() for cost in run.costs.values()]
+        return all(0 <= value < math.inf for value in (*values, *(self.guarantee or ())))
 
     def compute_totals(self) -> dict[Account, float]:
-        """Return the sums over all processes."""
+        """Return the sums of `costs` over all processes."""
         return {
             account: math.fsum(cost for (_, other), cost in self.costs.items() if other == account)
             for account in dict.fromkeys(account for _, account in self.costs)
         }
 
+    def select_newest_run(self) -> "Spending":
+        run_id = max((run_id for run_id, _ in self.runs), default=0)
+        runs = {key: run for key, run in self.runs.items() if key[0] == run_id}
+        return Spending(self.data_position, runs=runs)
+
+    def select_changes(self, other: "Spending") -> "Spending":
+        """Return the part of `other` that this value lacks, which is `Spending()` if none."""
+        guarantee = other.guarantee and other.guarantee.select_stricter(self.guarantee)
+        return Spending(
+            other.data_position if other.data_position > self.data_position else 0,
+            _select_greater(other.costs, self.costs),
+            {
+                key: merged
+                for key, run in other.runs.items()
+                if (merged := run.merge_copy(self.runs.get(key))) != self.runs.get(key)
+            },
+            _select_greater(other.declarations, self.declarations),
+            other.generation if other.generation > self.generation else 0,
+            None if guarantee == self.guarantee else guarantee,
+        )
+
     def merge_copy(self, other: "Spending") -> "Spending":
-        newer = {key: cost for key, cost in other.costs.items() if cost > self.costs.get(key, 0)}
-        return Spending(max(self.data_position, other.data_position), self.costs | newer)
+        changes = self.select_changes(other)
+        return Spending(
+            changes.data_position or self.data_position,
+            self.costs | changes.costs,
+            self.runs | changes.runs,
+            self.declarations | changes.declarations,
+            changes.generation or self.generation,
+            changes.guarantee or self.guarantee,
+        )
+
+
+def _select_greater(costs: dict[K, float], known: dict[K, float]) -> dict[K, float]:
+    return {key: cost for key, cost in costs.items() if cost > known.get(key, 0)}

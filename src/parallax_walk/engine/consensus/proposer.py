@@ -43,9 +43,7 @@ class Proposer:
         proposal = self._replica.apply_input(event).proposal
         assert proposal is not None
         context, record = self._context, proposal.chain.tail
-        self.sender.send_proposal(proposal, route, update)
-        if record.visit is not None:
-            self._spendings.send_own_spending(_list_destinations(proposal) - {context.site})
+        self.sender.send_proposal(self._create_message(proposal, is_repeat=False), route, update)
         self._pending, self._sent_at, self._repeat_count = proposal, context.get_time(), 0
         self._reachable = context.topology.get_view().reachable
         context.log_event(
@@ -65,7 +63,9 @@ class Proposer:
 
     def repeat_proposal(self, proposal: Proposal) -> None:
         destinations = _list_destinations(proposal)
-        self._context.network.multicast(destinations, Propose(proposal, is_repeat=True))
+        self._context.network.multicast(
+            destinations, self._create_message(proposal, is_repeat=True)
+        )
 
     def poll(self) -> None:
         if self._pending is None:
@@ -88,6 +88,12 @@ class Proposer:
         # A lost site may have been the relay to the acceptors, which then suspect nobody.
         self._reachable = reachable
         self.repeat_proposal(pending)
+
+    def _create_message(self, proposal: Proposal, is_repeat: bool) -> Propose:
+        if proposal.chain.tail.visit is None:
+            return Propose(proposal, is_repeat)
+        spending = self._spendings.get_own_spending().select_newest_run()
+        return Propose(proposal, is_repeat, spending=spending)
 
 
 def _list_destinations(proposal: Proposal) -> set[int]:

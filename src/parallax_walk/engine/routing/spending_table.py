@@ -4,12 +4,12 @@ A link delivers control messages in order, and changes are sent before any statu
 So a site that has caught up has the table of each site from which it concluded that.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 import msgspec
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Spendings
+from parallax_walk.engine.messages import Propose, SpendingReply, SpendingRequest, Spendings
 from parallax_walk.engine.replica_view import Writer
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError
@@ -17,8 +17,8 @@ from parallax_walk.protocol.spending import Spending
 from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
-# A site's entry grows by about 60 bytes with each of its processes, and a frame's size is limited.
-MAX_SITES_PER_MESSAGE = 16
+# A site's entry grows by about 400 bytes with each reboot, and a frame's size is limited.
+MAX_SITES_PER_MESSAGE = 2
 
 
 class SpendingTable:
@@ -32,9 +32,16 @@ class SpendingTable:
             if (value := context.host.disk.store.read_value(get_spending_key(site)))
         }
         self._unsent: dict[int, Spending] = {}
-        # Called when a neighbor knows of spending by this site that the table lacked.
-        self.on_own_change: Callable[[], None] = lambda: None
+        # The members that have been reachable, or have replied, since this process started.
+        self._reached_sites = {context.site}
+        self._answered_sites = {context.site}
+        # Called when a member knows something of this site that the table lacked, or has replied.
+        self.own_change_listeners: list[Callable[[], None]] = []
         context.network.subscribe(Spendings, self._receive_spendings)
+        context.network.subscribe(SpendingRequest, self._receive_request)
+        context.network.subscribe(SpendingReply, self._receive_reply)
+        # This handler precedes the replica's, so an acceptor stores a cost with its vote.
+        context.network.subscribe(Propose, self._receive_proposal)
 
     def get_own_spending(self) -> Spending:
         return self._spendings.get(self._context.site, Spending())
@@ -43,13 +50,22 @@ class SpendingTable:
         """Whatever this site sends from now on reaches each neighbor after `spending`."""
         if self._merge_spending(self._context.site, spending):
             self.send_changes()
-            self._start_write()
+            if _has_more_than_position(spending):
+                self._start_write()
 
-    def send_own_spending(self, sites: Iterable[int]) -> None:
-        """Tell `sites` directly, because an update can be saved before a flooded cost arrives."""
-        site = self._context.site
-        if site in self._spendings:
-            self._context.network.multicast(sites, Spendings({site: self._spendings[site]}))
+    def list_unreached(self) -> list[int]:
+        """Return the members whose tables may not have been flooded to this process."""
+        view = self._context.topology.get_view()
+        self._reached_sites |= view.reachable
+        return sorted(view.members - self._reached_sites)
+
+    def list_unanswered(self) -> list[int]:
+        """Return the members that have not answered `request_replies`."""
+        return sorted(self._context.topology.static_view.members - self._answered_sites)
+
+    def request_replies(self) -> None:
+        if sites := self.list_unanswered():
+            self._context.network.multicast(sites, SpendingRequest(self._context.holder.boot_id))
 
     def send_table(self, neighbor: int) -> None:
         self._send_spendings([neighbor], self._spendings)
@@ -66,25 +82,54 @@ class SpendingTable:
             self._context.network.send_to_neighbors(neighbors, message)
 
     def _receive_spendings(self, origin: int, message: Spendings) -> None:
-        items = message.spendings.items()
+        changed_sites = self._merge_received(message.spendings)
+        is_from_author = origin in changed_sites and origin in self._neighbors.list_live()
+        if is_from_author and _has_more_than_position(message.spendings[origin]):
+            self._start_write()
+
+    def _receive_proposal(self, origin: int, message: Propose) -> None:
+        if message.spending is not None:
+            self._merge_received({origin: message.spending})
+
+    def _receive_request(self, origin: int, message: SpendingRequest) -> None:
+        reply = SpendingReply(message.boot_id, self._spendings.get(origin, Spending()))
+        self._context.network.send(origin, reply)
+
+    def _receive_reply(self, origin: int, message: SpendingReply) -> None:
+        self._merge_received({self._context.site: message.spending})
+        if message.boot_id == self._context.holder.boot_id and origin not in self._answered_sites:
+            self._answered_sites.add(origin)
+            self._notify_listeners()
+
+    def _merge_received(self, spendings: dict[int, Spending]) -> list[int]:
+        """Return the sites whose entries have changed."""
+        items = spendings.items()
         if not all(0 <= site < MAX_SITE_COUNT and spending.is_valid for site, spending in items):
             raise InvalidMessageError("a site's spending has a number outside its range")
         changed_sites = [site for site, spending in items if self._merge_spending(site, spending)]
-        # An acceptor or a receiver stores the change with its vote or its certificate.
-        if origin in changed_sites and origin in self._neighbors.list_live():
-            self._start_write()
         if self._context.site in changed_sites:
-            self.on_own_change()
+            self._notify_listeners()
+        return changed_sites
+
+    def _notify_listeners(self) -> None:
+        for listener in self.own_change_listeners:
+            listener()
 
     def _merge_spending(self, site: int, spending: Spending) -> bool:
-        """Return whether the table has changed."""
+        """Return whether the table has changed. Only the changed part is flooded."""
         known = self._spendings.get(site, Spending())
-        if spending == known or (merged := known.merge_copy(spending)) == known:
+        if (changes := known.select_changes(spending)) == Spending():
             return False
-        self._spendings[site] = self._unsent[site] = merged
+        self._spendings[site] = merged = known.merge_copy(changes)
+        self._unsent[site] = self._unsent.get(site, Spending()).merge_copy(changes)
         self._writer.set_value(get_spending_key(site), msgspec.msgpack.encode(merged))
         return True
 
     def _start_write(self) -> None:
         """The author and its neighbors store a change at once, and all other sites lazily."""
         self._writer.call_when_stored(lambda: None)
+
+
+def _has_more_than_position(spending: Spending) -> bool:
+    """A step without privacy changes only the position, which needs no write of its own."""
+    return spending != Spending(spending.data_position)

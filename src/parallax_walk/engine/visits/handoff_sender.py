@@ -13,7 +13,7 @@ from parallax_walk.engine.weights.cache import ChildWeights
 from parallax_walk.engine.weights.diff_sender import UpdatePush, send_proposal
 from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.overlay.router import Branch
-from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Kind
 
 
@@ -46,14 +46,14 @@ class HandoffSender:
         return self._push
 
     def send_proposal(
-        self, proposal: Proposal, route: Sequence[int], update: ChildWeights | None
+        self, header: Propose, route: Sequence[int], update: ChildWeights | None
     ) -> None:
-        context, header = self._context, Propose(proposal, is_repeat=False)
+        context, proposal = self._context, header.proposal
         if route and self._has_lookahead(proposal.chain) and route[0] != context.site:
             # The receiver needs no weights for its turn, and the diff's path may be longer.
             context.network.send(route[0], header)
         trees = self._plan_trees(proposal.chain, route)
-        send_proposal(context, proposal, trees.with_diff, update, self._push)
+        send_proposal(context, header, trees.with_diff, update, self._push)
         if trees.without_diff:
             context.network.send_on_tree(trees.without_diff, header, [])
         self._planned_key = self._push = None

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from parallax_walk.adapter.update import Update
 from parallax_walk.adapter.update_codec import UpdateEncoder
 from parallax_walk.adapter.weights import Weights
@@ -11,7 +13,6 @@ from parallax_walk.engine.messages import DiffChunk, DiffEnd, Propose
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import Branch, list_destinations, prune_tree
-from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.records import Record
 
 # After the first, small segments are sent together, because each message costs CPU at every hop.
@@ -109,24 +110,24 @@ def get_early_diff_id(record: Record) -> int | None:
 
 def send_proposal(
     context: Context,
-    proposal: Proposal,
+    header: Propose,
     tree: list[Branch],
     result: ChildWeights | None,
     push: UpdatePush | None,
 ) -> None:
-    """Send `proposal` on `tree`, with whatever of `result` a destination has not been sent."""
+    """Send `header` on `tree`, with whatever of `result` a destination has not been sent."""
     network = context.network
     if result is None or result.diff is None or result.base_hash is None:
-        network.send_on_tree(tree, Propose(proposal, is_repeat=False), [])
+        network.send_on_tree(tree, header, [])
         return
     if push is not None and push.result is result and push.digest == context.topology.digest:
         diff = push.diff
         end = DiffEnd(diff.diff_id, diff.chunk_count, result.diff[diff.size :])
-        network.send_on_tree(diff.tree, Propose(proposal, is_repeat=False, diff_end=end), [])
+        network.send_on_tree(diff.tree, replace(header, diff_end=end), [])
         tree = prune_tree(tree, list_destinations(diff.tree))
     if tree:
-        diff_id = get_early_diff_id(proposal.chain.tail) or context.create_id()
+        diff_id = get_early_diff_id(header.proposal.chain.tail) or context.create_id()
         diff = OutgoingDiff(diff_id, result.base_hash, tree)
         chunks = diff.create_chunks(network.split_blob(tree, result.diff, is_urgent=False))
         end = DiffEnd(diff.diff_id, diff.chunk_count, b"")
-        network.send_on_tree(tree, Propose(proposal, is_repeat=False, diff_end=end), chunks)
+        network.send_on_tree(tree, replace(header, diff_end=end), chunks)
