@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidSignature
 from parallax_walk.admin.example_check import count_outcomes
 from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.admin.training_check import (
-    open_site_budget,
+    check_budget_files,
     predict_contribution,
     read_spent_cost,
 )
@@ -227,14 +227,10 @@ def _check_device(config: NodeConfig) -> str:
 
 
 def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
-    privacy, budget_file = manifest.training.privacy, Path(config.notes.privacy_budget_file)
-    if not privacy.enabled:
+    if not manifest.training.privacy.enabled:
         fix = "unless the notes are public, ask the authority to set training.privacy.enabled=true"
         return Check("privacy", "warning", "off: model updates can reveal note text", fix)
-    # SQLite creates its journal next to the file.
-    if not os.access(budget_file.parent, os.W_OK | os.X_OK):
-        raise ConfigurationError(f"{budget_file.parent} is not a writable directory")
-    status = open_site_budget(config, manifest).read_status(privacy)
+    status = check_budget_files(config, manifest)
     detail = status.describe_spending()
     if status.error is not None:
         return Check("privacy", "failed", detail, "see docs/privacy.md, A lost budget file")

@@ -1,11 +1,15 @@
 """Predicts what a site's next visit contributes, from its files and without its node."""
 
+import os
+import threading
 from pathlib import Path
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.contribution import (
+    BudgetStatus,
     Contribution,
     describe_plain_visit,
     load_slow_contribution,
@@ -15,9 +19,28 @@ from parallax_walk.training.privacy.budget import PrivacyBudget, add_budget_copi
 from parallax_walk.training.privacy.plan import describe_plan, plan_step
 from parallax_walk.training.privacy.step_size import select_step_size
 
+FILE_TIMEOUT_S = 10.0
+
 
 def open_site_budget(config: NodeConfig, manifest: Manifest) -> PrivacyBudget:
     return open_budget(add_budget_copies(config, manifest.genesis.hash).notes)
+
+
+def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
+    """Return the status, or raise if the node could not write the budget file or a copy."""
+    budget = open_site_budget(config, manifest)
+    for path in (budget.path, *map(Path, config.notes.privacy_budget_copies)):
+        probe = threading.Thread(target=os.path.exists, args=(path,), daemon=True)
+        probe.start()
+        probe.join(FILE_TIMEOUT_S)
+        if probe.is_alive():
+            raise ConfigurationError(f"{path} has not responded within {FILE_TIMEOUT_S:g} s")
+        # SQLite creates its journal next to the file, and a copy is replaced by renaming.
+        if not os.access(path.parent, os.W_OK | os.X_OK):
+            raise ConfigurationError(f"{path.parent} is not a writable directory")
+    if budget.path.exists() and not os.access(budget.path, os.W_OK):
+        raise ConfigurationError(f"{budget.path} is not writable")
+    return budget.read_status(manifest.training.privacy)
 
 
 def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:

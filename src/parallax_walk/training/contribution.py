@@ -64,9 +64,17 @@ class BudgetStatus(msgspec.Struct, frozen=True):
     error: str | None = None
 
     def describe_spending(self) -> str:
-        return self.error or (
-            f"{self.spent_share:.1%} of the budget is spent: epsilon {self.epsilon:.2f} of "
-            f"{self.epsilon_limit:g}; {self.held_out_spent_share:.1%} of the held-out budget"
+        if self.error or self.epsilon is None:
+            return self.error or ""
+        epsilon = f"epsilon {self.epsilon:.2f} of {self.epsilon_limit:g}"
+        if self.epsilon > self.epsilon_limit:
+            epsilon = (
+                f"epsilon {self.epsilon:.2f} is a loose bound under the current limit of "
+                f"{self.epsilon_limit:g}, and each release was within the limit of its time"
+            )
+        return (
+            f"{self.spent_share:.1%} of the budget is spent: {epsilon}; "
+            f"{self.held_out_spent_share:.1%} of the held-out budget"
         )
 
 

@@ -64,7 +64,8 @@ function listAlarms(status) {
 function describeBudget({ privacy_budget: budget, training_idle_reason: idleReason }, limit) {
   if (limit === null) return ["Privacy off", idleReason];
   if (!budget || budget.error) return [budget ? "Unknown" : "-", idleReason];
-  const detail = `epsilon ${budget.epsilon.toFixed(2)} of ${budget.epsilon_limit}`;
+  const relation = budget.epsilon > budget.epsilon_limit ? "is a loose bound under the current limit of" : "of";
+  const detail = `epsilon ${budget.epsilon.toFixed(2)} ${relation} ${budget.epsilon_limit}`;
   return [`${(100 * budget.spent_share).toFixed(1)}% spent`, idleReason ? `${detail}; ${idleReason}` : detail];
 }
 
