@@ -80,7 +80,7 @@ def main():
             for mode in observations
         }
         # A later survey would read every note, and change the shapes in public.
-        survey._REPEAT_PROBABILITY = 0
+        survey._REPEAT_STEP_COUNT = arguments.step_count + 2
         sites[True].compute_noisy_sum(PLAN)
         for _ in range(arguments.step_count):
             for mode, steps in sites.items():

@@ -37,5 +37,9 @@ class ReadRefusedError(ParallaxError):
     """The site cannot serve a version that is new enough for the reader."""
 
 
+class UntrainableNotesError(ConfigurationError):
+    """Most of a site's notes give no row, so its visits fail until the notes or settings change."""
+
+
 class PrivacyBudgetError(WorkerError):
     """A release would exceed the site's differential privacy budget."""

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import sys
 
 import numpy as np
 import pytest
@@ -79,7 +80,7 @@ class ListCorpus(Corpus):
 
 @pytest.fixture(autouse=True)
 def keep_first_survey(monkeypatch):
-    monkeypatch.setattr(survey, "_REPEAT_PROBABILITY", 0)
+    monkeypatch.setattr(survey, "_REPEAT_STEP_COUNT", 10**9)
 
 
 @pytest.fixture
@@ -254,7 +255,7 @@ def test_survey_is_kept_over_restarts_until_it_is_outdated(tmp_path, monkeypatch
     assert count_surveys(plan=PLAN._replace(sequence_length=16)) == 1
     path.write_text("{")
     assert count_surveys() == 1
-    monkeypatch.setattr(survey, "_REPEAT_PROBABILITY", 1)
+    monkeypatch.setattr(survey, "_REPEAT_STEP_COUNT", 2)
     assert [count_surveys(), count_surveys()] == [0, 1]
 
 
@@ -280,6 +281,79 @@ def test_blanking_a_unit_changes_the_survey_by_what_its_noise_covers(monkeypatch
 def test_survey_reports_an_unreadable_store():
     with pytest.raises(ConfigurationError, match="cannot be read"):
         create_steps(ListCorpus([None] * 5000)).prepare_step(PLAN)
+
+
+def test_failed_survey_is_charged_once_until_its_file_is_deleted(tmp_path):
+    corpus, model, charges = ListCorpus([None] * 5000), create_model(), []
+    for _ in range(3):
+        steps = create_steps(corpus, model, lambda *item: charges.append(item), path=tmp_path / "a")
+        with pytest.raises(ConfigurationError, match="sequence_length = 32"):
+            steps.prepare_step(PLAN)
+    assert len(charges) == 1
+    corpus.notes = ["cough"] * 5000
+    (tmp_path / "a").unlink()
+    steps.prepare_step(PLAN)
+    assert len(charges) == 2
+
+
+def test_interrupted_survey_is_not_repeated(tmp_path, monkeypatch):
+    corpus, model, charges = ListCorpus(["cough"] * 5000), create_model(), []
+
+    def plan_shapes():
+        steps = create_steps(corpus, model, lambda *item: charges.append(item), path=tmp_path / "a")
+        return steps.plan_layout(PLAN).shapes
+
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(corpus, "read_note", lambda *_: sys.exit())
+        plan_shapes()
+    assert [shape.width for shape in plan_shapes()] == [32] and len(charges) == 1
+
+
+def test_survey_fits_its_time_limit_and_has_the_noise_that_was_charged(clock):
+    charges, notes = [], NoteDataset(ListCorpus(["cough"] * 20_000, clock))
+    surveys = survey.LengthSurveys(lambda *charge: charges.append(charge))
+    surveys.max_duration_s = 0.05
+    sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+    for _ in range(2):
+        histogram = surveys.get_histogram(PLAN, notes, sampler)
+    [(rate, noise)] = charges
+    assert clock.time <= 0.05 and histogram.sample_rate == rate
+    assert rate < PLAN.sample_rate and noise >= PLAN.noise_multiplier
+    assert histogram.noise_deviation * rate * 20_000 == pytest.approx(2**0.5 * noise)
+
+
+def test_longer_notes_of_known_patients_get_rows_at_once_and_a_survey_later():
+    corpus, charges = ListCorpus(["ok"] * 3000), []
+    notes, surveys = NoteDataset(corpus), survey.LengthSurveys(lambda *item: charges.append(item))
+    steps = PrivateSteps(create_model(), notes, surveys, corpus.clock.wait_until)
+    assert steps.plan_layout(PLAN).shapes[-1].row_count < 75
+    corpus.notes, corpus.notes_per_unit = ["ok", "x" * 32] * 3000, 2
+    notes.refresh_counts()
+    for _ in range(25):
+        assert steps.plan_layout(PLAN).shapes[-1].row_count > 150 and len(charges) == 1
+        surveys.record_step()
+    assert steps.plan_layout(PLAN).shapes[-1].row_count > 75 and len(charges) == 2
+
+
+def test_sample_whose_reading_overran_is_not_used(clock):
+    notes, durations = NoteDataset(ListCorpus(["cough"], clock)), iter([5.0, 0.001])
+    sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+
+    def draw_sample():
+        clock.time += (duration_s := next(durations))
+        return duration_s
+
+    assert sampler.read_sample(draw_sample, 1) == 0.001
+
+
+@pytest.mark.xfail(strict=True, reason="a discarded sample's overrun still lengthens the step")
+def test_disk_that_stalls_on_one_note_does_not_show_in_the_duration(clock):
+    durations = []
+    for note in ("", LONG_NOTE * 16):
+        start = clock.time
+        create_steps(ListCorpus([note, "cough"], clock)).prepare_step(PLAN._replace(sample_rate=1))
+        durations.append(clock.time - start)
+    assert durations[0] == pytest.approx(durations[1])
 
 
 def test_overflow_gives_no_gradient(monkeypatch):

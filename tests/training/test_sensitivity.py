@@ -83,7 +83,7 @@ def test_one_unit_changes_the_sum_by_its_own_clipped_gradient(
     steps = create_steps(corpus, model)
     monkeypatch.setattr(step, "plan_layout", lambda *_: Layout(SHAPES, 1e9, packed_length))
     # A further survey would take random draws from one of the compared steps.
-    monkeypatch.setattr(survey, "_REPEAT_PROBABILITY", 0)
+    monkeypatch.setattr(survey, "_REPEAT_STEP_COUNT", 10**9)
     steps.compute_noisy_sum(plan)
     for unit in range(3):
         indices = [*(index for index in range(UNIT_COUNT) if index != unit), unit]

@@ -298,3 +298,16 @@ def test_private_row_tokenizes_no_more_than_its_reserved_time_covers(tmp_path, t
     probe_count = max(count_characters(note, 0) for note in list_slowest_examples("x" * 6 * 200))
     note = Conversation(create_messages(*texts))
     assert max(count_characters(note, position) for position in range(60)) <= probe_count
+
+
+@pytest.mark.parametrize("is_in_answer", [False, True])
+def test_example_with_many_characters_per_token_is_whole_with_privacy(tmp_path, is_in_answer):
+    tokenizer, table = create_tokenizer(), "=" * 24 * 40
+    tokenizer.add_tokens(["=" * 24])
+    tokenizer.chat_template = None
+    tokenizer.save_pretrained(tmp_path)
+    tokenizer = PretrainedTokenizer(tmp_path, None)
+    note = PromptCompletion("a:", table) if is_in_answer else PromptCompletion(table, " a")
+    expected = encode_note(tokenizer, note, 64, 0)
+    assert len(expected.labels) > 40
+    assert encode_note(tokenizer, note, 64, 0, 6, is_single_answer=True) == expected

@@ -20,7 +20,7 @@ from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRe
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.versions import Comparison
-from parallax_walk.training.batches import IGNORED_LABEL
+from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.padding import sleep_until
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import open_budget
@@ -63,12 +63,16 @@ def compare_privately(
         split = release.mechanism.split
         unit_count = unit_counts[split]
         sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, split)
-        with sampler.reserve_time(2 * release.sample_size):
+
+        def draw_sample() -> tuple[list[Batch], list[float]]:
             rows = sampler.read_rows(SECRET_RANDOM.sample(range(unit_count), release.sample_size))
             # Only an example has tokens without a label.
             is_example = [IGNORED_LABEL in row.labels if row.labels else np.nan for row in rows]
             groups = [rows[index : index + batch_size] for index in range(0, len(rows), batch_size)]
             batches = [sampler.create_padded_batch(g, Shape(len(g), length)) for g in groups]
+            return batches, is_example
+
+        batches, is_example = sampler.read_sample(draw_sample, 2 * release.sample_size)
     losses = {}
     hashes = [request.version_hash, request.baseline_hash]
     for weights_hash in dict.fromkeys(hashes + [None] * request.plan.measures_base_loss):

@@ -38,6 +38,10 @@ class Corpus(Protocol):
     def get_note_indices(self, split: Split, unit_index: int) -> Sequence[int]:
         return range(unit_index, unit_index + 1)
 
+    def count_deleted_notes(self) -> int:
+        """Count the notes that were ever removed or replaced."""
+        return 0
+
     def read_revision(self) -> int:
         """Return a number that changes whenever another process has changed the notes."""
         return 0

@@ -87,9 +87,12 @@ class NoteStore(NotesDatabase, Corpus):
         query = f"SELECT count(*) FROM notes WHERE {condition}"
         return self.read_integer(query) if format_version > 1 else 0
 
+    def count_deleted_notes(self) -> int:
+        return self.read_setting("deleted_count")
+
     def count_unerased_notes(self) -> int:
         """Count the deleted notes whose text may still be in a file."""
-        return self.read_setting("deleted_count") - self.read_setting("erased_count")
+        return self.count_deleted_notes() - self.read_setting("erased_count")
 
     def get_note_indices(self, split: Split, unit_index: int) -> Sequence[int]:
         match self.read_format_version():

@@ -3,6 +3,7 @@
 The result is a function of one example and a draw, so no row depends on another.
 """
 
+import contextlib
 import itertools
 from collections.abc import Sequence
 from enum import Enum
@@ -14,7 +15,8 @@ from parallax_walk.model.tokenizer import Tokenizer, decode_continuation
 from parallax_walk.notes.note import Conversation, PromptCompletion, SupervisedExample
 
 # The text of a row is cut to this many characters per token before it is tokenized. A private step
-# reserves the time for all of them. English has 4 to 5 characters per token.
+# reserves the time for all of them, so it uses the first only for an example that then fits whole.
+# English has 4 to 5 characters per token.
 MAX_CHARACTERS_PER_TOKEN = 32
 PRIVATE_CHARACTERS_PER_TOKEN = 6
 # A prompt has at most this many messages after the system message.
@@ -94,12 +96,18 @@ def create_dialogue(example: SupervisedExample) -> Dialogue:
 def encode_answer(
     tokenizer: Tokenizer, dialogue: Dialogue, index: int, length: int, max_characters: int
 ) -> EncodedExample:
-    """Tokenize at most `max_characters` twice, and then at most one row."""
+    """Tokenize at most the longest row once, `max_characters` twice, and then one row."""
     history = dialogue.messages[:index] or [ChatMessage("user", "")]
     text = dialogue.messages[index].content
-    if len(text) > (1 - _MIN_PROMPT_SHARE) * max_characters and (
-        len(text) + sum(len(message.content) for message in history) > max_characters
-    ):
+    character_count = len(text) + sum(len(message.content) for message in history)
+    if max_characters < character_count <= MAX_CHARACTERS_PER_TOKEN * (
+        length - 1
+    ) and _limit_characters(history, character_count) == list(history):
+        with contextlib.suppress(ConfigurationError):
+            answer = tokenizer.encode_answer(text, history[-1].content, dialogue.separator)
+            if len(prompt := tokenizer.encode_chat(history)) + len(answer) <= length:
+                return _join_tokens(Outcome.WHOLE, prompt, answer)
+    if len(text) > (1 - _MIN_PROMPT_SHARE) * max_characters and character_count > max_characters:
         return EncodedExample(Outcome.TOO_LONG, [], [])
     messages = _limit_characters(history, max_characters - len(text))
     try:
@@ -114,6 +122,10 @@ def encode_answer(
     if len(prompt) > max_prompt_length:
         return EncodedExample(Outcome.TOO_LONG, [], [])
     outcome = Outcome.WHOLE if messages == list(history) else Outcome.SHORTENED_PROMPT
+    return _join_tokens(outcome, prompt, answer)
+
+
+def _join_tokens(outcome: Outcome, prompt: list[int], answer: list[int]) -> EncodedExample:
     return EncodedExample(outcome, prompt + answer, [False] * len(prompt) + [True] * len(answer))
 
 

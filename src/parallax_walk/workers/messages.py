@@ -146,6 +146,7 @@ class Failed(Message, frozen=True):
     is_budget_spent: bool = False
     # Set if the site has too few notes for a visit.
     contribution: Contribution | None = None
+    has_untrainable_notes: bool = False
 
 
 _decoder = msgspec.msgpack.Decoder(

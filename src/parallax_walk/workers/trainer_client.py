@@ -226,7 +226,7 @@ class TrainerClient:
         # A refusal under settings that a new manifest has replaced is obsolete.
         if message.is_budget_spent and self._privacy in (None, self._visit_privacy):
             self._set_refusal(message.error)
-        elif message.contribution is not None:
+        elif message.contribution is not None or message.has_untrainable_notes:
             self.contribution = message.contribution
             self._set_refusal(message.error)
             asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._set_refusal, None)

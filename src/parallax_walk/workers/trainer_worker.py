@@ -5,7 +5,13 @@ import time
 
 from parallax_walk.adapter.update import Update
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError, WorkerError
+from parallax_walk.errors import (
+    ConfigurationError,
+    ParallaxError,
+    PrivacyBudgetError,
+    UntrainableNotesError,
+    WorkerError,
+)
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.training.contribution import store_slow_contribution
@@ -120,6 +126,7 @@ class TrainerWorker:
                 str(error),
                 is_budget_spent=isinstance(error, PrivacyBudgetError),
                 contribution=error.contribution if isinstance(error, TooFewNotesError) else None,
+                has_untrainable_notes=isinstance(error, UntrainableNotesError),
             )
             self._channel.send(failure)
             self._channel.send(Finished(None))

@@ -63,8 +63,9 @@ def plan_step(
     """
     privacy = settings.privacy
     accountant = create_filter(privacy.epsilon, privacy.delta)
-    allowance = _compute_step_allowance(settings, accountant, spent)
     public_count = get_public_count(unit_count)
+    step_count = settings.get_planned_step_count(public_count)
+    allowance = _compute_step_allowance(settings, accountant, spent, step_count)
     batch_size = min(privacy.expected_batch_size, max(1.0, max_batch_size))
     max_rate = min(privacy.max_sample_rate, batch_size / public_count)
     min_noise = privacy.noise_multiplier or 0.0
@@ -105,7 +106,8 @@ def _plan_runs(
 def count_affordable_visits(settings: TrainingSettings, unit_count: int) -> int:
     """Return about how many visits a new budget covers, to two significant digits."""
     step_count = sum(count for _, count in _plan_runs(settings, unit_count, 0.0))
-    visit_count = round_significant(max(1, step_count / settings.steps_per_visit), 2, round)
+    steps_per_visit = settings.get_planned_step_count(get_public_count(unit_count))
+    visit_count = round_significant(max(1, step_count / steps_per_visit), 2, round)
     return max(settings.privacy.planned_visit_count, int(visit_count))
 
 
@@ -133,12 +135,12 @@ def _get_log_horizon(planned_visit_count: int) -> float:
 
 
 def _compute_step_allowance(
-    settings: TrainingSettings, accountant: RenyiFilter, spent: float
+    settings: TrainingSettings, accountant: RenyiFilter, spent: float, steps_per_visit: int
 ) -> float:
     """The allowance depends on `spent` alone, so what a visit leaves is used later."""
     planned_count, share = settings.privacy.planned_visit_count, spent / accountant.limit
     visit_count = _SPENDING_OFFSET * math.expm1(min(1.0, share) * _get_log_horizon(planned_count))
-    increment = get_spent_share(planned_count, visit_count + 1 / settings.steps_per_visit) - share
+    increment = get_spent_share(planned_count, visit_count + 1 / steps_per_visit) - share
     if 1 - share < increment / 2:
         raise create_budget_error(accountant)
     return min(increment, 1 - share) * accountant.limit

@@ -7,6 +7,7 @@ import random
 import string
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
 
 import numpy as np
 
@@ -21,10 +22,18 @@ from parallax_walk.notes.note import (
     get_note_text,
 )
 from parallax_walk.training.batches import Batch, Row, encode_note, stack_rows
+from parallax_walk.training.privacy.accountant import find_threshold, round_significant
 from parallax_walk.training.privacy.layout import MAX_ROW_NOTE_COUNT, Layout, Shape, UnitSize
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
+from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_poisson_indices
-from parallax_walk.training.supervised import PRIVATE_CHARACTERS_PER_TOKEN, list_slowest_examples
+from parallax_walk.training.supervised import (
+    MAX_CHARACTERS_PER_TOKEN,
+    PRIVATE_CHARACTERS_PER_TOKEN,
+    list_slowest_examples,
+)
+
+T = TypeVar("T")
 
 # The margin on the measured time of tokenizing.
 _ENCODING_TIME_MARGIN = 1.25
@@ -55,11 +64,13 @@ class UnitSampler:
         self._split = split
         self._sequence_length = sequence_length
         self._wait_until = wait_until
-        # No note tokenizes more than this much text.
+        # A note with this much text takes all the time that is reserved for one.
         self._max_character_count = sequence_length * PRIVATE_CHARACTERS_PER_TOKEN
         self._max_read_size = get_max_read_size(sequence_length)
+        # The slowest examples add one character as their answer.
+        max_example_size = sequence_length * MAX_CHARACTERS_PER_TOKEN - 1
         self._long_note_s = notes.large_note_read_s + self._measure_note_s(
-            lambda: list_slowest_examples(_create_random_text(self._max_character_count))
+            lambda: list_slowest_examples(_create_random_text(max_example_size))
         )
         self._short_note_s = self._measure_note_s(lambda: [PromptCompletion("a", "a")])
         self._window_text = _create_random_text(self._max_character_count)
@@ -75,42 +86,73 @@ class UnitSampler:
         A kernel may round a row by its index, so the indices are a uniform draw. Adding a unit
         then leaves the distribution of all other units' indices unchanged.
         """
+        return self.read_sample(
+            lambda: self._draw_batches(sample_rate, layout),
+            self._get_max_sample_size(sample_rate),
+            _list_packed_shapes(layout),
+        )
+
+    def _draw_batches(self, sample_rate: float, layout: Layout) -> list[Batch]:
         shapes, is_packed = layout.shapes, layout.packed_length is not None
         row_indices = [SECRET_RANDOM.sample(range(count), count) for count, _ in shapes]
         overflow_draws = [SECRET_RANDOM.random() for _ in shapes]
         units: list[list[list[Row]]] = [[] for _ in shapes]
-        with self.reserve_time(self._get_max_sample_size(sample_rate), shapes * is_packed):
-            for unit_index in sample_poisson_indices(self._notes.training_unit_count, sample_rate):
-                notes = self._read_notes(unit_index, MAX_ROW_NOTE_COUNT if is_packed else 1)
-                first_note, first_row = next(notes)
-                if not first_row.labels:
-                    continue
-                shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
-                members, (row_count, width) = units[shape_index], shapes[shape_index]
-                # A unit beyond `row_count` makes the overflow certain, so its row is not filled.
-                width *= len(members) < row_count
-                members.append(
-                    self._fill_row(itertools.chain([(first_note, first_row)], notes), width)
-                )
-            batches = []
-            for shape, indices, draw, members in zip(
-                shapes, row_indices, overflow_draws, units, strict=True
-            ):
-                is_overflow = draw < layout.compute_overflow_probability(shape, len(members))
-                kept = {} if is_overflow else dict(zip(indices, members, strict=False))
-                width = shape.width + is_packed * PACKED_PADDING_LENGTH
-                padding = np.resize(self._padding_tokens, (shape.row_count, width))
-                batches.append(
-                    pack_rows(kept, padding, self._sequence_length if is_packed else None)
-                )
-            return batches
+        for unit_index in sample_poisson_indices(self._notes.training_unit_count, sample_rate):
+            notes = self._read_notes(unit_index, MAX_ROW_NOTE_COUNT if is_packed else 1)
+            first_note, first_row = next(notes)
+            if not first_row.labels:
+                continue
+            shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
+            members, (row_count, width) = units[shape_index], shapes[shape_index]
+            # A unit beyond `row_count` makes the overflow certain, so its row is not filled.
+            width *= len(members) < row_count
+            members.append(self._fill_row(itertools.chain([(first_note, first_row)], notes), width))
+        batches = []
+        for shape, indices, draw, members in zip(
+            shapes, row_indices, overflow_draws, units, strict=True
+        ):
+            is_overflow = draw < layout.compute_overflow_probability(shape, len(members))
+            kept = {} if is_overflow else dict(zip(indices, members, strict=False))
+            width = shape.width + is_packed * PACKED_PADDING_LENGTH
+            padding = np.resize(self._padding_tokens, (shape.row_count, width))
+            batches.append(pack_rows(kept, padding, self._sequence_length if is_packed else None))
+        return batches
 
     def sample_lengths(self, sample_rate: float) -> list[UnitSize]:
-        self._time_factor = 1
-        with self.reserve_time(self._get_max_sample_size(sample_rate)):
+        def draw_sizes() -> list[UnitSize]:
             indices = sample_poisson_indices(self._notes.training_unit_count, sample_rate)
             rows = self.read_rows(indices)
             return [self._get_size(*pair) for pair in zip(indices, rows, strict=True)]
+
+        self._time_factor = 1
+        return self.read_sample(draw_sizes, self._get_max_sample_size(sample_rate))
+
+    def read_sample(
+        self, draw_sample: Callable[[], T], unit_count: float, packed_shapes: Sequence[Shape] = ()
+    ) -> T:
+        """Return the first result of `draw_sample` that is ready within its reserved time.
+
+        An overrun shows in the visit's duration, so its sample is never used.
+        """
+        while True:
+            time_factor = self._time_factor
+            with self.reserve_time(unit_count, packed_shapes):
+                sample = draw_sample()
+            if self._time_factor == time_factor:
+                return sample
+
+    def compute_read_s(self, sample_rate: float, layout: Layout | None = None) -> float:
+        """Return the time that is reserved for a step with `layout`, or else for a survey."""
+        shapes = _list_packed_shapes(layout) if layout else ()
+        return self._compute_reserve_s(self._get_max_sample_size(sample_rate), shapes)
+
+    def find_max_sample_rate(self, max_duration_s: float) -> float:
+        """Return a survey's highest rate within `max_duration_s`, of at least one unit."""
+        if self.compute_read_s(1.0) <= max_duration_s:
+            return 1.0
+        min_rate = 1 / get_public_count(self._notes.training_unit_count)
+        rate = find_threshold(lambda rate: self.compute_read_s(rate) > max_duration_s, min_rate, 1)
+        return round_significant(rate, 2, math.floor)
 
     def read_rows(self, unit_indices: list[int]) -> list[Row]:
         """Return one note of each unit. The row of an unreadable note is empty."""
@@ -124,7 +166,13 @@ class UnitSampler:
 
         If the machine is slower than that, the time doubles until the next survey.
         """
-        start = time.monotonic()
+        start, duration_s = time.monotonic(), self._compute_reserve_s(unit_count, packed_shapes)
+        yield
+        while time.monotonic() > start + self._time_factor * duration_s:
+            self._time_factor *= 2
+        self._wait_until(start + self._time_factor * duration_s)
+
+    def _compute_reserve_s(self, unit_count: float, packed_shapes: Sequence[Shape]) -> float:
         duration_s = _SAMPLE_READ_S + self._notes.max_read_s + unit_count * self._long_note_s
         for row_count, width in packed_shapes:
             row_s = width / self._sequence_length * self._long_note_s
@@ -132,10 +180,7 @@ class UnitSampler:
         if packed_shapes:
             window_count = math.ceil(packed_shapes[-1].width / self._sequence_length)
             duration_s += (window_count - 1) * self._notes.max_read_s
-        yield
-        while time.monotonic() > start + self._time_factor * duration_s:
-            self._time_factor *= 2
-        self._wait_until(start + self._time_factor * duration_s)
+        return duration_s
 
     def _fill_row(self, notes: Iterator[tuple[Note, Row]], width: int) -> list[Row]:
         """Return as many of `notes` as fit `width`, and read a bounded amount of text for it."""
@@ -201,6 +246,10 @@ class UnitSampler:
                 self._encode_note(note)
                 durations[-1] = max(durations[-1], time.monotonic() - start)
         return _ENCODING_TIME_MARGIN * min(durations) + _NOTE_READ_S
+
+
+def _list_packed_shapes(layout: Layout) -> Sequence[Shape]:
+    return () if layout.packed_length is None else layout.shapes
 
 
 def _get_max_note_count(width: int) -> int:

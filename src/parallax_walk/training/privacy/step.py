@@ -75,12 +75,17 @@ class PrivateSteps:
         padding_length = 0 if layout.packed_length is None else PACKED_PADDING_LENGTH
         return sum(row_count * (width + padding_length) for row_count, width in layout.shapes)
 
+    def compute_read_s(self, plan: StepPlan) -> float:
+        """Return the time that a step reserves for reading. This may charge a survey."""
+        layout = self.plan_layout(plan)
+        return self._sampler.compute_read_s(plan.sample_rate, layout) if self._hides_timing else 0.0
+
     def plan_layout(self, plan: StepPlan) -> Layout:
         """Return the shapes of a step. This may charge a survey."""
         self._set_sequence_length(plan.sequence_length)
         plan = plan._replace(sequence_length=self._sequence_length)
         unit_count = self._notes.training_unit_count
-        histogram = self._surveys.get_histogram(plan, unit_count, self._sampler)
+        histogram = self._surveys.get_histogram(plan, self._notes, self._sampler)
         max_width = get_max_shared_length(self._model) - PACKED_PADDING_LENGTH
         max_packed_width = max_width if self._clipper.isolates_notes else 0
         return plan_layout(plan, unit_count, histogram, self._pass_cost, max_packed_width)

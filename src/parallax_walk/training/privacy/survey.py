@@ -8,32 +8,41 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import UntrainableNotesError
+from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.training.privacy.layout import LengthHistogram, StepPlan, UnitSize, list_widths
 from parallax_walk.training.privacy.plan import get_public_count
-from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_gaussian_noise
+from parallax_walk.training.privacy.randomness import sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 
 # A survey reads as many units as this many steps, and at most this many unless one step has more.
 _SURVEY_STEP_COUNT, _MAX_SURVEY_SIZE = 8, 2048
-# A survey is repeated with this probability after each step, which needs no durable counter.
-_REPEAT_PROBABILITY = 0.01
+# A survey is repeated after the first number of steps, or after the second if an import or a
+# removal has changed the notes. Until then, changed notes get rows of the full width.
+_REPEAT_STEP_COUNT, _CHANGED_REPEAT_STEP_COUNT = 100, 25
 # It is also repeated after this relative change of the unit count.
 _MAX_UNIT_CHANGE = 0.02
 
 
 class _Survey(msgspec.Struct, frozen=True):
-    histogram: LengthHistogram
+    # None if the worker ended during the survey.
+    histogram: LengthHistogram | None
     unit_count: int
     sequence_length: int
+    # The sample rate before a time limit lowered it.
+    planned_rate: float = 1.0
+    # The numbers of training notes and of deleted notes. Only a change of them is used.
+    note_counts: tuple[int, int] | None = None
+    step_count: int = 0
 
 
 class LengthSurveys:
-    """`path` keeps the latest survey over restarts. Losing the file only costs another survey.
+    """`path` keeps the latest survey over restarts. Deleting the file causes another survey.
 
     `charge_survey(sample_rate, noise_multiplier)` must record one subsampled Gaussian release on
-    the training split durably, or raise.
+    the training split durably, or raise. Every charged survey is kept, whatever its outcome.
     """
 
     def __init__(
@@ -42,51 +51,99 @@ class LengthSurveys:
         self._charge_survey = charge_survey
         self._path = path
         self._survey: _Survey | None = None
-        if path is not None:
-            with contextlib.suppress(OSError, msgspec.DecodeError):
-                self._survey = msgspec.json.decode(path.read_bytes(), type=_Survey)
+        # A survey samples fewer units if it would otherwise reserve more time.
+        self.max_duration_s = math.inf
 
     def get_histogram(
-        self, plan: StepPlan, unit_count: int, sampler: UnitSampler
+        self, plan: StepPlan, notes: NoteDataset, sampler: UnitSampler
     ) -> LengthHistogram:
-        survey, (sample_rate, noise_multiplier) = self._survey, plan_survey(plan, unit_count)
-        if (
-            survey is None
-            or survey.sequence_length != plan.sequence_length
-            or survey.histogram.sample_rate < sample_rate / 2
-            or abs(unit_count - survey.unit_count) > _MAX_UNIT_CHANGE * survey.unit_count
-        ):
+        """Raise UntrainableNotesError if the latest survey found that most units give no row."""
+        survey, unit_count = self._load_survey(), notes.training_unit_count
+        note_counts = (notes.training_note_count, notes.deleted_note_count)
+        if survey is None or _is_outdated(survey, plan, unit_count, note_counts):
+            max_rate = sampler.find_max_sample_rate(self.max_duration_s)
+            sample_rate, noise_multiplier = plan_survey(plan, unit_count, max_rate)
             self._charge_survey(sample_rate, noise_multiplier)
-            histogram = _release_histogram(sampler.sample_lengths(sample_rate), plan, unit_count)
-            survey = _Survey(histogram, unit_count, plan.sequence_length)
+            planned_rate, _ = plan_survey(plan, unit_count)
+            survey = _Survey(None, unit_count, plan.sequence_length, planned_rate, note_counts)
             self._store_survey(survey)
+            sizes = sampler.sample_lengths(sample_rate)
+            survey = replace(
+                survey, histogram=_release_histogram(sizes, plan, unit_count, max_rate)
+            )
+            self._store_survey(survey)
+        if _has_too_few_rows(survey):
+            raise UntrainableNotesError(
+                "most training notes cannot be read, or have answers that exceed "
+                f"training.sequence_length = {plan.sequence_length}; run `parallax doctor`, "
+                f"correct the notes, and delete {self._path} to repeat the length survey"
+            )
+        if survey.histogram is None or survey.note_counts != note_counts:
+            widths = list_widths(plan.sequence_length)
+            shares = [float(width == plan.sequence_length) for width in widths]
+            return LengthHistogram(shares, shares, noise_deviation=0.0, sample_rate=1.0)
         return survey.histogram
 
     def record_step(self) -> None:
-        if SECRET_RANDOM.random() < _REPEAT_PROBABILITY:
-            self._store_survey(None)
+        if survey := self._load_survey():
+            self._store_survey(replace(survey, step_count=survey.step_count + 1))
 
-    def _store_survey(self, survey: _Survey | None) -> None:
+    def _load_survey(self) -> _Survey | None:
+        if self._survey is None and self._path is not None:
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                return msgspec.json.decode(self._path.read_bytes(), type=_Survey)
+        return self._survey
+
+    def _store_survey(self, survey: _Survey) -> None:
+        """Keep `survey` in memory only if no file has it."""
         self._survey = survey
         if self._path is not None:
             with contextlib.suppress(OSError):
-                self._path.write_bytes(msgspec.json.encode(survey))
+                temporary_path = self._path.with_suffix(".tmp")
+                temporary_path.write_bytes(msgspec.json.encode(survey))
+                temporary_path.replace(self._path)
+                self._survey = None
 
 
-def plan_survey(plan: StepPlan, unit_count: int) -> tuple[float, float]:
+def _is_outdated(
+    survey: _Survey, plan: StepPlan, unit_count: int, note_counts: tuple[int, int]
+) -> bool:
+    is_changed = survey.note_counts != note_counts
+    return (
+        survey.sequence_length != plan.sequence_length
+        or survey.planned_rate < plan_survey(plan, unit_count)[0] / 2
+        or abs(unit_count - survey.unit_count) > _MAX_UNIT_CHANGE * survey.unit_count
+        or survey.step_count >= (_CHANGED_REPEAT_STEP_COUNT if is_changed else _REPEAT_STEP_COUNT)
+    )
+
+
+def _has_too_few_rows(survey: _Survey) -> bool:
+    if (histogram := survey.histogram) is None:
+        return False
+    bin_count = list_widths(survey.sequence_length).index(survey.sequence_length) + 1
+    deviation = histogram.noise_deviation * math.sqrt(bin_count)
+    deviation += (histogram.sample_rate * survey.unit_count) ** -0.5
+    return sum(histogram.first_shares) < 0.5 - 6 * deviation
+
+
+def plan_survey(plan: StepPlan, unit_count: int, max_rate: float = 1.0) -> tuple[float, float]:
     """Return a sample rate and a noise multiplier that cost about as much as one step."""
-    max_rate = max(plan.sample_rate, _MAX_SURVEY_SIZE / get_public_count(unit_count))
-    sample_rate = min(1.0, max_rate, _SURVEY_STEP_COUNT * plan.sample_rate)
+    useful_rate = max(plan.sample_rate, _MAX_SURVEY_SIZE / get_public_count(unit_count))
+    sample_rate = min(max_rate, useful_rate, _SURVEY_STEP_COUNT * plan.sample_rate)
     divergence = math.expm1(min(100, plan.noise_multiplier**-2))
-    return sample_rate, math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5
+    noise_multiplier = math.log1p(divergence * (plan.sample_rate / sample_rate) ** 2) ** -0.5
+    # The costs are equal at order 2. Less noise than the step's costs far more at higher orders.
+    return sample_rate, max(noise_multiplier, plan.noise_multiplier)
 
 
-def _release_histogram(sizes: list[UnitSize], plan: StepPlan, unit_count: int) -> LengthHistogram:
+def _release_histogram(
+    sizes: list[UnitSize], plan: StepPlan, unit_count: int, max_rate: float = 1.0
+) -> LengthHistogram:
     """Each sampled unit adds 1 to one count of each field of UnitSize: a vector of norm sqrt(2).
 
     A unit without a row adds nothing, because a blanked unit would otherwise change four counts.
     """
-    sample_rate, noise_multiplier = plan_survey(plan, unit_count)
+    sample_rate, noise_multiplier = plan_survey(plan, unit_count, max_rate)
     expected_count, widths = sample_rate * unit_count, list_widths(plan.sequence_length)
     deviation = math.sqrt(len(UnitSize._fields)) * noise_multiplier
 
@@ -100,7 +157,4 @@ def _release_histogram(sizes: list[UnitSize], plan: StepPlan, unit_count: int) -
     sizes = [size for size in sizes if size.first_length]
     first = release_shares([size.first_length for size in sizes], plan.sequence_length)
     total = release_shares([size.total_length for size in sizes], widths[-1])
-    sum_deviation = deviation * math.sqrt(widths.index(plan.sequence_length) + 1) / expected_count
-    if sum(first) < 0.5 - 6 * (sum_deviation + expected_count**-0.5):
-        raise ConfigurationError("most training notes cannot be read; run `parallax doctor`")
     return LengthHistogram(first, total, deviation / expected_count, sample_rate)

@@ -30,6 +30,8 @@ from parallax_walk.training.trainer import VisitRequest, VisitResult, count_plan
 
 # A step is planned to fill at most this share of the time to the deadline.
 _DEADLINE_UTILIZATION = 0.6
+# The shares for a step with its reading, and for a length survey.
+_READ_DEADLINE_UTILIZATION, _SURVEY_DEADLINE_UTILIZATION = 0.8, 0.3
 _MAX_BATCH_REDUCTION_FACTOR = 0.95
 _SURVEY_SUFFIX, _SPEED_SUFFIX = ".lengths.json", ".speed.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
@@ -76,6 +78,7 @@ class PrivateTrainer:
         self._notes = notes
         self._budget = budget
         surveys = LengthSurveys(self._charge_survey, budget.path.with_suffix(_SURVEY_SUFFIX))
+        self._surveys = surveys
         self._steps = PrivateSteps(model, notes, surveys, hides_timing=hides_timing)
         self._settings = TrainingSettings()
         self._plan: VisitPlan | None = None
@@ -85,10 +88,9 @@ class PrivateTrainer:
 
     def prepare_visit(self, settings: TrainingSettings, data_position: int, limit_s: float) -> None:
         """Raise PrivacyBudgetError if the budget is spent, or its spending is unknown."""
-        self._plan, self._settings = None, settings
+        self._plan = None
         unit_count, parameter_count = self._notes.training_unit_count, self._count_parameters()
-        self._budget.verify_history(data_position)
-        spent = self._budget.get_spent_cost("training", settings.privacy)
+        spent = self._update_survey(settings, data_position, limit_s)
         site, is_slow, step_s = self._fit_to_machine(settings, spent, limit_s)
         layout = self._steps.plan_layout(_create_step_plan(settings, site))
         # The mean of k independent notes has sqrt(k) times the signal of one.
@@ -179,6 +181,18 @@ class PrivateTrainer:
             wait([charge])
         return direction, charge.result()
 
+    def _update_survey(
+        self, settings: TrainingSettings, data_position: int, limit_s: float
+    ) -> float:
+        """Run a length survey if one is due, and return the cost of training before it."""
+        self._settings = settings
+        self._surveys.max_duration_s = limit_s * _SURVEY_DEADLINE_UTILIZATION
+        self._budget.verify_history(data_position)
+        spent = self._budget.get_spent_cost("training", settings.privacy)
+        site = plan_step(settings, self._notes.training_unit_count, spent)
+        self._steps.plan_layout(_create_step_plan(settings, site))
+        return spent
+
     def _fit_to_machine(
         self, settings: TrainingSettings, spent: float, limit_s: float
     ) -> tuple[SitePlan, bool, float]:
@@ -193,11 +207,12 @@ class PrivateTrainer:
         token_count = self._steps.count_tokens(_create_step_plan(settings, site))
         path, measure = self._budget.path.with_suffix(_SPEED_SUFFIX), self._steps.measure_token_s
         token_s = get_token_s(path, settings.sequence_length, token_count, measure)
-        deadline_step_s, is_slow = limit_s * _DEADLINE_UTILIZATION, False
-        max_batch_size = site.expected_batch_size * site.note_count
+        max_batch_size, is_slow = site.expected_batch_size * site.note_count, False
         while True:
             step_s = token_s * self._steps.count_tokens(_create_step_plan(settings, site))
-            max_step_s, min_batch_size = deadline_step_s, 1
+            read_s = self._steps.compute_read_s(_create_step_plan(settings, site))
+            utilization = _READ_DEADLINE_UTILIZATION * step_s / (step_s + read_s)
+            max_step_s, min_batch_size = limit_s * min(_DEADLINE_UTILIZATION, utilization), 1
             if target_s is not None and max_batch_size > BASE_BATCH_SIZE:
                 max_step_s, min_batch_size = min(max_step_s, target_s), BASE_BATCH_SIZE
             if step_s <= max_step_s or max_batch_size <= 1:
@@ -212,6 +227,9 @@ class PrivateTrainer:
         plan, limit_s = self._plan, request.deadline - time.monotonic()
         key = (request.settings, request.data_position, self._notes.training_unit_count)
         if plan is None or plan[: len(key)] != key or plan.step_s > limit_s:
+            # A survey that is due takes its time from the visit, so the step is fitted to the rest.
+            self._update_survey(request.settings, request.data_position, limit_s)
+            limit_s = request.deadline - time.monotonic()
             self.prepare_visit(request.settings, request.data_position, limit_s)
         plan, self._plan = self._plan, None
         assert plan is not None
