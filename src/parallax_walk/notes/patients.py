@@ -263,7 +263,10 @@ class PatientTracker:
             source, target = map(self._tables.get_unit, unit_ids)
             withdrawals.clear_entries([(Kind.MISFILED_NOTE, id_digest + target.digest)])
             if len(set(map(self._get_survivor_id, unit_ids))) > 1:
-                withdrawals.record_entries([(Kind.MISFILED_NOTE, id_digest + source.digest)])
+                numbers = withdrawals.list_unit_entries(self._get_survivor_id(source.unit_id))
+                withdrawals.record_entries(
+                    (Kind.MISFILED_NOTE, id_digest + digest) for _, digest in numbers
+                )
 
     def _review_suspension(self, record: NoteRecord, unit: Unit) -> None:
         """Ask about a suspended unit at the first row that shows the operator who it is."""

@@ -1,0 +1,71 @@
+"""Random histories of imports, removals, backups and restores agree with a simple model."""
+
+import re
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.notes.hospital_model import HospitalModel
+from tests.notes.note_files import (
+    read_directory_bytes,
+    read_splits,
+    run_data_command,
+    run_remove,
+    run_unanswered,
+)
+from tests.notes.test_backups import copy_backup_files
+
+SEED_COUNT, EVENT_COUNT = 20, 30
+# A note leaves a patient whose number has changed since the backup.
+REGRESSION_SEEDS = (59, 120, 195, 261)
+CHANGES = ("add_notes", "amend_note", "retract_note", "merge_patients", "refile_note")
+EVENTS = (*CHANGES * 2, "remove_patient", "remove_note", "backup", "restore")
+
+
+def import_export(directory, export):
+    report = run_unanswered(directory, export.name, export.content, *export.options)
+    if export.same_text and "--same-text" in (report["error"] or ""):
+        options = (*export.options, f"--same-text={export.same_text}")
+        report = run_unanswered(directory, export.name, None, *options)
+    assert report["error"] is None
+
+
+def read_stored_units(directory):
+    """Include the notes that a merge across the splits has left unused."""
+    with closing(sqlite3.connect(directory / "notes.sqlite")) as connection:
+        query = "SELECT group_concat(text) FROM notes JOIN texts USING (note_id) GROUP BY unit_id"
+        return sorted(sorted(texts.split(",")) for (texts,) in connection.execute(query))
+
+
+def restore_backup(directory, later_exports):
+    shutil.rmtree(directory / "out")
+    copy_backup_files(directory / "backup", directory / "out")
+    for export in later_exports:
+        import_export(directory, export)
+    assert run_data_command("erase", directory / "out")["error"] is None
+
+
+@pytest.mark.parametrize("seed", [*range(SEED_COUNT), *REGRESSION_SEEDS])
+def test_store_agrees_with_the_model_after_every_event(tmp_path, seed):
+    model, later_exports, splits = HospitalModel(seed), [], {}
+    for event in ("create_history", "backup", *model.generator.choices(EVENTS, k=EVENT_COUNT)):
+        if model.notes and not model.list_stored_notes():
+            break
+        if event == "backup":
+            copy_backup_files(tmp_path / "out", tmp_path / "backup")
+            later_exports = []
+        elif event == "restore":
+            restore_backup(tmp_path, later_exports)
+        elif event.startswith("remove"):
+            assert run_remove(tmp_path, *getattr(model, event)())["error"] is None
+        else:
+            for export in getattr(model, event)():
+                import_export(tmp_path, export)
+                later_exports.append(export)
+        assert read_stored_units(tmp_path / "out") == model.list_expected_units(), event
+        texts = re.findall(rb"<(?:ward|lab|fhir) [\d ]+>", read_directory_bytes(tmp_path / "out"))
+        assert set(texts) == {note.text.encode() for note in model.list_stored_notes()}, event
+        for text, split in read_splits(tmp_path).items():
+            assert splits.setdefault(text, split) == split, event
