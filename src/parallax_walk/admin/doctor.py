@@ -13,6 +13,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 
 from parallax_walk.admin.example_check import count_outcomes
+from parallax_walk.admin.listener_check import check_listen_address
 from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.admin.training_check import (
     check_budget_files,
@@ -78,6 +79,9 @@ def run_checks(config_file: Path) -> Iterator[Check]:
         return
     yield Check("configuration", "ok", f"site {config.site_id}")
     yield _run_check("api", "correct the [api] table", _check_api, config)
+    if (address := config.listen_address) is not None:
+        address_fix = "set listen_address to a free port of this machine, such as 0.0.0.0:7400"
+        yield _run_check("listen_address", address_fix, _check_listen_address, config, address)
     notes_check = Check("notes", "ok", "none needed: this site does not train")
     if config.participation.trains:
         notes_check = _run_check("notes", _NOTES_FIX, _check_notes, config)
@@ -159,10 +163,25 @@ def _get_site_index(config: NodeConfig, manifest: Manifest) -> int:
     )
 
 
-def _check_api(config: NodeConfig) -> str:
-    parse_listen_address(config.api)
-    scheme = "http" if create_tls_context(config.api) is None else "https"
-    return f"{scheme}://{config.api.listen_address}, {len(config.api.keys)} API keys"
+def _check_api(config: NodeConfig) -> Check | str:
+    api = config.api
+    parse_listen_address(api)
+    check_listen_address("api.listen_address", api.listen_address, config.state_directory)
+    scheme = "http" if create_tls_context(api) is None else "https"
+    detail = f"{scheme}://{api.listen_address}, {len(api.keys)} API keys"
+    if api.tls_certificate_file is None:
+        return detail
+    certificate = load_certificate(api.tls_certificate_file)
+    period = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    fix = "replace api.tls_certificate_file"
+    return _check_validity("api", detail, "the API's certificate", *period, fix)
+
+
+def _check_listen_address(config: NodeConfig, address: str) -> str:
+    if address == config.api.listen_address and not address.endswith(":0"):
+        raise ConfigurationError(f"listen_address and api.listen_address are both {address}")
+    check_listen_address("listen_address", address, config.state_directory)
+    return address
 
 
 def _check_notes(config: NodeConfig) -> Check | str:
@@ -285,15 +304,22 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
             f"{config.key_file} is not this site's newest key in manifest {manifest.serial}",
             "install the newest manifest.json, key and certificate together",
         )
+    expiry, name, fix = CertificateMonitor(config).get_expiry()
+    start = certificate.not_valid_before_utc
+    return _check_validity("certificate", f"serial {serial}", name, start, expiry, fix)
+
+
+def _check_validity(
+    check_name: str, detail: str, name: str, start: datetime, expiry: datetime, fix: str
+) -> Check | str:
     now = datetime.now(UTC)
-    expiry, name, renewal_fix = CertificateMonitor(config).get_expiry()
-    if now < certificate.not_valid_before_utc:
-        raise _CheckError(f"certificate {serial} is not valid yet", "synchronize the system clock")
+    if now < start:
+        raise _CheckError(f"{name} is not valid yet", "synchronize the system clock")
     if now > expiry:
-        raise _CheckError(f"{name} expired on {expiry:%Y-%m-%d}", renewal_fix)
-    detail = f"serial {serial}; {name} is valid until {expiry:%Y-%m-%d}"
+        raise _CheckError(f"{name} expired on {expiry:%Y-%m-%d}", fix)
+    detail += f"; {name} is valid until {expiry:%Y-%m-%d}"
     if expiry - now < CERTIFICATE_WARNING_PERIOD:
-        return Check("certificate", "warning", detail, renewal_fix)
+        return Check(check_name, "warning", detail, fix)
     return detail
 
 

@@ -1,6 +1,7 @@
 """Finds the files of a Hugging Face model, and compares them with the manifest's hashes."""
 
 import contextlib
+import os
 import tempfile
 from collections.abc import Iterator, Sequence
 from fnmatch import fnmatch
@@ -39,11 +40,12 @@ class _ShardIndex(msgspec.Struct):
 def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
     """Return the site's own copy or the cached one. Download the model only if neither exists."""
     directory = Path(model_directory or spec.name).expanduser()
-    if directory.is_dir():
+    # A hub name is a relative path, which cannot be looked up in an unsearchable directory.
+    if os.path.isdir(directory):
         return directory
     if model_directory is not None or directory.is_absolute():
         raise ConfigurationError(
-            f"model directory {directory} does not exist; "
+            f"model directory {directory} does not exist or cannot be read; "
             "set worker.model_directory to this site's copy of the base model"
         )
     constants.HF_HUB_DISABLE_TELEMETRY = True
@@ -53,7 +55,10 @@ def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
             if spec.file_hashes and all((cached / name).exists() for name in spec.file_hashes):
                 return cached
         return _download_snapshot(spec, local_files_only=False)
-    except (OSError, ValueError) as error:
+    except ConfigurationError:
+        raise
+    except Exception as error:
+        # The HTTP library's errors, such as a proxy's refusal, have no common base with the hub's.
         raise ConfigurationError(
             f"model {spec.name} is not a directory and cannot be downloaded: {error}"
         ) from None

@@ -8,6 +8,7 @@ from parallax_walk.config.keys import load_certificate
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.overlay.tls import Credentials
 
 RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
 NEW_ROOT_FIX = "export the best adapter, and start a new consortium from it with a new authority"
@@ -16,9 +17,13 @@ NEW_ROOT_FIX = "export the best adapter, and start a new consortium from it with
 class CertificateMonitor:
     def __init__(self, config: NodeConfig) -> None:
         paths = (config.certificate_file, config.ca_file)
-        self._expiries = ReloadedValue(
-            paths, lambda: [load_certificate(path).not_valid_after_utc for path in paths]
-        )
+
+        def load_expiries() -> list[datetime]:
+            # Raises for files that the links do not load either, such as another site's.
+            Credentials(config)
+            return [load_certificate(path).not_valid_after_utc for path in paths]
+
+        self._expiries = ReloadedValue((*paths, config.key_file), load_expiries)
 
     def get_expiry(self) -> tuple[datetime, str, str]:
         """Return the earlier expiry, the name of its certificate, and the remedy."""

@@ -1,0 +1,95 @@
+"""`doctor` passes a site only if its node would work, and reports what the links really use."""
+
+import errno
+import shutil
+import socket
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.admin import doctor
+from parallax_walk.admin.members import get_newest_key
+from parallax_walk.config.loading import load_node_config
+from parallax_walk.config.model import ModelSpec
+from parallax_walk.errors import ConfigurationError
+from parallax_walk.model import files
+from parallax_walk.node.certificate_monitor import CertificateMonitor
+from tests.admin.consortia import create_consortium
+
+
+@pytest.fixture
+def authority(tmp_path):
+    return create_consortium(tmp_path, site_count=3)
+
+
+@pytest.fixture
+def config(authority, tmp_path):
+    path = tmp_path / "sites/s0/node.toml"
+    path.write_text('site_id = "s0"\n[participation]\ntrains = false\n')
+    config = load_node_config(path)
+    api = replace(config.api, listen_address="127.0.0.1:0")
+    return replace(config, listen_address="127.0.0.1:0", api=api)
+
+
+@pytest.fixture
+def run_check(monkeypatch):
+    def run_check(config, name):
+        monkeypatch.setattr(doctor, "load_node_config", lambda _: config)
+        # The checks end before any neighbor is probed.
+        checks = doctor.run_checks(None)
+        return next(check for check in checks if check.name in (name, "tcp"))
+
+    return run_check
+
+
+def create_certificate(authority, site, days):
+    member = authority.load_manifest().sites[site]
+    return authority.create_certificate(member.site_id, get_newest_key(member), timedelta(days))
+
+
+@pytest.mark.parametrize(("days", "expected"), [(-0.5, "failed"), (5, "warning"), (90, "ok")])
+def test_expiry_of_the_api_certificate(authority, config, run_check, days, expected):
+    path = create_certificate(authority, 0, days)
+    api = replace(config.api, tls_certificate_file=str(path), tls_key_file=config.key_file)
+    assert run_check(replace(config, api=api), "api").status == expected
+
+
+@pytest.mark.parametrize("device", ["meta", "hpu"])
+def test_device_that_cannot_compute_fails(config, run_check, device):
+    worker = replace(config.worker, device=device)
+    assert run_check(replace(config, worker=worker), "device").status == "failed"
+
+
+@pytest.mark.parametrize("name", ["listen_address", "api"])
+def test_address_of_another_machine_fails(config, run_check, monkeypatch, name):
+    def refuse_bind(*_):
+        raise OSError(errno.EADDRNOTAVAIL, "Cannot assign requested address")
+
+    monkeypatch.setattr(socket.socket, "bind", refuse_bind)
+    assert "cannot listen on" in run_check(config, name).detail
+
+
+def test_port_may_be_in_use_only_by_the_node(config, run_check):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        config = replace(config, listen_address=f"127.0.0.1:{listener.getsockname()[1]}")
+        assert "is in use by" in run_check(config, "listen_address").detail
+        with open(f"{config.state_directory}/state.db"):
+            assert run_check(config, "listen_address").status == "ok"
+
+
+def test_any_failure_of_a_download_is_a_configuration_error(monkeypatch):
+    def refuse_download(*_, **__):
+        raise RuntimeError("403 Forbidden")
+
+    monkeypatch.setattr(files, "snapshot_download", refuse_download)
+    with pytest.raises(ConfigurationError, match="cannot be downloaded: 403"):
+        files.find_model_directory(ModelSpec("owner/model", 1, ()), None)
+
+
+def test_certificate_of_another_site_does_not_postpone_the_expiry(authority, config):
+    shutil.copy(create_certificate(authority, 0, 5), config.certificate_file)
+    monitor = CertificateMonitor(config)
+    for site, expected_days in ((1, 4), (0, 699)):
+        shutil.copy(create_certificate(authority, site, 700), config.certificate_file)
+        assert (monitor.get_expiry()[0] - datetime.now(UTC)).days == expected_days
