@@ -47,7 +47,9 @@ class RecordingClient:
         return Measurement(comparison, repetition=request.repetition)
 
 
-def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN, budget_error=None):
+def evaluate_version(
+    client, privacy=PLAIN, trains=True, plan=PLAN, budget_error=None, budget_refusal=None
+):
     manifest = Simulation(draw_schedule(0, 7)).manifest
     training = replace(manifest.training, privacy=privacy)
     config = NodeConfig("s000", participation=ParticipationConfig(trains=trains))
@@ -55,7 +57,11 @@ def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN, budget_error
     async def run_evaluation():
         consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
         result = asyncio.get_running_loop().create_future()
-        backup = SimpleNamespace(restore_count=0, announce_spending=lambda *_: budget_error)
+        backup = SimpleNamespace(
+            restore_count=0,
+            announce_spending=lambda restore_count, callback: callback(budget_error),
+            get_refusal=lambda splits: budget_refusal,
+        )
         WorkerEvaluator(client, Scheduler(), consent, backup).start_evaluation(
             replace(manifest, training=training),
             EvaluationTask(plan, Weights([1, 2]), None, None, 0),
@@ -70,6 +76,7 @@ def evaluate_version(client, privacy=PLAIN, trains=True, plan=PLAN, budget_error
     ("options", "expected"),
     [
         ({"privacy": PrivacySettings()}, None),
+        ({"privacy": PrivacySettings(), "budget_refusal": "restored"}, AbstentionCause.UNREADABLE),
         ({"trains": False}, AbstentionCause.NO_NOTES),
         ({"privacy": PrivacySettings(enabled=False)}, AbstentionCause.NO_CONSENT),
         ({"privacy": PrivacySettings(epsilon=9.0)}, AbstentionCause.NO_CONSENT),

@@ -1,106 +1,66 @@
-"""No restore of whole machines refunds a release, and no restart is charged for one."""
+"""No restore of whole machines refunds a release, and no restart or restore is charged for one."""
 
-import shutil
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 
-from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
-from parallax_walk.node.budget_backup import BudgetBackup
+from parallax_walk.node.budget_backup import EXCHANGE_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
-from parallax_walk.protocol.spending import Account, Spending
-from parallax_walk.testbed.simulator.schedule import draw_schedule
-from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from parallax_walk.protocol.spending import Spending
+from parallax_walk.training.privacy.budget import Mechanism
+from tests.node.budget_consortium import REPORT, SITE_COUNT, STEP, BudgetConsortium
 
-SETTINGS, SITE_COUNT = PrivacySettings(), 8
-STEP, REPORT = Mechanism("training", 6.0, 1.0), Mechanism("held_out", 5.0, 1.0)
-
-
-class Consortium:
-    """Simulated engines, of which site 0 has real budget files."""
-
-    def __init__(self, directory):
-        self.simulation = Simulation(replace(draw_schedule(3, SITE_COUNT), faults=()))
-        self.directory, self.image_directory = directory / "site", directory / "image"
-        self.directory.mkdir()
-        self.budget = PrivacyBudget(self.directory / "budget", [self.directory / "copy"])
-        self.simulation.start()
-        self.start_sites([0])
-        self.release_result(STEP, 1)
-        self.simulation.loop.run_for(8)
-        shutil.copytree(self.directory, self.image_directory)
-        self.images = [dict(machine.disk.values) for machine in self.simulation.machines]
-
-    def release_result(self, mechanism, end_position=None, settings=SETTINGS):
-        self.budget.charge_release(mechanism, settings, end_position)
-        assert self.backup.announce_spending(settings, self.backup.restore_count) is None
-
-    def stop_sites(self, sites):
-        for site in sites:
-            self.simulation.stop_site(site, is_silent=False)
-
-    def restore_images(self, sites):
-        """Put back the budget files and what `sites` store of the spending, without a trace."""
-        shutil.rmtree(self.directory)
-        shutil.copytree(self.image_directory, self.directory)
-        for site in sites:
-            disk = self.simulation.machines[site].disk
-            disk.values = {**disk.values, "spending/0": self.images[site]["spending/0"]}
-
-    def start_sites(self, sites):
-        """Return at the first moment at which site 0 may release anything."""
-        for site in sites:
-            self.simulation.start_site(site)
-        host = self.simulation.hosts[0]
-        replica = host.engine.replica
-        assert host.is_alive
-        if 0 in sites:
-            self.backup = BudgetBackup(
-                self.budget, host.engine.spendings, host.boot_id, lambda: replica.is_caught_up
-            )
-        for _ in range(10_000):
-            if replica.is_caught_up:
-                return
-            self.simulation.loop.run_for(0.002)
-        raise AssertionError("site 0 has not caught up")
-
-    def get_shares(self, settings=SETTINGS):
-        status = self.budget.read_status(settings)
-        return status.spent_share, status.held_out_spent_share
+LAST_SITE = SITE_COUNT - 1
 
 
 @pytest.fixture
-def consortium(tmp_path):
-    return Consortium(tmp_path)
+def consortium(tmp_path, monkeypatch):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    assert consortium.release_result(STEP, 1)
+    return consortium
 
 
-def test_each_restore_is_charged_its_reports_and_uncommitted_steps(consortium):
+def create_trainer(consortium):
+    client = Mock(error=None)
+    consent = Mock(get_refusal=lambda manifest: None, get_privacy_objection=lambda manifest: None)
+    clock = consortium.hosts[0].clock
+    return WorkerTrainer(
+        client, clock, consent, consortium.manifest, consortium.backup, Mock()
+    ), client
+
+
+def lose_release(consortium, mechanism, method):
+    """Restore site 0 to before a release that only the last site, which is stopped, knows of."""
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(mechanism)
+    consortium.stop_sites([LAST_SITE])
+    consortium.restore_machine(backup, method)
+    consortium.forget_releases(range(1, LAST_SITE), backup)
+    consortium.start_node()
+
+
+@pytest.mark.parametrize("method", ["file_copy_and_reboot", "block_and_reboot"])
+def test_each_restore_is_charged_its_reports_and_uncommitted_steps(consortium, method):
+    backup = consortium.back_up_machine()
     for _ in range(3):
-        consortium.release_result(REPORT)
-        consortium.release_result(STEP, 2)
-        expected = consortium.get_shares()
-        consortium.simulation.loop.run_for(0.3)
-        consortium.stop_sites([0])
-        consortium.restore_images([0])
-        assert consortium.get_shares() < expected
-        consortium.start_sites([0])
-        assert consortium.get_shares() == pytest.approx(expected)
+        assert consortium.release_result(REPORT) and consortium.release_result(STEP, 2)
+        consortium.restore_machine(backup, method)
+        consortium.start_node()
+        consortium.check_recorded_spending()
         consortium.budget.verify_history(2)
     with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
         consortium.budget.verify_history(3)
 
 
-def test_table_of_600_sites_with_500_restarts_each_fits_in_frames(consortium):
-    accounts = [Account(4, "training"), Account(4, "held_out")]
-    costs = {(2**52 + index, account): 0.1 for index in range(500) for account in accounts}
-    expected = dict.fromkeys(range(1, 600), Spending(1, costs))
+def test_table_of_sites_with_500_reboots_each_fits_in_frames(consortium):
+    engine, messages = consortium.hosts[0].engine, []
+    [run] = engine.spendings.get_own_spending().runs.values()
+    runs = {(2**52 + i, split): run for i in range(500) for split in ("training", "held_out")}
+    expected = dict.fromkeys(range(1, 600), Spending(1, runs=runs))
     assert len(encode_message(Spendings(expected))) > MAX_FRAME_SIZE
-    engine, messages = consortium.simulation.hosts[0].engine, []
     engine.spendings._spendings = expected
     engine.context.network.send_to_neighbors = lambda neighbors, message: messages.append(message)
     engine.spendings.send_table(1)
@@ -108,109 +68,228 @@ def test_table_of_600_sites_with_500_restarts_each_fits_in_frames(consortium):
     assert dict(item for message in messages for item in message.spendings.items()) == expected
 
 
-def test_one_intact_disk_keeps_the_spending_through_a_blackout(consortium):
-    consortium.release_result(REPORT)
-    expected, sites = consortium.get_shares(), range(SITE_COUNT)
-    consortium.simulation.loop.run_for(15)
-    consortium.stop_sites(sites)
-    consortium.restore_images(sites[:-1])
-    consortium.start_sites(sites)
-    consortium.simulation.loop.run_for(8)
-    assert consortium.get_shares() == pytest.approx(expected)
+def test_one_intact_disk_keeps_the_spending(consortium):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(REPORT)
+    consortium.stop_sites(consortium.sites)
+    consortium.restore_machine(backup, "block_and_reboot")
+    consortium.forget_releases(range(1, LAST_SITE), backup)
+    consortium.start_site(LAST_SITE)
+    consortium.start_node(8)
+    consortium.check_recorded_spending()
 
 
-def test_release_that_becomes_known_late_is_added_to_the_later_ones(consortium):
-    consortium.release_result(REPORT)
-    (_, report_share), sites = consortium.get_shares(), range(SITE_COUNT)
-    consortium.simulation.loop.run_for(15)
-    consortium.stop_sites(sites)
-    consortium.restore_images(sites[:-1])
-    consortium.start_sites(sites[:-1])
-    assert consortium.get_shares()[1] == 0
-    consortium.release_result(REPORT)
-    consortium.budget.charge_release(REPORT, SETTINGS)
-    consortium.start_sites(sites[-1:])
-    consortium.simulation.loop.run_for(8)
-    assert consortium.backup.announce_spending(SETTINGS, restore_count=1) is None
-    assert consortium.get_shares()[1] == pytest.approx(3 * report_share)
+def test_restored_site_waits_for_the_member_that_alone_knows_of_a_release(consortium):
+    lose_release(consortium, REPORT, "file_copy_and_reboot")
+    for _ in range(2):
+        assert not consortium.release_result(STEP)
+        assert f"waits for s00{LAST_SITE};" in consortium.backup.get_status().error
+        assert not create_trainer(consortium)[0].is_ready()
+        consortium.stop_sites([0])
+        consortium.start_node()
+    consortium.start_site(LAST_SITE)
+    consortium.loop.run_for(8)
+    assert consortium.release_result(REPORT)
+    consortium.check_recorded_spending()
+
+
+def test_disk_image_that_looks_like_a_reboot_leaves_room_for_the_last_release(consortium):
+    lose_release(consortium, STEP, "block_and_reboot")
+    while consortium.release_result(STEP):
+        pass
+    assert 0.9 < consortium.compute_true_shares()["training"] <= 1
+    assert f"waits for s00{LAST_SITE};" in create_trainer(consortium)[0].get_error()
+    consortium.start_site(LAST_SITE)
+    consortium.loop.run_for(8)
+    assert consortium.release_result(STEP)
+    consortium.check_recorded_spending()
+
+
+@pytest.mark.xfail(strict=True, reason="the reserve after a reboot covers one visit and one report")
+def test_disk_image_that_hides_a_large_cost_from_every_present_member(consortium):
+    lose_release(consortium, Mechanism("training", 1.5, 1.0), "block_and_reboot")
+    while consortium.release_result(STEP):
+        pass
+    assert consortium.compute_true_shares()["training"] <= 1
+
+
+def test_declaration_ends_the_wait_and_covers_the_release_that_arrives_later(consortium):
+    lose_release(consortium, STEP, "file_copy_and_reboot")
+    consortium.budget.declare_spending({"training": 0.3}, consortium.settings)
+    consortium.loop.run_for(2)
+    assert consortium.release_result(REPORT)
+    consortium.start_site(LAST_SITE)
+    consortium.loop.run_for(8)
+    assert consortium.backup.get_status().spent_share == pytest.approx(0.3)
+
+
+@pytest.mark.parametrize("is_declared_before_start", [False, True])
+def test_restored_site_needs_a_declaration_after_a_recovery(consortium, is_declared_before_start):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(STEP)
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup)
+    if is_declared_before_start:
+        consortium.budget.declare_spending({"training": 0.3}, consortium.settings)
+    consortium.start_sites(consortium.sites[1:])
+    consortium.start_node()
+    consortium.expect_recovery()
+    consortium.loop.run_for(3)
+    if not is_declared_before_start:
+        assert not consortium.release_result(STEP)
+        assert "was recovered" in consortium.backup.get_status().error
+        consortium.budget.declare_spending({"training": 0.3}, consortium.settings)
+        consortium.loop.run_for(2)
+    assert consortium.release_result(STEP)
+    assert consortium.backup.get_status().spent_share > 0.3
 
 
 def test_restart_leaves_the_files_as_they_are(consortium):
     for delay_s in (0, 0.01, 3):
-        consortium.release_result(REPORT)
+        consortium.budget.charge_release(REPORT, consortium.settings)
+        consortium.backup.request_exchange()
         expected = consortium.budget.files.read_history()
-        consortium.simulation.loop.run_for(delay_s)
+        consortium.loop.run_for(delay_s)
         consortium.stop_sites([0])
-        consortium.start_sites([0])
-        consortium.simulation.loop.run_for(3)
+        consortium.start_node()
         assert consortium.budget.files.read_history() == expected
 
 
-def test_costs_under_two_limits_are_restored_once_and_bound_no_lower_limit(consortium):
-    low, high = replace(SETTINGS, epsilon=4), replace(SETTINGS, epsilon=16)
-    consortium.release_result(STEP, 2, low)
-    for position in range(3, 9):
-        consortium.release_result(STEP, position, high)
-    expected = consortium.get_shares(high)
-    consortium.simulation.loop.run_for(1)
-    consortium.stop_sites([0])
-    consortium.restore_images([0])
-    consortium.start_sites([0])
-    assert consortium.get_shares(high) == pytest.approx(expected)
-    assert consortium.get_shares(low)[0] >= 1
+def test_restored_costs_are_exact_under_other_limits(consortium):
+    backup = consortium.back_up_machine()
+    for epsilon in (8.0, 7.5, 16.0):
+        consortium.set_privacy(epsilon=epsilon)
+        assert consortium.release_result(STEP)
+    consortium.restore_machine(backup)
+    consortium.start_node()
+    for epsilon in (7.5, 2.0, 4.0, 8.0):
+        consortium.set_privacy(epsilon=epsilon)
+        consortium.check_recorded_spending()
+    consortium.set_privacy(epsilon=1.0)
+    assert (
+        consortium.backup.get_status().spent_share >= consortium.compute_true_shares()["training"]
+    )
+
+
+def test_copy_that_appears_late_is_not_counted_twice(tmp_path, monkeypatch):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(STEP) and consortium.release_result(STEP)
+    newest = consortium.budget.path.read_bytes()
+    consortium.restore_machine(backup)
+    consortium.start_node()
+    assert consortium.release_result(STEP)
+    consortium.budget.path.write_bytes(newest)
+    consortium.loop.run_for(2)
+    consortium.check_recorded_spending()
+
+
+def test_position_is_announced_while_the_held_out_budget_is_exceeded(consortium):
+    backup = consortium.back_up_machine()
+    consortium.set_privacy(epsilon=12.0)
+    assert consortium.release_result(Mechanism("held_out", 0.7, 1.0))
+    consortium.set_privacy(epsilon=8.0)
+    assert consortium.backup.get_status().held_out_spent_share > 1
+    assert consortium.release_result(STEP, 2)
+    consortium.restore_machine(backup)
+    consortium.start_node()
+    assert consortium.budget.files.read_history().data_position == 2
+
+
+def test_steps_without_privacy_are_not_missing_after_a_restore(consortium):
+    backup = consortium.back_up_machine()
+    consortium.set_privacy(enabled=False)
+    trainer, client = create_trainer(consortium)
+    trainer._scheduler = Mock(invoke_callback=lambda callback, result: callback(result))
+    trainer.start_visit(consortium.manifest, None, 0, 1, Mock())
+    client.start_visit.call_args.args[5](Mock(visit=Mock(step_count=4)))
+    consortium.loop.run_for(1)
+    consortium.restore_machine(backup)
+    consortium.start_node()
+    consortium.set_privacy(enabled=True)
+    consortium.budget.verify_history(5)
+    consortium.check_recorded_spending()
 
 
 @pytest.mark.parametrize("error_type", [WorkerError, StorageError])
 def test_update_is_dropped_if_its_charge_was_lost(consortium, error_type):
-    consortium.release_result(STEP, 2)
     outputs = []
-    visit = PrivateVisit(
-        consortium.backup, SETTINGS, outputs.append, lambda *deltas: outputs.append(deltas)
-    )
-    consortium.restore_images([])
+    visit = PrivateVisit(consortium.backup, outputs.append, lambda *deltas: outputs.append(deltas))
+    for path in (consortium.budget.path, *consortium.budget.copy_paths):
+        path.unlink()
     if error_type is StorageError:
         consortium.budget.path.write_bytes(b"corrupt" * 100)
     visit.report_deltas("update", 1)
     visit.finish_visit("update")
+    consortium.loop.run_for(1)
     assert [type(output) for output in outputs] == [error_type]
 
 
 def test_update_is_dropped_if_a_lost_cost_arrives_during_its_visit(consortium):
-    """The update and the lost steps each fit the budget, and together exceed it."""
-    large_step, sites, outputs = Mechanism("training", 1.05, 1.0), range(SITE_COUNT), []
-    consortium.release_result(large_step, 2)
-    consortium.simulation.loop.run_for(15)
-    consortium.stop_sites(sites)
-    consortium.restore_images(sites[:-1])
-    consortium.start_sites(sites[:-1])
-    visit = PrivateVisit(consortium.backup, SETTINGS, outputs.append, None)
-    consortium.budget.charge_release(large_step, SETTINGS, 2)
-    consortium.start_sites(sites[-1:])
-    consortium.simulation.loop.run_for(8)
-    assert consortium.get_shares()[0] > 1
+    """The update and the lost step each fit the budget, and together exceed it."""
+    large_step, outputs = Mechanism("training", 1.05, 1.0), []
+    lose_release(consortium, large_step, "block_and_reboot")
+    visit = PrivateVisit(consortium.backup, outputs.append, None)
+    consortium.budget.charge_release(large_step, consortium.settings, 2)
+    consortium.start_site(LAST_SITE)
+    consortium.loop.run_for(8)
+    assert consortium.backup.get_status().spent_share > 1
     visit.finish_visit("update")
+    consortium.loop.run_for(1)
     assert [type(output) for output in outputs] == [WorkerError]
 
 
 def test_no_visit_is_prepared_before_the_site_has_caught_up(consortium):
-    """A preparation can charge a survey, which would offset a lost cost that arrives after it."""
-    client, host = Mock(), consortium.simulation.hosts[0]
-    manifest, consent = consortium.simulation.manifest, Mock(get_refusal=lambda manifest: None)
+    consortium.stop_sites([0])
+    consortium.start_node(duration_s=0)
+    trainer, client = create_trainer(consortium)
     for is_caught_up in (False, True):
-        has_started = Mock(return_value=is_caught_up)
-        backup = BudgetBackup(consortium.budget, host.engine.spendings, host.boot_id, has_started)
-        trainer = WorkerTrainer(client, host.clock, consent, manifest, consortium.budget, backup)
-        trainer.prepare_visit(manifest, 1)
+        trainer.prepare_visit(consortium.manifest, 1)
         assert client.prepare.called == is_caught_up
+        consortium.loop.run_for(4)
 
 
 def test_cost_is_announced_before_the_first_part_of_an_update(consortium):
-    table, positions = consortium.simulation.hosts[0].engine.spendings, []
+    table, positions = consortium.hosts[0].engine.spendings, []
 
     def record_position(*_):
         positions.append(table.get_own_spending().data_position)
 
-    visit = PrivateVisit(consortium.backup, SETTINGS, record_position, record_position)
-    consortium.budget.charge_release(STEP, SETTINGS, 2)
+    visit = PrivateVisit(consortium.backup, record_position, record_position)
+    consortium.budget.charge_release(STEP, consortium.settings, 2)
     visit.report_deltas("update", 1)
+    consortium.loop.run_for(1)
     assert positions == [2]
+
+
+@pytest.mark.parametrize("fault", ["unmounted", "hung"])
+def test_unusable_copy_is_named_and_stops_only_the_releases(tmp_path, monkeypatch, fault):
+    consortium, results = BudgetConsortium(tmp_path, monkeypatch, has_share=True), []
+    trainer, client = create_trainer(consortium)
+    consortium.set_share_mounted(fault != "unmounted")
+    consortium.hung_jobs = [] if fault == "hung" else None
+    consortium.loop.run_for(2)
+    trainer.start_visit(consortium.manifest, None, 0, 0, results.append)
+    consortium.loop.run_for(EXCHANGE_TIMEOUT_S + 3)
+    assert [type(result) for result in results] == [StorageError]
+    assert not client.start_visit.called and not trainer.is_ready()
+    assert str(tmp_path / "share") in trainer.get_error() == trainer.get_budget_status().error
+    jobs, consortium.hung_jobs = consortium.hung_jobs or [], None
+    for job in jobs:
+        consortium.run_job(*job)
+    consortium.set_share_mounted(True)
+    consortium.loop.run_for(2)
+    assert trainer.is_ready() and consortium.release_result(STEP)
+
+
+def test_proposal_carries_its_cost(consortium):
+    for host in consortium.hosts.values():
+        host.engine.spendings.send_changes = lambda: None
+    table, messages = consortium.hosts[0].engine.spendings, []
+    consortium.hosts[1].engine.context.network.subscribe(
+        Spendings, lambda *item: messages.append(item)
+    )
+    assert consortium.release_result(STEP, 2)
+    consortium.wait_for_saves(2 * SITE_COUNT)
+    assert consortium.hosts[1].engine.spendings._spendings[0] == table.get_own_spending()
+    assert not messages

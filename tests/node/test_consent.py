@@ -6,11 +6,25 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes
+from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.participation import ParticipationConfig
-from parallax_walk.node.consent import Consent, record_enrolment
+from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.node.consent import Consent, Enrolment, record_enrolment
+from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from tests.admin.consortia import create_consortium
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def create_config(tmp_path, authority):
+    return NodeConfig(
+        "s0",
+        NotesConfig(privacy_budget_file=str(tmp_path / "budget.sqlite")),
+        state_directory=str(tmp_path / "wiped"),
+        ca_file=str(authority.ca_file),
+        manifest_file=str(shutil.copy(authority.manifest_file, tmp_path)),
+    )
 
 
 @pytest.mark.parametrize(
@@ -23,13 +37,7 @@ from tests.admin.consortia import create_consortium
 )
 def test_weaker_manifest_needs_agreement_even_as_the_manifest_file(tmp_path, assignment, agreement):
     authority = create_consortium(tmp_path, 4)
-    config = NodeConfig(
-        "s0",
-        NotesConfig(privacy_budget_file=str(tmp_path / "budget.sqlite")),
-        state_directory=str(tmp_path / "wiped"),
-        ca_file=str(authority.ca_file),
-        manifest_file=str(shutil.copy(authority.manifest_file, tmp_path)),
-    )
+    config = create_config(tmp_path, authority)
     enrolled = authority.load_manifest()
     stricter = changes.set_settings(enrolled, ["training.privacy.epsilon=7"])
     consent = Consent(config, record_enrolment(config))
@@ -42,3 +50,53 @@ def test_weaker_manifest_needs_agreement_even_as_the_manifest_file(tmp_path, ass
     assert setting in Consent(config, record_enrolment(config)).get_refusal(weaker)
     config = replace(config, participation=ParticipationConfig(**agreement))
     assert Consent(config, record_enrolment(config)).get_refusal(weaker) is None
+
+
+def start_site(simulation, enrolment, **participation):
+    """Restart site 0 with an empty state directory, and return its consent and what it stored."""
+    config, stored = NodeConfig("s000", participation=ParticipationConfig(**participation)), []
+    consent = Consent(config, enrolment)
+    simulation.stop_sites([0])
+    simulation.machines[0].wipe_disk(simulation.create_disk(), simulation.loop.now)
+    simulation.start_site(0)
+    EnrolmentBackup(consent, simulation.hosts[0].engine, stored.append).start()
+    assert consent.has_limits == (enrolment.is_confirmed or bool(participation))
+    simulation.loop.run_for(5)
+    return consent, stored
+
+
+def test_later_manifest_without_a_record_is_no_confirmed_enrolment(tmp_path):
+    authority = create_consortium(tmp_path, 4)
+    change = changes.set_settings(authority.load_manifest(), ["training.privacy.enabled=false"])
+    manifest = authority.sign_successor(change)
+    config = create_config(tmp_path, authority)
+    for _ in range(2):
+        assert "no enrolment" in Consent(config, record_enrolment(config)).get_refusal(manifest)
+
+
+@pytest.mark.parametrize("weaker", [{"enabled": False}, {"epsilon": 8.0}, {"delta": 1e-3}])
+def test_rebuilt_site_gets_its_enrolment_from_the_other_sites(weaker):
+    simulation, enrolment = ScriptedSimulation(5), Enrolment("", True, 4.0, 1e-7)
+    start_site(simulation, enrolment)
+    privacy = replace(PrivacySettings(epsilon=4.0), **weaker)
+    current = Enrolment("", privacy.enabled, privacy.epsilon, privacy.delta, is_confirmed=False)
+    consent, stored = start_site(simulation, current)
+    manifest = replace(simulation.manifest, training=TrainingSettings(privacy=privacy))
+    assert "to agree" in consent.get_refusal(manifest) and stored == [enrolment]
+
+
+def test_site_that_has_trained_under_an_unknown_enrolment_needs_its_own_limits():
+    simulation, current = ScriptedSimulation(5), Enrolment("", False, 8.0, 1e-7, False)
+    simulation.wait_for_saves(5)
+    consent, stored = start_site(simulation, current)
+    assert "enrolment is lost" in consent.get_refusal(simulation.manifest) and not stored
+    consent, _ = start_site(simulation, current, requires_privacy=False)
+    assert consent.get_refusal(simulation.manifest) is None
+
+
+def test_site_that_is_new_to_the_walk_enrols_with_its_manifest():
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    consent = Consent(NodeConfig("new"), current)
+    EnrolmentBackup(consent, simulation.hosts[site].engine, lambda enrolment: None).start()
+    assert consent.enrolment == replace(current, is_confirmed=True)

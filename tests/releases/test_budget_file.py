@@ -1,10 +1,11 @@
-"""A budget file of release 0.3.0 must open whole. Never regenerate the fixture."""
+"""The budget files of every release must open whole. Never regenerate a fixture."""
 
 import json
 import math
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,17 +13,20 @@ from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.protocol.spending import Spending
 from parallax_walk.training.privacy.accountant import create_filter
-from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from parallax_walk.training.privacy.lost_costs import restore_costs
 from parallax_walk.training.privacy.visit import PrivateTrainer
 from parallax_walk.training.replay import load_model
 from tests.training.test_private_visit import MODEL, SETTINGS
 
 
-def test_charges_and_position_survive_the_migration(tmp_path):
-    for path in Path(__file__).parent.glob("budget_0_3_0.*"):
+@pytest.mark.parametrize("release", ["0_3_0", "0_4_0"])
+def test_charges_and_position_survive_the_migration(tmp_path, release):
+    for path in Path(__file__).parent.glob(f"budget_{release}.*"):
         shutil.copy(path, tmp_path)
-    budget = PrivacyBudget(tmp_path / "budget_0_3_0.sqlite", [tmp_path / "copy"])
+    budget = PrivacyBudget(tmp_path / f"budget_{release}.sqlite", [tmp_path / "copy"])
     expected = json.loads(budget.path.with_suffix(".json").read_text())
     # From the old file, and then from the copy that its migration wrote.
     for _ in range(2):
@@ -34,8 +38,33 @@ def test_charges_and_position_survive_the_migration(tmp_path):
             )
             assert {s: budget.get_spent_cost(s, privacy) for s in costs} == pytest.approx(costs)
         budget.path.unlink()
+    history = budget.files.read_history()
+    assert (history.data_position, history.has_waiver) == (6, release == "0_4_0")
+    # A charged step ends the waiver of a declaration.
+    budget.charge_release(Mechanism("training", 50.0, 1.0), PrivacySettings(), end_position=6)
     notes = open_notes(NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=2000)))
     trainer = PrivateTrainer(load_model(MODEL), notes, budget, hides_timing=False)
     trainer.prepare_visit(replace(SETTINGS, sequence_length=16), 6, math.inf)
     with pytest.raises(PrivacyBudgetError, match="lack 1 of"):
         trainer.prepare_visit(SETTINGS, 7, math.inf)
+
+
+@pytest.mark.parametrize("suffixes", [[], [".sqlite"], [".copy"], [".sqlite", ".copy"]])
+def test_totals_that_release_0_4_0_announced_are_counted_once(tmp_path, suffixes):
+    source, path = Path(__file__).with_name("budget_0_4_0"), tmp_path / "budget.sqlite"
+    for suffix in suffixes:
+        shutil.copy(source.with_suffix(suffix), path.with_suffix(suffix))
+    budget = PrivacyBudget(path, [path.with_suffix(".copy")])
+    known = msgspec.msgpack.decode(source.with_suffix(".spending").read_bytes(), type=Spending)
+    with budget.files.edit_history() as history:
+        assert restore_costs(history, known) == history.is_restored == (not suffixes)
+    expected = json.loads(source.with_suffix(".json").read_text())
+
+    def check_costs(epsilon):
+        privacy, costs = PrivacySettings(epsilon=epsilon), expected[str(epsilon)]
+        assert {s: budget.get_spent_cost(s, privacy) for s in costs} == pytest.approx(costs)
+
+    check_costs(8.0)
+    shutil.copy(source.with_suffix(".copy"), path.with_suffix(".copy"))
+    check_costs(8.0)
+    check_costs(4.0)

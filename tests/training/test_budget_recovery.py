@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError, StorageError
+from parallax_walk.protocol.spending import Spending
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from parallax_walk.training.privacy.lost_costs import restore_costs
 from parallax_walk.training.privacy.plan import plan_step
 
 SHORT_PLAN, LONG_PLAN = (PrivacySettings(planned_visit_count=count) for count in (10, 1000))
@@ -71,7 +73,6 @@ def test_loss_of_every_file_stops_all_releases_until_the_spending_is_declared(
     damage_files(budget, FILE_NAMES, fault, tmp_path / "backup")
     with pytest.raises(PrivacyBudgetError, match="site declare-budget"):
         charge_step(budget, 5, LONG_PLAN)
-    budget.record_plain_steps(9)
     with pytest.raises(PrivacyBudgetError, match="of this site's 5 committed steps"):
         budget.charge_release(REPORT, LONG_PLAN)
     status = budget.read_status(LONG_PLAN)
@@ -103,7 +104,8 @@ def test_declared_share_bounds_no_lower_epsilon(budget):
 
 
 def test_steps_without_privacy_are_not_missing(budget, tmp_path):
-    budget.record_plain_steps(400)
+    with budget.files.edit_history() as history:
+        restore_costs(history, Spending(400))
     shutil.copytree(budget.path.parent, tmp_path / "backup")
     charge_step(budget, 400)
     charge_step(budget, 401)
@@ -129,9 +131,54 @@ def test_corrupt_copy_is_replaced_and_an_unwritable_one_stops_releases(budget):
         )
 
 
+def test_no_flipped_bit_of_the_budget_file_changes_the_spending_or_reaches_a_copy(budget):
+    for position in range(2):
+        charge_step(budget, position)
+    budget.declare_spending({"held_out": 0.3}, SHORT_PLAN)
+    expected, data = budget.files.read_history(), budget.path.read_bytes()
+    copies, errors = [path.read_bytes() for path in budget.copy_paths], []
+    for index in (index for index, value in enumerate(data) if value):
+        for mask in (0x01, 0x02, 0x20, 0x40):
+            budget.path.write_bytes(data[:index] + bytes([data[index] ^ mask]) + data[index + 1 :])
+            try:
+                with budget.files.edit_history() as history:
+                    assert history == expected, f"byte {index}, mask {mask}"
+            except StorageError as error:
+                errors.append(str(error))
+    assert errors and all(str(budget.path) in error for error in errors)
+    assert [path.read_bytes() for path in budget.copy_paths] == copies
+
+
+def test_no_flipped_bit_of_a_copy_changes_the_spending(budget):
+    charge_step(budget, 0)
+    expected, path = budget.files.read_history(), budget.copy_paths[0]
+    data = path.read_bytes()
+    for index, bit in itertools.product(range(len(data)), range(8)):
+        path.write_bytes(data[:index] + bytes([data[index] ^ 1 << bit]) + data[index + 1 :])
+        assert budget.files.read_history() == expected, f"byte {index}, bit {bit}"
+
+
+def test_epsilon_above_a_lowered_limit_is_called_a_loose_bound(budget):
+    for position in range(6):
+        charge_step(budget, position)
+    assert "loose" not in budget.read_status(SHORT_PLAN).describe_spending()
+    text = budget.read_status(replace(SHORT_PLAN, epsilon=4)).describe_spending()
+    assert "is a loose bound under the current limit of 4" in text
+
+
 def test_status_is_read_while_a_writer_holds_the_lock(budget):
     charge_step(budget, 0)
     expected = budget.read_status(SHORT_PLAN)
     with closing(sqlite3.connect(budget.path)) as database:
         database.execute("BEGIN EXCLUSIVE")
         assert budget.read_status(SHORT_PLAN) == expected
+
+
+def test_budget_of_a_site_with_more_steps_per_visit_lasts_the_planned_visits(budget):
+    settings = TrainingSettings(steps_per_visit=1, reference_note_count=200, privacy=SHORT_PLAN)
+    assert settings.get_planned_step_count(1000) == 4
+    for _ in range(4 * SHORT_PLAN.planned_visit_count):
+        plan = plan_step(settings, 1000, budget.get_spent_cost("training", SHORT_PLAN))
+        mechanism = Mechanism("training", plan.noise_multiplier, plan.sample_rate)
+        budget.charge_release(mechanism, SHORT_PLAN)
+    assert budget.read_status(SHORT_PLAN).spent_share > 0.75

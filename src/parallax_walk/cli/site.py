@@ -101,7 +101,7 @@ def declare_budget(
         {"training": training_percent / 100, "held_out": held_out_percent / 100}, privacy
     )
     status = budget.read_status(privacy)
-    print_result(as_json, status, f"{status.describe_spending()}.", "Restart the node.")
+    print_result(as_json, status, f"{status.describe_spending()}.")
 
 
 def _print_request(request_file: Path, as_json: bool, next_step: str) -> None:

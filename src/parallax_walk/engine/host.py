@@ -52,6 +52,9 @@ class Trainer(Protocol):
 
     def get_error(self) -> str | None: ...
 
+    def has_removed_notes(self) -> bool:
+        """Return whether notes were removed since the newest early visit started."""
+
     def get_contribution(self) -> Contribution | None:
         """Describe the newest visit of this process, if there was one."""
 

@@ -1,83 +1,202 @@
-"""Keeps a site's budget files and the consortium's copy of its spending equal."""
+"""Keeps a site's budget files and the consortium's copy of its spending equal.
 
-import contextlib
+A copy can be on a network share that hangs, so the event loop touches no file.
+"""
+
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import partial
 
-from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.engine.routing.spending_table import SpendingTable
+from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
+from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
+from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.spending import Spending
+from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.budget import PrivacyBudget
-from parallax_walk.training.privacy.lost_costs import describe_spending, restore_costs
 
 logger = logging.getLogger(__name__)
 
+POLL_INTERVAL_S, EXCHANGE_TIMEOUT_S = 1.0, 20.0
+MAX_LISTED_SITE_COUNT = 5
 _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget file"
+_DECLARE_COMMAND = "`parallax site declare-budget`"
+
+JobRunner = Callable[
+    [Callable[[], ExchangeResult], Callable[[ExchangeResult | ParallaxError], None]], None
+]
 
 
 class BudgetBackup:
-    """`has_started` returns whether this process can have charged a release."""
+    """`run_job(function, callback)` runs a blocking function off the event loop."""
 
-    def __init__(
-        self,
-        budget: PrivacyBudget,
-        table: SpendingTable,
-        boot_id: int,
-        has_started: Callable[[], bool],
-    ) -> None:
-        self._files = budget.files
-        self._table = table
-        self._boot_id = boot_id
-        self.has_started = has_started
+    def __init__(self, budget: PrivacyBudget, site: SiteEngine, run_job: JobRunner) -> None:
+        self._budget = budget
+        self._context = site.context
+        self._replica = site.replica
+        self._table = site.spendings
+        self._run_job = run_job
+        self._exchange = BudgetExchange(budget, site.context.host.disk.store.continuity)
+        self._result: ExchangeResult | None = None
+        self.storage_error: str | None = None
         # How often this process has written lost releases to the files.
         self.restore_count = 0
-        # What the files are known to contain, or None before they have been compared.
-        self._included: Spending | None = None
-        self._announced_key: object = None
-        # Called after lost releases were written to the files.
+        # Called after lost releases were written to the files, or their error has ended.
         self.on_restore: Callable[[], None] = lambda: None
-        table.own_change_listeners.append(self._apply_own_change)
-        self._apply_own_change()
+        self._tests_writing = True
+        # The start of the running exchange, and the callbacks of it and of the next one.
+        self._started_at: float | None = None
+        self._running_callbacks: list[Callable[[], None]] = []
+        self._queued_callbacks: list[Callable[[], None]] = []
+        self._is_exchange_requested = False
+        self._table.own_change_listeners.append(self.request_exchange)
+        self._poll_files()
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self._replica.is_caught_up and self._result is not None
+
+    def get_status(self) -> BudgetStatus | None:
+        """Return the status as of the last exchange, or None without privacy or an exchange."""
+        settings = self._context.manifest.training.privacy
+        if not settings.enabled:
+            return None
+        if error := self.get_refusal():
+            return BudgetStatus(None, None, None, settings.epsilon, error)
+        return self._result.status if self._result else None
+
+    def get_refusal(self, splits: Sequence[Split] = ()) -> str | None:
+        """Return why no result may leave, or why none may be charged to one of `splits`."""
+        if not self._context.manifest.training.privacy.enabled:
+            return None
+        if self.storage_error is not None or (result := self._result) is None:
+            return self.storage_error
+        if result.needs_declaration:
+            return (
+                f"{result.status.error}; the consortium was recovered since, so every member may "
+                f"have lost releases of this site; run {_DECLARE_COMMAND}"
+            )
+        if result.is_restored:
+            return f"{result.status.error}; {self._describe_wait(self._table.list_unanswered())}"
+        if any(split in result.reserved_splits for split in splits) and not result.status.error:
+            wait = self._describe_wait(self._table.list_unreached())
+            return (
+                "the rest of the privacy budget is reserved for releases that members absent since "
+                f"this site's reboot may know of; {wait}"
+            )
+        return result.status.error
+
+    def request_exchange(self, callback: Callable[[], None] | None = None) -> None:
+        """Call `callback` after an exchange that starts from now on, or after its timeout."""
+        self._is_exchange_requested = True
+        if callback is not None:
+            self._queued_callbacks.append(callback)
+        if self._started_at is None:
+            self._start_exchange()
+
+    def call_when_exchanged(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once the files have all that the other sites have reported."""
+        if self._started_at is None:
+            callback()
+        else:
+            self.request_exchange(callback)
+
+    def request_write_test(self) -> None:
+        """Call this after a worker's failure, which an unwritable file may have caused."""
+        self._tests_writing = True
 
     def announce_spending(
-        self, settings: PrivacySettings, restore_count: int
-    ) -> ParallaxError | None:
-        """Call this before a charged result is sent. After an error the result must be dropped.
+        self, restore_count: int, callback: Callable[[ParallaxError | None], None]
+    ) -> None:
+        """A charged result may be sent once `callback` gets None, and must be dropped otherwise.
 
         `restore_count` is the value from before the charge, whose check ignored any later restore.
         """
-        if restore_count != self.restore_count:
-            return WorkerError(_OUTDATED_FILE_MESSAGE)
-        key = (settings, self._table.get_own_spending(), self._files.get_revisions())
-        if key == self._announced_key:
-            return None
-        try:
-            history, known = self._files.read_history(), self._table.get_own_spending()
-            if restore_costs(history, known) or known != self._included:
-                self._restore_files()
-                return WorkerError(_OUTDATED_FILE_MESSAGE)
-        except StorageError as error:
-            return error
-        self._table.announce_spending(describe_spending(history, known, self._boot_id, settings))
-        self._included = self._table.get_own_spending()
-        self._announced_key = (settings, self._included, key[2])
-        return None
 
-    def _apply_own_change(self) -> None:
-        # The next announcement meets the error again.
-        with contextlib.suppress(StorageError):
-            self._restore_files()
+        def finish_announcement() -> None:
+            if self.storage_error is not None:
+                callback(StorageError(self.storage_error))
+            elif restore_count != self.restore_count:
+                callback(WorkerError(_OUTDATED_FILE_MESSAGE))
+            else:
+                callback(None)
 
-    def _restore_files(self) -> None:
-        known, is_changed = self._table.get_own_spending(), False
-        if known.costs:
-            # The files may hold a charge that is not announced yet, which must not offset a cost.
-            included = self._included if self.has_started() else None
-            with self._files.edit_history() as history:
-                is_changed = restore_costs(history, known, included)
-        self._included = known
-        if is_changed:
-            self.restore_count += 1
-            logger.warning("privacy_spending_restored")
-            self.on_restore()
+        self.request_exchange(finish_announcement)
+
+    def announce_plain_steps(self, end_position: int) -> None:
+        """Steps without privacy advance the data position, and need no budget file."""
+        if self._result is None or not self._result.has_missing_steps:
+            self._table.announce_spending(Spending(end_position))
+
+    def _describe_wait(self, sites: list[int]) -> str:
+        if not sites:
+            return "it waits for a quorum of the acceptors"
+        names = ", ".join(map(self._context.get_site_id, sites[:MAX_LISTED_SITE_COUNT]))
+        if len(sites) > MAX_LISTED_SITE_COUNT:
+            names += f" and {len(sites) - MAX_LISTED_SITE_COUNT} more"
+        return (
+            f"it waits for {names}; start those sites, have them removed, or run {_DECLARE_COMMAND}"
+        )
+
+    def _poll_files(self) -> None:
+        self._context.host.clock.call_later(POLL_INTERVAL_S, self._poll_files)
+        if self._result is not None and self._result.is_restored:
+            self._table.request_replies()
+        if self._started_at is None:
+            self._start_exchange()
+        elif self._context.get_time() - self._started_at > EXCHANGE_TIMEOUT_S:
+            paths = ", ".join(map(str, (self._budget.path, *self._budget.copy_paths)))
+            self._set_storage_error(
+                f"a privacy budget file has not responded within {EXCHANGE_TIMEOUT_S:g} s: {paths}"
+            )
+            self._running_callbacks += self._queued_callbacks
+            self._queued_callbacks = []
+            self._invoke_callbacks()
+
+    def _start_exchange(self) -> None:
+        self._started_at, self._is_exchange_requested = self._context.get_time(), False
+        self._running_callbacks, self._queued_callbacks = self._queued_callbacks, []
+        request = ExchangeRequest(
+            self._table.get_own_spending(),
+            self._context.manifest.training.privacy,
+            self._replica.anchor.generation,
+            self._replica.is_caught_up,
+            self._replica.has_rejoined,
+            has_reached_all=not self._table.list_unreached(),
+            has_all_replies=not self._table.list_unanswered(),
+        )
+        tests_writing = self._tests_writing or self.storage_error is not None
+        self._tests_writing = False
+        job = partial(self._exchange.exchange_spending, request, tests_writing)
+        self._run_job(job, self._finish_exchange)
+
+    def _finish_exchange(self, result: ExchangeResult | ParallaxError) -> None:
+        previous_refusal = self.get_refusal(["training"])
+        if isinstance(result, ParallaxError):
+            self._set_storage_error(str(result))
+        else:
+            self._result, self.storage_error = result, None
+            self._table.announce_spending(result.changes)
+            if result.has_restored_costs:
+                self.restore_count += 1
+                logger.warning("privacy_spending_restored")
+                self._table.request_replies()
+                self.on_restore()
+        if (refusal := self.get_refusal(["training"])) != previous_refusal:
+            self._context.request_poll()
+            if refusal is None:
+                self.on_restore()
+        self._invoke_callbacks()
+        self._started_at = None
+        if self._is_exchange_requested:
+            self._start_exchange()
+
+    def _set_storage_error(self, error: str) -> None:
+        if self.storage_error is None:
+            logger.warning("privacy_budget_failed", extra={"fields": {"error": error}})
+        self.storage_error = error
+
+    def _invoke_callbacks(self) -> None:
+        callbacks, self._running_callbacks = self._running_callbacks, []
+        for callback in callbacks:
+            callback()

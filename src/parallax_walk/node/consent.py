@@ -10,40 +10,65 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.spending import Guarantee
 from parallax_walk.storage.files import write_file
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
 
 
-class Enrolment(msgspec.Struct, frozen=True):
+class Enrolment(msgspec.Struct, frozen=True, omit_defaults=True):
     """The guarantee in the first manifest that a site ran with."""
 
     genesis_hash: str
     is_private: bool
     epsilon: float
     delta: float
+    # False while the site may have run with an earlier manifest, and have lost the record of it.
+    is_confirmed: bool = True
+
+    @property
+    def guarantee(self) -> Guarantee:
+        return Guarantee(self.is_private, self.epsilon, self.delta)
 
 
 class Consent:
     def __init__(self, config: NodeConfig, enrolment: Enrolment) -> None:
-        self._config = own = config.participation
-        self.has_notes = own.trains
-        self._requires_privacy = own.requires_privacy
-        if own.requires_privacy is None:
-            self._requires_privacy = enrolment.is_private or bool(own.max_epsilon or own.max_delta)
-        self._limits = {
-            "epsilon": own.max_epsilon or enrolment.epsilon,
-            "delta": own.max_delta or enrolment.delta,
-        }
+        self._config = config.participation
+        self.has_notes = config.participation.trains
+        self.enrolment = enrolment
+        # Set if the site has trained before, and no member knows under which guarantee.
+        self.is_enrolment_lost = False
+
+    @property
+    def has_limits(self) -> bool:
+        """Whether the enrolment or node.toml states the weakest guarantee that the site accepts."""
+        own = self._config
+        has_own_limits = own.requires_privacy is False or bool(own.max_epsilon and own.max_delta)
+        return self.enrolment.is_confirmed or has_own_limits
 
     def get_privacy_objection(self, manifest: Manifest) -> str | None:
         """Return why nothing may be computed from the notes under `manifest`, or None."""
-        privacy = manifest.training.privacy
-        if not self._requires_privacy or not self.has_notes:
+        own, enrolment, privacy = self._config, self.enrolment, manifest.training.privacy
+        if not self.has_notes:
+            return None
+        if self.is_enrolment_lost and not self.has_limits:
+            return (
+                "the privacy guarantee of this site's enrolment is lost, so it does not train; put "
+                "back privacy-budget.enrolment.toml, or set max_epsilon and max_delta, or "
+                "requires_privacy = false, under [participation] in node.toml, and restart the node"
+            )
+        requires_privacy = own.requires_privacy
+        if requires_privacy is None:
+            requires_privacy = enrolment.is_private or bool(own.max_epsilon or own.max_delta)
+        if not requires_privacy:
             return None
         if not privacy.enabled:
             return _describe_objection(manifest, "turns privacy off", "requires_privacy = false")
-        for name, limit in self._limits.items():
+        limits = {
+            "epsilon": own.max_epsilon or enrolment.epsilon,
+            "delta": own.max_delta or enrolment.delta,
+        }
+        for name, limit in limits.items():
             if (value := getattr(privacy, name)) > limit:
                 change = f"sets {name} to {value:g}, above this site's limit of {limit:g}"
                 return _describe_objection(manifest, change, f"max_{name} = {value:g}")
@@ -53,6 +78,10 @@ class Consent:
         """Return why the site has chosen not to train now, or None."""
         if not self.has_notes:
             return "this site only relays, votes and serves"
+        if not self.has_limits and not self.is_enrolment_lost:
+            return (
+                "no enrolment is recorded, so the node asks the other sites for it before it trains"
+            )
         if not self._config.is_training_time(time.time()):
             return f"outside the training hours, {', '.join(self._config.training_hours)}"
         return None
@@ -74,13 +103,22 @@ def load_enrolment(config: NodeConfig) -> Enrolment:
         recorded = load_toml(path, Enrolment)
         if recorded.genesis_hash == genesis_hash:
             return recorded
-    return Enrolment(genesis_hash, privacy.enabled, privacy.epsilon, privacy.delta)
+    return Enrolment(
+        genesis_hash, privacy.enabled, privacy.epsilon, privacy.delta, oldest.serial == 1
+    )
 
 
 def record_enrolment(config: NodeConfig) -> Enrolment:
-    """Store the enrolment beside the budget, where a wipe or a new manifest_file leaves it."""
-    enrolment, path = load_enrolment(config), _get_enrolment_path(config)
-    text = msgspec.toml.encode(enrolment)
+    """Return the enrolment, and store it if it is confirmed."""
+    enrolment = load_enrolment(config)
+    if enrolment.is_confirmed:
+        store_enrolment(config, enrolment)
+    return enrolment
+
+
+def store_enrolment(config: NodeConfig, enrolment: Enrolment) -> None:
+    """Store `enrolment` beside the budget, where a wipe or a new manifest_file leaves it."""
+    path, text = _get_enrolment_path(config), msgspec.toml.encode(enrolment)
     try:
         if not path.exists() or path.read_bytes() != text:
             write_file(path, text)
@@ -88,7 +126,6 @@ def record_enrolment(config: NodeConfig) -> Enrolment:
         raise ConfigurationError(
             f"cannot write {path}, beside notes.privacy_budget_file: {error.strerror}"
         ) from None
-    return enrolment
 
 
 def _get_enrolment_path(config: NodeConfig) -> Path:

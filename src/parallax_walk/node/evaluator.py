@@ -14,6 +14,7 @@ from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
+from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.note import decode_note
 from parallax_walk.protocol.versions import MAX_LOSS, AbstentionCause, Measurement
 from parallax_walk.workers.inference_client import InferenceClient
@@ -71,23 +72,35 @@ class WorkerEvaluator:
             except WorkerError as error:
                 sampling_error = error
         weights = [task.version, *filter(None, [task.baseline, task.verified])]
+        privacy = manifest.training.privacy
+        if privacy.enabled and not request.pinned_texts and request.abstention_cause is None:
+            # The worker also serves analysts, so it must not meet a budget file that hangs.
+            await self._announce_spending(self._backup.restore_count)
+            if self._backup.get_refusal(SPLITS):
+                request = replace(request, abstention_cause=AbstentionCause.UNREADABLE)
         restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)
+        if measurement.abstention_cause == AbstentionCause.UNREADABLE:
+            self._backup.request_write_test()
         # Weights whose logits overflow cannot be sampled, and their loss is the evidence.
         comparison = measurement.comparison
-        privacy = manifest.training.privacy
         is_charged = comparison and privacy.enabled and not request.pinned_texts
-        if is_charged and (budget_error := self._backup.announce_spending(privacy, restore_count)):
+        if is_charged and (budget_error := await self._announce_spending(restore_count)):
             raise budget_error
         if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error
         return measurement
 
+    async def _announce_spending(self, restore_count: int) -> ParallaxError | None:
+        errors: asyncio.Queue[ParallaxError | None] = asyncio.Queue()
+        self._backup.announce_spending(restore_count, errors.put_nowait)
+        return await errors.get()
+
     def _create_request(self, manifest: Manifest, task: EvaluationTask) -> MeasurementRequest:
         cause, interval_s = None, manifest.walk.publish_interval_s
         if not self._consent.has_notes:
             cause = AbstentionCause.NO_NOTES
-        elif self._consent.get_privacy_objection(manifest):
+        elif self._consent.get_privacy_objection(manifest) or not self._consent.has_limits:
             cause = AbstentionCause.NO_CONSENT
         return MeasurementRequest(
             plan=task.plan,

@@ -16,9 +16,11 @@ from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.asyncio_host import AsyncioHost, open_store
 from parallax_walk.node.backend import SiteBackend
 from parallax_walk.node.budget_backup import BudgetBackup
-from parallax_walk.node.consent import Consent, record_enrolment
+from parallax_walk.node.consent import Consent, record_enrolment, store_enrolment
+from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.logs import configure_logging
+from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
@@ -61,12 +63,11 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
-        budget = open_budget(config.notes)
-        backup = BudgetBackup(
-            budget, site.spendings, host.boot_id, lambda: site.replica.is_caught_up
-        )
+        backup = BudgetBackup(open_budget(config.notes), site, host.clock.start_daemon_job)
         backup.on_restore = trainer_client.clear_refusal
-        host.trainer = WorkerTrainer(trainer_client, host.clock, consent, manifest, budget, backup)
+        host.trainer = WorkerTrainer(
+            trainer_client, host.clock, consent, manifest, backup, RemovalMonitor(config.notes)
+        )
         host.links = LinkLayer(
             config,
             manifest,
@@ -82,6 +83,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
         site.start()
+        EnrolmentBackup(consent, site, partial(store_enrolment, config)).start()
         for service in (host.trainer, host.links, api.inference, api):
             stack.push_async_callback(service.close)
             await service.start()

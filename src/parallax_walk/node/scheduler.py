@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -38,16 +39,15 @@ class Scheduler:
         function: Callable[[], T],
         callback: Callable[[T | ParallaxError], None],
     ) -> None:
-        def run_job() -> None:
-            result: T | ParallaxError
-            try:
-                result = function()
-            except Exception as error:
-                result = convert_error(error)
-            self._loop.call_soon_threadsafe(self.invoke_callback, callback, result)
-
         if not self.is_closed:
-            executor.submit(run_job)
+            executor.submit(self._run_job, function, callback)
+
+    def start_daemon_job(
+        self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]
+    ) -> None:
+        """Run `function` on a thread for which the process does not wait when it exits."""
+        if not self.is_closed:
+            threading.Thread(target=self._run_job, args=(function, callback), daemon=True).start()
 
     def invoke_callback(self, callback: Callable[..., None], *arguments: Any) -> None:
         """Call into the engine. If that raises, exit at once, as in a crash.
@@ -61,6 +61,17 @@ class Scheduler:
         except Exception:
             logger.critical("node_crashed", exc_info=True)
             os._exit(1)
+
+    def _run_job(
+        self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]
+    ) -> None:
+        result: T | ParallaxError
+        try:
+            result = function()
+        except Exception as error:
+            result = convert_error(error)
+        if not self.is_closed:
+            self._loop.call_soon_threadsafe(self.invoke_callback, callback, result)
 
 
 def convert_error(error: Exception) -> ParallaxError:

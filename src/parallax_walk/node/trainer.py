@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import sys
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,49 +10,67 @@ from msgspec.structs import replace
 from parallax_walk.adapter.update import ChangedPages, Update
 from parallax_walk.adapter.weights import Weights, create_initial_weights
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import ParallaxError, StorageError, WorkerError
+from parallax_walk.engine.visits.lookahead import LIFETIME_DEADLINE_COUNT
+from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.node.budget_backup import BudgetBackup
-from parallax_walk.node.budget_monitor import BudgetMonitor
 from parallax_walk.node.consent import Consent
+from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.training.contribution import BudgetStatus, Contribution
-from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.trainer_client import TrainerClient, VisitCallback
 
 # A step is charged while its passes run, so announcing the charge need not delay the handoff.
 CHARGE_POLL_INTERVAL_S = 0.1
+# The node's start waits this long for the budget files, so that its first status has the budget.
+FIRST_EXCHANGE_TIMEOUT_S = 3.0
 
 
 class PrivateVisit:
-    """Passes on no part of a visit's update before its cost has been announced."""
+    """Passes on no part of a visit's update before its cost has been announced.
+
+    Every step is charged before the first deltas exist, so one announcement covers the visit.
+    """
 
     def __init__(
-        self,
-        backup: BudgetBackup,
-        settings: PrivacySettings,
-        callback: VisitCallback,
-        report_deltas: DeltasCallback | None,
+        self, backup: BudgetBackup, callback: VisitCallback, report_deltas: DeltasCallback | None
     ) -> None:
-        self._announce_spending = partial(backup.announce_spending, settings, backup.restore_count)
+        self._backup = backup
+        self._restore_count = backup.restore_count
         self._callback = callback
         self._report_deltas = report_deltas
         self._error: ParallaxError | None = None
+        self._is_announced = False
+        # The newest output that waits for the announcement. It includes every earlier one.
+        self._pending_output: Callable[[], None] | None = None
+        # A visit that is no longer running passes on nothing.
         self.is_running = True
 
-    def check_spending(self) -> None:
-        self._error = self._error or self._announce_spending()
-
     def report_deltas(self, update: Update, ready_count: int) -> None:
-        self.check_spending()
-        if self._error is None and self._report_deltas is not None:
+        if not self._is_announced:
+            self._defer_output(partial(self.report_deltas, update, ready_count))
+        elif self._error is None and self._report_deltas is not None:
             self._report_deltas(update, ready_count)
 
     def finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
-        self.is_running = False
-        self.check_spending()
-        self._callback(self._error or result)
+        if self._is_announced:
+            self.is_running = False
+            self._callback(self._error or result)
+            return
+        if isinstance(result, ParallaxError):
+            self._backup.request_write_test()
+        self._defer_output(partial(self.finish_visit, result))
+
+    def _defer_output(self, send_output: Callable[[], None]) -> None:
+        is_first, self._pending_output = self._pending_output is None, send_output
+        if is_first:
+            self._backup.announce_spending(self._restore_count, self._finish_announcement)
+
+    def _finish_announcement(self, error: ParallaxError | None) -> None:
+        self._is_announced, self._error = True, error
+        send_output, self._pending_output = self._pending_output, None
+        if self.is_running and send_output is not None:
+            send_output()
 
 
 class WorkerTrainer:
@@ -64,21 +82,27 @@ class WorkerTrainer:
         scheduler: Scheduler,
         consent: Consent,
         manifest: Manifest,
-        budget: PrivacyBudget,
         backup: BudgetBackup,
+        removal_monitor: RemovalMonitor,
     ) -> None:
+        self._removal_monitor = removal_monitor
         self.consent = consent
         self._manifest = manifest
         self._client = client
         self._scheduler = scheduler
-        self._budget = budget
-        self._budget_monitor = BudgetMonitor(budget)
         self._backup = backup
         self._private_visit: PrivateVisit | None = None
+        self._visit_count = 0
+        # Whether the last visit failed because a budget file was unusable.
+        self._has_storage_failure = False
 
     async def start(self) -> None:
         if self.consent.has_notes:
             await self._client.start()
+            is_exchanged = asyncio.Event()
+            self._backup.call_when_exchanged(is_exchanged.set)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(is_exchanged.wait(), FIRST_EXCHANGE_TIMEOUT_S)
 
     async def close(self) -> None:
         self._client.cancel_visit()
@@ -87,12 +111,24 @@ class WorkerTrainer:
     def apply_manifest(self, manifest: Manifest) -> None:
         self._manifest = manifest
         self._client.update_settings(manifest.training)
+        self._scheduler.call_later(0, self._backup.request_exchange)
 
     def is_ready(self) -> bool:
-        return self._client.is_ready and self.consent.get_refusal(self._manifest) is None
+        """An unusable budget file, like a spent budget, ends the readiness at the next visit.
+
+        A share that is remounted between two visits then costs the site no turn.
+        """
+        if not self._client.is_ready or self.consent.get_refusal(self._manifest):
+            return False
+        is_tolerated = self._backup.storage_error is not None and not self._has_storage_failure
+        return is_tolerated or self._get_budget_refusal() is None
 
     def get_error(self) -> str | None:
-        return self.consent.get_privacy_objection(self._manifest) or self._client.error
+        objection = self.consent.get_privacy_objection(self._manifest)
+        return objection or self._get_budget_refusal() or self._client.error
+
+    def has_removed_notes(self) -> bool:
+        return self._removal_monitor.has_removal
 
     def get_contribution(self) -> Contribution | None:
         contribution, budget = self._client.contribution, self.get_budget_status()
@@ -101,16 +137,15 @@ class WorkerTrainer:
         return replace(contribution, epsilon=budget.epsilon, spent_share=budget.spent_share)
 
     def get_budget_status(self) -> BudgetStatus | None:
-        if not self.consent.has_notes:
-            return None
-        return self._budget_monitor.get_status(self._manifest.training.privacy)
+        return self._backup.get_status() if self.consent.has_notes else None
 
     def create_initial_weights(self, manifest: Manifest) -> Weights:
         return create_initial_weights(manifest.model, manifest.training)
 
     def prepare_visit(self, manifest: Manifest, data_position: int) -> None:
         # A preparation can charge a survey.
-        if self._backup.has_started() and self.consent.get_refusal(manifest) is None:
+        refusal = self.consent.get_refusal(manifest) or self._get_budget_refusal()
+        if self._backup.is_caught_up and refusal is None:
             self._client.prepare(manifest.training, data_position, manifest.walk.visit_deadline_s)
 
     def preload_weights(self, weights: Weights) -> None:
@@ -129,38 +164,57 @@ class WorkerTrainer:
         report_deltas: DeltasCallback | None = None,
         age: int = 0,
     ) -> None:
-        self._private_visit = None
-        if objection := self.consent.get_privacy_objection(manifest):
-            self._client.cancel_visit()
-            self._scheduler.call_later(0, partial(callback, WorkerError(objection)))
-            return
+        self._client.cancel_visit()
+        if self._private_visit is not None:
+            self._private_visit.is_running = False
+        self._visit_count = visit_count = self._visit_count + 1
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
-        if settings.privacy.enabled:
-            visit = PrivateVisit(self._backup, settings.privacy, callback, report_deltas)
-            self._private_visit, callback = visit, visit.finish_visit
-            report_deltas = visit.report_deltas if report_deltas else None
-            self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))
-        finish_visit = partial(self._scheduler.invoke_callback, callback)
-        if report_deltas is not None:
-            report_deltas = partial(self._scheduler.invoke_callback, report_deltas)
-        self._client.start_visit(
-            weights, settings, step, data_position, deadline_s, finish_visit, report_deltas, age
-        )
-        if not settings.privacy.enabled:
-            end_position = data_position + settings.get_planned_step_count(sys.maxsize)
-            asyncio.get_running_loop().run_in_executor(None, self._record_plain_steps, end_position)
+        if settings.lookahead_depth:
+            self._removal_monitor.start_monitoring(LIFETIME_DEADLINE_COUNT * deadline_s)
 
-    def _poll_charge(self, visit: PrivateVisit) -> None:
-        if visit is not self._private_visit:
-            return
-        if visit.is_running:
-            visit.check_spending()
-            self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))
-        else:
+        def send_visit(finish: VisitCallback, report: DeltasCallback | None) -> None:
+            if (
+                refusal := self.consent.get_privacy_objection(manifest)
+                or self._get_budget_refusal()
+            ):
+                self._scheduler.call_later(0, partial(finish, WorkerError(refusal)))
+                return
+            finish = partial(self._scheduler.invoke_callback, finish)
+            if report is not None:
+                report = partial(self._scheduler.invoke_callback, report)
+            self._client.start_visit(
+                weights, settings, step, data_position, deadline_s, finish, report, age
+            )
+
+        def finish_plain_visit(result: TrainedUpdate | ParallaxError) -> None:
+            if not isinstance(result, ParallaxError):
+                self._backup.announce_plain_steps(data_position + result.visit.step_count)
+            callback(result)
+
+        def finish_private_visit(result: TrainedUpdate | ParallaxError) -> None:
             # Its callbacks would keep the parent's and the child's weights until the next visit.
             self._private_visit = None
+            self._has_storage_failure = self._backup.storage_error is not None
+            callback(result)
 
-    def _record_plain_steps(self, end_position: int) -> None:
-        # A visit without privacy needs no budget file. The next one tries again.
-        with contextlib.suppress(StorageError):
-            self._budget.record_plain_steps(end_position)
+        def start_private_visit() -> None:
+            if visit_count == self._visit_count:
+                visit = PrivateVisit(self._backup, finish_private_visit, report_deltas)
+                self._private_visit = visit
+                send_visit(visit.finish_visit, visit.report_deltas if report_deltas else None)
+                self._scheduler.call_later(
+                    CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit)
+                )
+
+        if settings.privacy.enabled:
+            self._backup.call_when_exchanged(start_private_visit)
+        else:
+            send_visit(finish_plain_visit, report_deltas)
+
+    def _get_budget_refusal(self) -> str | None:
+        return self._backup.get_refusal(["training"]) if self.consent.has_notes else None
+
+    def _poll_charge(self, visit: PrivateVisit) -> None:
+        if visit.is_running:
+            self._backup.request_exchange()
+            self._scheduler.call_later(CHARGE_POLL_INTERVAL_S, partial(self._poll_charge, visit))

@@ -23,7 +23,7 @@ from parallax_walk.walk.readiness import get_overtaken_count
 from parallax_walk.walk.state import WalkState, decode_walk_state, get_data_position
 
 # A result is dropped this many visit deadlines after its start, so that a stalled walk does not
-# later release an update from notes that have been removed since.
+# later release an update from notes that have been amended since.
 LIFETIME_DEADLINE_COUNT = 3
 # The duration of a visit with its loading and rounding, divided by that of its passes.
 TYPICAL_VISIT_FACTOR = 1.1
@@ -214,6 +214,8 @@ class Lookahead:
             cause = "the data position changed"
         elif visit.manifest_serial != context.manifest.serial:
             cause = "the manifest changed"
+        elif context.host.trainer.has_removed_notes():
+            cause = "notes were removed"
         elif context.get_time() > visit.started_at + lifetime_s:
             cause, self._started_at_step = "the token did not arrive", tail.step
         else:

@@ -46,6 +46,9 @@ class SimulatedTrainer:
     def is_ready(self) -> bool:
         return self._loop.now >= self._ready_at
 
+    def has_removed_notes(self) -> bool:
+        return False
+
     def get_contribution(self) -> None:
         return None
 

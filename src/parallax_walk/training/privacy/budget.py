@@ -11,10 +11,12 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.records import compute_hash
+from parallax_walk.protocol.spending import Account, Spending
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
-from parallax_walk.training.privacy.history import History, HistoryFiles, Mechanism
+from parallax_walk.training.privacy.history import History, Mechanism
+from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import create_budget_error
 
 STATE_COPY_NAME = "privacy-budget-copy"
@@ -38,7 +40,13 @@ class PrivacyBudget:
 
     def read_status(self, settings: PrivacySettings) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
-        history = self.files.read_history()
+        return self.describe_history(self.files.read_history(), settings)
+
+    def has_runtime_copy(self) -> bool:
+        paths = [path for path in self.copy_paths if path.parent == get_runtime_directory()]
+        return any(read_copy(path) != History() for path in paths)
+
+    def describe_history(self, history: History, settings: PrivacySettings) -> BudgetStatus:
         if error := self._describe_missing_steps(history):
             # The files' shares are too low, and an operator might declare them.
             return BudgetStatus(None, None, None, settings.epsilon, error)
@@ -61,14 +69,16 @@ class PrivacyBudget:
         accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
             self._check_complete(history)
-            history.charges[mechanism] = history.charges.get(mechanism, 0) + 1
+            # The checksum covers the types, and the file's columns hold floats.
+            split, noise_multiplier, sample_rate = mechanism
+            key = history.run_id, Mechanism(split, float(noise_multiplier), float(sample_rate))
+            history.charges[key] = history.charges.get(key, 0) + 1
             spent = history.compute_cost(mechanism.split, accountant)
             if not spent <= accountant.limit:
                 raise create_budget_error(accountant)
             if end_position is not None:
                 # A site with a restored state directory can start a visit at an old position.
-                positions = (history.data_position, history.token_position, end_position)
-                history.data_position = max(positions)
+                history.advance_position(max(history.token_position, end_position))
                 history.expired_waiver_count = history.waiver_count
         return spent
 
@@ -85,27 +95,29 @@ class PrivacyBudget:
         """Raise each split's spent share to that in `shares`, which accounts for missing steps."""
         accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
-            for split, share in shares.items():
-                cost = share * accountant.limit - history.compute_cost(split, accountant)
-                if cost > 0:
-                    history.declare_cost(split, accountant.order, cost)
+            history.declared_run_id = run_id = history.start_run()
+            declarations = {
+                (run_id, Account(accountant.order, split)): share * accountant.limit
+                for split, share in shares.items()
+                if share * accountant.limit > history.compute_cost(split, accountant)
+            }
+            history.spending = history.spending.merge_copy(Spending(declarations=declarations))
             if history.missing_step_count:
-                history.data_position = history.token_position
+                history.advance_position(history.token_position)
             else:
                 # The node has not seen the token since the loss.
                 history.waiver_count = history.expired_waiver_count + 1
-
-    def record_plain_steps(self, end_position: int) -> None:
-        """Steps without privacy advance the data position, and no budget covers them."""
-        with self.files.edit_history() as history:
-            if not history.missing_step_count:
-                history.data_position = max(history.data_position, end_position)
 
     def _check_complete(self, history: History) -> None:
         if message := self._describe_missing_steps(history):
             raise PrivacyBudgetError(message)
 
     def _describe_missing_steps(self, history: History) -> str | None:
+        if history.is_restored:
+            return (
+                f"the spent privacy budget is unknown: {self.path} may lack releases after a "
+                "restore, so the site neither trains nor reports"
+            )
         if not history.missing_step_count:
             return None
         return (

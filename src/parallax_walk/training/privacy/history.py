@@ -1,39 +1,19 @@
-"""What a site has released, as stored in its budget file and in the copies of that file."""
+"""What a site has released, and what that costs under any limit."""
 
-import contextlib
 import functools
 import math
-import sqlite3
-from collections.abc import Iterator, Sequence
-from pathlib import Path
-from typing import Any, NamedTuple
+import time
+from collections import Counter, defaultdict
+from typing import NamedTuple
 
 import msgspec
 
-from parallax_walk.errors import StorageError
 from parallax_walk.notes.corpus import Split
-from parallax_walk.storage.files import write_file
+from parallax_walk.protocol.spending import Account, Spending
 from parallax_walk.training.privacy.accountant import RenyiFilter
 
-BUDGET_FORMAT_VERSION = 2
-# Format 1 lacks the last two tables, and is migrated by creating them.
-_SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS charges (
-    split TEXT, noise_multiplier REAL, sample_rate REAL, release_count INTEGER NOT NULL,
-    PRIMARY KEY (split, noise_multiplier, sample_rate)
-);
-CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS data_position;
-CREATE TABLE IF NOT EXISTS declarations (
-    split TEXT, renyi_order INTEGER, cost REAL NOT NULL, PRIMARY KEY (split, renyi_order)
-);
-CREATE TABLE IF NOT EXISTS counters (name TEXT PRIMARY KEY, value INTEGER NOT NULL);
-PRAGMA user_version = {BUDGET_FORMAT_VERSION};
-COMMIT;
-"""
-_LOCK_TIMEOUT_S = 5.0
-
-_compute_cost = functools.lru_cache(maxsize=1 << 14)(RenyiFilter.compute_cost)
+# A smaller difference is an error of rounding between two sums of the same costs.
+_COST_TOLERANCE = 1e-9
 
 
 class Mechanism(NamedTuple):
@@ -44,20 +24,40 @@ class Mechanism(NamedTuple):
     sample_rate: float
 
 
-class History(msgspec.Struct):
-    """Every value only grows, so the greatest one in any copy is the newest."""
+@functools.lru_cache(maxsize=1 << 15)
+def compute_release_cost(mechanism: Mechanism, order: int) -> float:
+    accountant = RenyiFilter(order, 0.0, 0.0)
+    return accountant.compute_cost(mechanism.sample_rate, mechanism.noise_multiplier)
 
-    # The number of releases. Mechanisms, unlike costs, serve any later (epsilon, delta).
-    charges: dict[Mechanism, int] = {}
-    # The cost of lost releases, from other sites or an operator, by split and Renyi order.
-    declarations: dict[tuple[Split, int], float] = {}
-    # The data position after the last recorded step, and the highest one seen in the token.
-    data_position: int = 0
+
+class History(msgspec.Struct):
+    """Every value only grows, so the greatest one in any copy is the newest.
+
+    `Spending` describes runs. The fields hold evidence only, and `compute_cost` derives every
+    assumption anew, so evidence that arrives late replaces it.
+    """
+
+    # The number of releases, by run id. Mechanisms, unlike costs, serve any later (epsilon, delta).
+    charges: dict[tuple[int, Mechanism], int] = {}
+    # Its `runs` are those of which the other sites knew more releases than `charges` did.
+    spending: Spending = msgspec.field(default_factory=Spending)
+    # The highest data position seen in the token.
     token_position: int = 0
     # While the first is greater, an operator's declaration accounts for the token's uncharged
     # steps. The next charged step makes the two equal.
     waiver_count: int = 0
     expired_waiver_count: int = 0
+    # The run to which releases are charged, the last one that a restore started, the last one that
+    # a declaration started, and the last one before which no release can be missing.
+    run_id: int = 0
+    restored_run_id: int = 0
+    declared_run_id: int = 0
+    verified_run_id: int = 0
+
+    @property
+    def data_position(self) -> int:
+        """The data position after the last recorded step."""
+        return self.spending.data_position
 
     @property
     def has_waiver(self) -> bool:
@@ -67,140 +67,91 @@ class History(msgspec.Struct):
     def missing_step_count(self) -> int:
         return 0 if self.has_waiver else max(0, self.token_position - self.data_position)
 
-    def compute_cost(self, split: Split, accountant: RenyiFilter) -> float:
-        """A declared cost bounds the divergence at lower orders, and not at higher ones."""
-        costs = [
-            count * _compute_cost(accountant, rate, noise)
-            for (charged_split, noise, rate), count in self.charges.items()
-            if charged_split == split
-        ] + [
-            cost if accountant.order <= order else accountant.limit
-            for (declared_split, order), cost in self.declarations.items()
-            if declared_split == split
-        ]
-        return math.fsum(costs)
+    @property
+    def is_declared(self) -> bool:
+        """Whether a declaration accounts for the releases that may be missing."""
+        return self.declared_run_id > self.verified_run_id
 
-    def declare_cost(self, split: Split, order: int, cost: float) -> None:
-        self.declarations[split, order] = self.declarations.get((split, order), 0.0) + cost
+    @property
+    def is_restored(self) -> bool:
+        """Whether the files have gone back, and nothing bounds what they lost."""
+        return self.restored_run_id > self.verified_run_id and not self.is_declared
+
+    @property
+    def is_verified(self) -> bool:
+        return self.run_id == self.verified_run_id or self.is_declared
+
+    def advance_position(self, data_position: int) -> None:
+        self.spending = self.spending.merge_copy(Spending(data_position))
+
+    def start_run(self) -> int:
+        """The time makes the id differ from that of any run that the files have lost."""
+        known_ids = [run_id for run_id, _ in (*self.spending.runs, *self.spending.declarations)]
+        now_us = time.time_ns() // 1000
+        self.run_id = max(now_us, max([self.run_id, *known_ids]) + 1 + now_us % 1_000_000)
+        return self.run_id
+
+    def count_releases(self) -> Counter[tuple[int, Split]]:
+        """Return the number of releases in `charges`, by run id and split."""
+        counts: Counter[tuple[int, Split]] = Counter()
+        for (run_id, mechanism), count in self.charges.items():
+            counts[run_id, mechanism.split] += count
+        return counts
+
+    def compute_cost(self, split: Split, accountant: RenyiFilter) -> float:
+        run_costs = self.compute_run_costs(split, accountant)
+        declared_totals = [
+            _get_bound(cost, account, accountant)
+            + math.fsum(later for other_id, later in run_costs.items() if other_id >= run_id)
+            for (run_id, account), cost in self.spending.declarations.items()
+            if run_id and account.split == split
+        ]
+        return max([math.fsum(run_costs.values()), *declared_totals])
+
+    def compute_run_costs(self, split: Split, accountant: RenyiFilter) -> dict[int, float]:
+        costs = self._compute_recorded_costs(split, accountant)
+        missing_costs = [
+            _get_bound(cost, account, accountant)
+            for account, cost in self.compute_missing_legacy_costs().items()
+            if account.split == split
+        ]
+        costs[0] += max(missing_costs, default=0.0)
+        return costs
+
+    def compute_missing_legacy_costs(self) -> dict[Account, float]:
+        """Return what run 0 lacks of the totals that release 0.4.0 announced."""
+        missing_costs = {}
+        for account, total in self.spending.compute_totals().items():
+            # With a limit of 0, a declaration at a lower order offsets nothing.
+            costs = self._compute_recorded_costs(account.split, RenyiFilter(account.order, 0, 0))
+            if total - costs[0] > _COST_TOLERANCE:
+                missing_costs[account] = total - costs[0]
+        return missing_costs
 
     def merge_copy(self, other: "History") -> None:
-        for name, value in msgspec.structs.asdict(other).items():
-            own = getattr(self, name)
-            if isinstance(own, dict):
-                own.update({key: item for key, item in value.items() if item > own.get(key, 0)})
-            else:
-                setattr(self, name, max(own, value))
+        counters = msgspec.structs.asdict(other)
+        self.spending = self.spending.merge_copy(counters.pop("spending"))
+        for key, count in counters.pop("charges").items():
+            self.charges[key] = max(count, self.charges.get(key, 0))
+        for name, value in counters.items():
+            setattr(self, name, max(getattr(self, name), value))
+
+    def _compute_recorded_costs(self, split: Split, accountant: RenyiFilter) -> dict[int, float]:
+        costs: dict[int, float] = defaultdict(float)
+        for (run_id, mechanism), count in self.charges.items():
+            if mechanism.split == split:
+                costs[run_id] += count * compute_release_cost(mechanism, accountant.order)
+        release_counts = self.count_releases()
+        for (run_id, run_split), run in self.spending.runs.items():
+            if run_split == split and run.release_count > release_counts[run_id, split]:
+                bound = run.compute_bound(accountant.order)
+                costs[run_id] = accountant.limit if bound is None else bound
+        for (run_id, account), cost in self.spending.declarations.items():
+            if not run_id and account.split == split:
+                costs[0] += _get_bound(cost, account, accountant)
+        return costs
 
 
-class HistoryFiles:
-    """Several threads and processes may use the files at once. SQLite's lock covers the copies."""
-
-    def __init__(self, path: Path, copy_paths: Sequence[Path]) -> None:
-        self._path = path
-        self._copy_paths = copy_paths
-
-    def get_revisions(self) -> list[tuple[int, int, int] | None]:
-        """Return a value that changes with any of the files."""
-        return [_get_revision(path) for path in (self._path, *self._copy_paths)]
-
-    def read_history(self) -> History:
-        """Create no file and wait for no lock."""
-        history = History()
-        with self._translate_errors():
-            try:
-                if self._path.exists():
-                    with contextlib.closing(self._connect(timeout_s=0)) as database:
-                        database.execute("BEGIN")
-                        history = _read_database(database)
-            except sqlite3.OperationalError as error:
-                # A writer stores the copies before it locks readers out.
-                if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or not self._copy_paths:
-                    raise
-            for path in self._copy_paths:
-                history.merge_copy(_read_copy(path))
-        return history
-
-    @contextlib.contextmanager
-    def edit_history(self) -> Iterator[History]:
-        """Yield the newest history, and store it durably in every file unless the block raises."""
-        with self._translate_errors():
-            if not self._path.exists():
-                self._path.touch(mode=0o600)
-            with contextlib.closing(self._connect(_LOCK_TIMEOUT_S)) as database:
-                # EXTRA also syncs the directory, which makes the commit survive a power loss.
-                database.execute("PRAGMA synchronous = EXTRA")
-                if _read_format_version(database) < BUDGET_FORMAT_VERSION:
-                    database.executescript(_SCHEMA)
-                with database:
-                    database.execute("BEGIN IMMEDIATE")
-                    stored, history = _read_database(database), History()
-                    copies = {path: _read_copy(path) for path in self._copy_paths}
-                    for copy in (stored, *copies.values()):
-                        history.merge_copy(copy)
-                    yield history
-                    for path, copy in copies.items():
-                        if copy != history:
-                            # A missing directory, such as an unmounted share, is not created.
-                            path.parent.stat()
-                            write_file(path, msgspec.msgpack.encode(history), mode=0o600)
-                    if stored != history:
-                        _write_database(database, stored, history)
-
-    def _connect(self, timeout_s: float) -> sqlite3.Connection:
-        return sqlite3.connect(self._path, timeout_s, isolation_level=None)
-
-    @contextlib.contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except (sqlite3.Error, OSError) as error:
-            raise StorageError(
-                f"cannot use notes.privacy_budget_file {self._path} or its copies: {error}"
-            ) from None
-
-
-def _get_revision(path: Path) -> tuple[int, int, int] | None:
-    try:
-        status = path.stat()
-    except OSError:
-        return None
-    return status.st_ino, status.st_ctime_ns, status.st_size
-
-
-def _read_copy(path: Path) -> History:
-    try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=History)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return History()
-
-
-def _read_format_version(database: sqlite3.Connection) -> int:
-    [format_version] = database.execute("PRAGMA user_version").fetchone()
-    if format_version > BUDGET_FORMAT_VERSION:
-        raise sqlite3.DatabaseError(f"unknown format version {format_version}")
-    return format_version
-
-
-def _read_database(database: sqlite3.Connection) -> History:
-    format_version = _read_format_version(database)
-
-    def select_rows(table: str, first_format_version: int) -> list[Any]:
-        has_table = format_version >= first_format_version
-        return database.execute(f"SELECT * FROM {table}").fetchall() if has_table else []
-
-    return History(
-        {Mechanism(*key): count for *key, count in select_rows("charges", 1)},
-        {(split, order): cost for split, order, cost in select_rows("declarations", 2)},
-        max((position for [position] in select_rows("progress", 1)), default=0),
-        **dict(select_rows("counters", 2)),
-    )
-
-
-def _write_database(database: sqlite3.Connection, stored: History, history: History) -> None:
-    counters = msgspec.structs.asdict(history)
-    database.execute("UPDATE progress SET data_position = ?", (counters.pop("data_position"),))
-    for table, placeholders in (("charges", "?, ?, ?, ?"), ("declarations", "?, ?, ?")):
-        changes = counters.pop(table).items() - getattr(stored, table).items()
-        rows = [(*key, value) for key, value in changes]
-        database.executemany(f"REPLACE INTO {table} VALUES ({placeholders})", rows)
-    database.executemany("REPLACE INTO counters VALUES (?, ?)", counters.items())
+def _get_bound(cost: float, account: Account, accountant: RenyiFilter) -> float:
+    """A cost bounds the divergence at lower orders, and not at higher ones."""
+    return cost if accountant.order <= account.order else accountant.limit

@@ -1,47 +1,56 @@
 """Converts between a site's budget history and the spending that the consortium stores for it."""
 
+import math
+
+from msgspec.structs import replace
+
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.notes.corpus import SPLITS
-from parallax_walk.protocol.spending import Account, Spending
-from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
-from parallax_walk.training.privacy.history import History
+from parallax_walk.protocol.spending import RunCost, Spending
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.history import History, compute_release_cost
 
-# A smaller difference is an error of rounding between two sums of the same costs.
-_COST_TOLERANCE = 1e-12
-
-
-def describe_spending(
-    history: History, known: Spending, boot_id: int, settings: PrivacySettings
-) -> Spending:
-    """Return the counters of process `boot_id` with which `known` covers all of `history`."""
-    accountant, totals = create_filter(settings.epsilon, settings.delta), known.compute_totals()
-    costs, data_position = {}, history.data_position
-    for split in SPLITS:
-        account, cost = Account(accountant.order, split), history.compute_cost(split, accountant)
-        if cost > accountant.limit:
-            # Epsilon was lowered, and the split has made no release at this order since.
-            data_position = 0
-        elif (increase := cost - totals.get(account, 0.0)) > _COST_TOLERANCE:
-            costs[boot_id, account] = known.costs.get((boot_id, account), 0.0) + increase
-    return Spending(data_position, costs)
+# At the default delta, these give the exact cost for every epsilon from 2 up. The last one is the
+# order of the strictest settings.
+_ANNOUNCED_ORDERS = (*range(2, 13), 16, 24, 32, 48, 64, 91)
 
 
-def restore_costs(history: History, known: Spending, included: Spending | None = None) -> bool:
-    """Declare in `history` what it lacks of `known`, and return whether it lacked a cost.
+def describe_spending(history: History, known: Spending, settings: PrivacySettings) -> Spending:
+    """Return what `known` lacks of `history`, including its exact cost under `settings`."""
+    own_order, runs = create_filter(settings.epsilon, settings.delta).order, {}
+    for key, release_count in history.count_releases().items():
+        run = known.runs.get(key)
+        if run is not None and run.release_count >= release_count and own_order in run.costs:
+            continue
+        charges = [
+            (mechanism, count)
+            for (run_id, mechanism), count in history.charges.items()
+            if (run_id, mechanism.split) == key
+        ]
+        costs = {
+            order: math.fsum(count * compute_release_cost(item, order) for item, count in charges)
+            for order in {*_ANNOUNCED_ORDERS, own_order, *(run.costs if run else ())}
+        }
+        runs[key] = RunCost(release_count, costs)
+    return known.select_changes(history.spending.merge_copy(Spending(runs=runs)))
 
-    If `included` is given, `history` lacks at least the difference between the two.
-    """
-    included_totals, missing_costs = (included or known).compute_totals(), {}
-    for account, total in known.compute_totals().items():
-        # With a limit of 0, a declaration at a lower order offsets nothing.
-        recorded = history.compute_cost(account.split, RenyiFilter(account.order, 0.0, 0.0))
-        if (cost := total - min(recorded, included_totals.get(account, 0.0))) > _COST_TOLERANCE:
-            missing_costs[account] = cost
-    declared_costs = dict.fromkeys(SPLITS, 0.0)
-    for (order, split), total in sorted(missing_costs.items(), reverse=True):
-        # A higher order's declaration counts at this one too, but is no longer the whole cost.
-        cost = max(_COST_TOLERANCE, total - declared_costs[split])
-        history.declare_cost(split, order, cost)
-        declared_costs[split] += cost
-    history.data_position = max(history.data_position, known.data_position)
-    return bool(missing_costs)
+
+def restore_costs(history: History, known: Spending) -> bool:
+    """Add to `history` what it lacks of `known`, and return whether it lacked a cost."""
+    release_counts = history.count_releases()
+    runs = {key: run for key, run in known.runs.items() if run.release_count > release_counts[key]}
+    previous = history.spending
+    changes = previous.select_changes(replace(known, runs=runs))
+    history.spending = previous.merge_copy(changes)
+    lost_run_ids = [run_id for run_id, _ in changes.declarations] + [
+        key[0]
+        for key, run in changes.runs.items()
+        if key not in previous.runs or run.release_count > previous.runs[key].release_count
+    ]
+    if changes.costs and history.compute_missing_legacy_costs():
+        lost_run_ids.append(0)
+    # A declaration accounts for earlier runs only. A later one shows that it came from a backup.
+    if any(run_id >= history.declared_run_id for run_id in lost_run_ids):
+        history.verified_run_id = max(history.verified_run_id, history.declared_run_id)
+        history.expired_waiver_count = history.waiver_count
+        history.restored_run_id = history.start_run()
+    return bool(lost_run_ids)

@@ -1,0 +1,49 @@
+"""Notices `parallax data remove` while the result of an early visit waits for the token."""
+
+import contextlib
+import threading
+import time
+from pathlib import Path
+
+from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.notes.withdrawal_list import find_local_lists, get_withdrawals_path
+
+POLL_INTERVAL_S = 0.1
+
+
+class RemovalMonitor:
+    """A thread polls the withdrawal lists, because the event loop touches no file."""
+
+    def __init__(self, config: NotesConfig) -> None:
+        self._config = config
+        self._is_stopped = threading.Event()
+        self._is_changed = threading.Event()
+
+    @property
+    def has_removal(self) -> bool:
+        return self._is_changed.is_set()
+
+    def start_monitoring(self, duration_s: float) -> None:
+        """Reset `has_removal`, and set it if a list changes within `duration_s`."""
+        self._is_stopped.set()
+        self._is_stopped = is_stopped = threading.Event()
+        self._is_changed = is_changed = threading.Event()
+
+        def poll_lists() -> None:
+            deadline, initial_times = time.monotonic() + duration_s, self._read_write_times()
+            while not is_stopped.wait(POLL_INTERVAL_S) and time.monotonic() < deadline:
+                if self._read_write_times() != initial_times:
+                    is_changed.set()
+                    return
+
+        if self._config.directory is not None:
+            threading.Thread(target=poll_lists, daemon=True).start()
+
+    def _read_write_times(self) -> dict[Path, int]:
+        paths, times = [get_withdrawals_path(self._config)], {}
+        with contextlib.suppress(OSError):
+            paths += find_local_lists(Path(self._config.directory or "."))
+        for path in paths:
+            with contextlib.suppress(OSError):
+                times[path] = path.stat().st_mtime_ns
+        return times

@@ -1,0 +1,119 @@
+"""Simulated engines, of which site 0 has real budget files and the node's budget code."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.errors import ParallaxError, PrivacyBudgetError, StorageError
+from parallax_walk.node.budget_backup import BudgetBackup
+from parallax_walk.notes.corpus import SPLITS
+from parallax_walk.storage.layout import get_spending_key
+from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
+from tests.simulator.scripted import ScriptedSimulation
+
+SITE_COUNT = 7
+STEP, REPORT = Mechanism("training", 2.0, 0.25), Mechanism("held_out", 5.0, 1.0)
+
+
+class BudgetConsortium(ScriptedSimulation):
+    def __init__(self, directory, monkeypatch, has_share=False):
+        super().__init__(SITE_COUNT)
+        self.directory, self.backup_count, self.hung_jobs = directory, 0, None
+        # Every release that left site 0, which is the true spending.
+        self.releases = []
+        names = ["site", *["share"] * has_share, "runtime"]
+        for name in names:
+            (directory / name).mkdir()
+        monkeypatch.setenv("RUNTIME_DIRECTORY", str(directory / "runtime"))
+        copy_paths = [directory / name / "copy" for name in (*names[1:], "site")]
+        self.budget = PrivacyBudget(directory / "site" / "budget", copy_paths)
+        self.set_privacy(enabled=True)
+        self.start_node()
+
+    @property
+    def settings(self):
+        return self.manifest.training.privacy
+
+    def start_node(self, duration_s=4):
+        self.start_site(0)
+        self.backup = BudgetBackup(self.budget, self.hosts[0].engine, self.run_job)
+        self.loop.run_for(duration_s)
+
+    def run_job(self, function, callback):
+        if self.hung_jobs is not None:
+            self.hung_jobs.append((function, callback))
+            return
+        try:
+            result = function()
+        except ParallaxError as error:
+            result = error
+        self.hosts[0].clock.call_later(0.001, lambda: callback(result))
+
+    def release_result(self, mechanism, end_position=None):
+        """Return whether the site released it, as the trainer and the evaluator decide."""
+        if self.backup.get_refusal([mechanism.split]):
+            return False
+        restore_count, errors = self.backup.restore_count, []
+        try:
+            self.budget.charge_release(mechanism, self.settings, end_position)
+        except (PrivacyBudgetError, StorageError):
+            return False
+        self.backup.announce_spending(restore_count, errors.append)
+        self.loop.run_for(0.2)
+        assert errors == [None]
+        self.releases.append(mechanism)
+        return True
+
+    def set_privacy(self, **fields):
+        training = replace(self.manifest.training, privacy=replace(self.settings, **fields))
+        serial = self.manifest.serial + 1
+        self.sign_manifest(replace(self.manifest, serial=serial, training=training))
+        self.install_newest_manifest(0)
+        self.loop.run_for(2)
+
+    def back_up_machine(self):
+        self.backup_count += 1
+        path = self.directory / f"backup-{self.backup_count}"
+        return shutil.copytree(self.directory / "site", path), self.create_backups()
+
+    def reboot_machine(self):
+        self.stop_sites([0])
+        self.machines[0].reboot()
+        (self.directory / "runtime" / "copy").unlink(missing_ok=True)
+
+    def restore_machine(self, backup, method="file_copy_and_reboot"):
+        self.reboot_machine()
+        self.restore_sites([0], backup[1], method)
+        shutil.rmtree(self.directory / "site")
+        shutil.copytree(backup[0], self.directory / "site")
+
+    def forget_releases(self, sites, backup):
+        """Restart each of `sites` as if no release since `backup` had reached it."""
+        key = get_spending_key(0)
+        self.stop_sites(sites)
+        for site in sites:
+            values = self.machines[site].disk.values
+            del values[key]
+            if value := backup[1][site].values.get(key):
+                values[key] = value
+        self.start_sites(sites)
+
+    def set_share_mounted(self, is_mounted):
+        names = ("unmounted", "share") if is_mounted else ("share", "unmounted")
+        if (self.directory / names[0]).exists():
+            (self.directory / names[0]).rename(self.directory / names[1])
+
+    def compute_true_shares(self):
+        accountant = create_filter(self.settings.epsilon, self.settings.delta)
+        costs = dict.fromkeys(SPLITS, 0.0)
+        for split, noise_multiplier, sample_rate in self.releases:
+            costs[split] += accountant.compute_cost(sample_rate, noise_multiplier)
+        return {split: cost / accountant.limit for split, cost in costs.items()}
+
+    def check_recorded_spending(self):
+        expected = tuple(self.compute_true_shares().values())
+        for status in (self.backup.get_status(), self.budget.read_status(self.settings)):
+            assert status.error is None
+            assert (status.spent_share, status.held_out_spent_share) == pytest.approx(expected)

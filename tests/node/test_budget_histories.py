@@ -1,0 +1,95 @@
+"""Random histories: the true spending never passes the limit, and ends up recorded exactly."""
+
+from random import Random
+
+import pytest
+
+from parallax_walk.training.privacy.budget import Mechanism
+from tests.node.budget_consortium import SITE_COUNT, BudgetConsortium
+
+EPSILONS = (4.0, 7.5, 8.0, 12.0)
+MECHANISMS = (
+    Mechanism("training", 2.0, 0.6),
+    Mechanism("training", 3.5, 1.0),
+    Mechanism("held_out", 6.0, 1.0),
+)
+ABSENT_SITE = SITE_COUNT - 1
+
+
+class RandomHistory:
+    def __init__(self, consortium, seed):
+        self.consortium, self.random = consortium, Random(seed)
+        self.backups = [consortium.back_up_machine()]
+
+    def release_results(self):
+        for mechanism in self.random.choices(MECHANISMS, k=self.random.randint(1, 6)):
+            if self.consortium.release_result(mechanism):
+                assert self.consortium.compute_true_shares()[mechanism.split] <= 1
+
+    def take_backup(self):
+        self.backups.append(self.consortium.back_up_machine())
+
+    def change_epsilon(self):
+        self.consortium.set_privacy(epsilon=self.random.choice(EPSILONS))
+
+    def toggle_share(self):
+        self.consortium.set_share_mounted(self.random.random() < 0.6)
+        self.consortium.loop.run_for(1.5)
+
+    def damage_copy(self):
+        if (path := self.random.choice(self.consortium.budget.copy_paths)).exists():
+            data = bytearray(path.read_bytes())
+            data[self.random.randrange(len(data))] ^= 1 << self.random.randrange(8)
+            path.write_bytes(data)
+
+    def reboot_machine(self):
+        self.consortium.reboot_machine()
+        self.consortium.start_node()
+
+    def restore_machine(self):
+        method = self.random.choice(["file_copy_and_reboot", "block_and_reboot"])
+        if not self.consortium.hosts[ABSENT_SITE].is_alive:
+            # The reserve after an undetected restore is smaller than these releases.
+            method = "file_copy_and_reboot"
+        self.consortium.restore_machine(self.random.choice(self.backups), method)
+        self.consortium.set_share_mounted(self.random.random() < 0.6)
+        self.consortium.start_node()
+
+    def lose_releases_except_at_absent_member(self):
+        consortium = self.consortium
+        self.return_absent_member()
+        backup = consortium.back_up_machine()
+        self.release_results()
+        consortium.stop_sites([ABSENT_SITE])
+        consortium.restore_machine(backup)
+        (consortium.directory / "share" / "copy").unlink(missing_ok=True)
+        if consortium.releases:
+            consortium.forget_releases(range(1, ABSENT_SITE), backup)
+        consortium.start_node()
+
+    def return_absent_member(self):
+        self.consortium.start_site(ABSENT_SITE)
+        self.consortium.set_share_mounted(True)
+        self.consortium.loop.run_for(12)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_true_spending_stays_within_the_limit_and_is_recorded(tmp_path, monkeypatch, seed):
+    consortium = BudgetConsortium(tmp_path, monkeypatch, has_share=seed % 2)
+    history = RandomHistory(consortium, seed)
+    operations = [
+        history.take_backup,
+        history.change_epsilon,
+        history.toggle_share,
+        history.damage_copy,
+        history.reboot_machine,
+        history.restore_machine,
+        history.lose_releases_except_at_absent_member,
+        history.return_absent_member,
+    ]
+    for run_operation in history.random.choices(operations, k=10):
+        history.release_results()
+        run_operation()
+    history.return_absent_member()
+    consortium.check_recorded_spending()
+    assert consortium.releases
