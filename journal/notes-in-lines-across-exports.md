@@ -12,4 +12,4 @@ use.
 
 **Cost.** One more question for such a source.
 
-**Test.** The last three tests of `tests/notes/test_note_versions.py`.
+**Test.** The tests of lines and nights in `tests/notes/test_note_versions.py`.

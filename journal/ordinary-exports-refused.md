@@ -14,5 +14,4 @@ have changed stored digests.
 
 **Cost.** With `--patient-system`, JSON files are read twice. Accented texts need more lookups.
 
-**Test.** The last tests of `tests/notes/test_prepare.py` and of `test_identifier_forms.py`, and
-`test_nanosecond_times_are_versions`.
+**Test.** `tests/notes/test_prepare.py`, `test_identifier_forms.py` and `test_note_versions.py`.

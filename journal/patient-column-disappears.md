@@ -7,7 +7,7 @@ patient's notes were stored.
 only such names were not remembered.
 
 **Fix.** Every source is remembered. A table without a patient asks if it resembles one with a
-patient, or if the column is a directory's name. A column that an option named is always required.
+patient. A column that an option named is always required.
 
 **Cost.** Notes without patients that have the columns of another export need `--patient-column ''`
 once.

@@ -89,3 +89,23 @@ def test_encoding_of_accents_does_not_make_another_text(tmp_path, forms):
     assert read_all_notes(tmp_path) == [first]
     assert remove_records(tmp_path, {"mrn": 1, "text": second})["removed_count"] == 1
     assert prepare_rows(tmp_path, (1, "", first), (1, "", second))["withdrawn_count"] == 2
+
+
+@pytest.mark.parametrize("option", ["--note-id-prefix", "--patient-system"])
+def test_equal_values_of_two_fhir_systems_ask(tmp_path, option):
+    for system in ("north", "south"):
+        identifier = {"system": system, "value": "1"}
+        fields = {"subject": {"identifier": identifier}}
+        if option == "--note-id-prefix":
+            fields = {"identifier": [identifier], "subject": {"reference": "Patient/1"}}
+        report = prepare_resources(tmp_path, build_document(system, **fields))
+    assert option in report["error"] and read_all_notes(tmp_path) == ["north"]
+
+
+def test_old_identifier_of_a_contained_patient_carries_a_withdrawal(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    run_remove(tmp_path, "--patient=1")
+    patient = {"id": "p", "identifier": [{"value": "2"}, {"value": "1", "use": "old"}]}
+    document = build_document("b", contained=[patient], subject={"reference": "#p"})
+    assert prepare_resources(tmp_path, document)["error"] is None
+    assert read_all_notes(tmp_path) == []

@@ -71,3 +71,20 @@ def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_pa
     prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"))
     run_remove(tmp_path, "--patient=1")
     assert "--same-text" in prepare_rows(tmp_path, row)["error"]
+
+
+def test_templates_under_other_identifiers_merge_no_patients_unasked(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    rows = [(2, 5, "a"), (2, 6, "b")]
+    assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
+    prepare_rows(tmp_path, *rows, options=["--same-text=other-patient"])
+    assert list_units(tmp_path) == [["a", "b"], ["a", "b", "c", "d"]]
+
+
+def test_texts_of_removed_notes_withdraw_no_other_patient(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    run_remove(tmp_path, "--note-id=1", "--note-id=3")
+    prepare_rows(tmp_path, (9, 5, "a"), (9, 6, "c"))
+    assert list_units(tmp_path) == [["a", "c"], ["b"], ["d"]]
+    run_remove(tmp_path, "--patient=1", "--patient=2")
+    assert "--same-text" in prepare_rows(tmp_path, (8, "", "b"), (8, "", "d"))["error"]

@@ -97,3 +97,17 @@ def test_second_night_of_a_run_changes_a_record_number(tmp_path, line):
     assert "--same-text" in prepare_nights(tmp_path, *nights)
     prepare_nights(tmp_path, *nights, options=["--same-text=same-patient"])
     assert list_units(tmp_path) == [["a", "b"]]
+
+
+def test_second_text_of_a_repeated_note_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    assert "rows of one file" in prepare_rows(tmp_path, (1, 1, "a"), (1, 1, "addendum"))["error"]
+
+
+def test_note_without_a_text_in_the_second_night_of_a_run_asks(tmp_path):
+    assert "no usable text" in prepare_nights(tmp_path, [(1, 1, "a")], [(1, 1, "NULL")])
+
+
+def test_lines_of_a_csv_file_are_unchanged(tmp_path):
+    run_unanswered(tmp_path, "a.csv", b"text,note_id,line\nUrine,1,1\n  protein,1,2\n+++,1,3\n")
+    assert read_all_notes(tmp_path) == ["Urine\n  protein\n+++"]

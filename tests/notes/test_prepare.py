@@ -24,6 +24,7 @@ from tests.notes.note_files import (
     open_prepared,
     read_all_notes,
     run_prepare,
+    run_unanswered,
 )
 
 NOTES = [
@@ -247,3 +248,18 @@ def test_xml_without_a_declaration_is_markup(tmp_path, text):
 def test_content_type_that_is_no_mime_type_is_not_plain_text(tmp_path):
     report = run_prepare(tmp_path, "a.ndjson", encode_json_lines([build_document("a", "CCD")]))
     assert "no inline text/plain" in report["first_problems"][0]["reason"]
+
+
+def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):
+    output, table = io.BytesIO(), pyarrow.table({"text": ["1 mg"]})
+    pyarrow.parquet.write_table(table, output, compression="none", write_page_checksum=True)
+    content = output.getvalue().replace(b"1 mg", b"9 mg")
+    assert "not valid Parquet" in run_prepare(tmp_path, "a.parquet", content)["error"]
+
+
+@pytest.mark.parametrize(
+    ("item", "expected_reason"), [({"text": "b"}, "further list"), (2, "column 1")]
+)
+def test_other_list_of_a_json_wrapper_is_asked_about(tmp_path, item, expected_reason):
+    content = json.dumps({"notes": [{"text": "a"}], "deleted": [item]}).encode()
+    assert expected_reason in run_unanswered(tmp_path, "a.json", content)["error"]

@@ -110,3 +110,10 @@ def test_repeated_request_fails_until_it_has_matched_a_note(tmp_path, request_op
         )
     assert prepare_rows(tmp_path, (9, 9, "x"))["withdrawn_count"] == 1
     assert run_remove(tmp_path, request_option.format(tmp_path))["error"] is None
+
+
+def test_removed_identifier_erases_a_copy_that_was_stored_without_one(tmp_path):
+    prepare_rows(tmp_path, (1, "", "a"), (1, "", "b"))
+    run_remove(tmp_path, "--note-id=1")
+    prepare_rows(tmp_path, *TWO_PATIENTS[:2])
+    assert read_all_notes(tmp_path) == ["b"]

@@ -2,7 +2,15 @@
 
 import pytest
 
-from tests.notes.note_files import build_document, read_all_notes, run_remove, run_unanswered
+from tests.notes.note_files import (
+    build_document,
+    encode_json_lines,
+    encode_parquet,
+    encode_rows,
+    read_all_notes,
+    run_remove,
+    run_unanswered,
+)
 from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
 
 WARD_STATUSES = ["--current-status=Y", "--retracted-status=N"]
@@ -100,6 +108,30 @@ def test_lost_column_that_was_named_by_its_default_name_asks(tmp_path):
     assert "--note-id-column" in run_unanswered(tmp_path, "b.csv", b"mrn,text\n1,b\n")["error"]
 
 
-def test_first_export_that_is_partitioned_by_patient_asks(tmp_path):
-    (tmp_path / "mrn=7").mkdir()
-    assert "partitioning" in run_unanswered(tmp_path, "mrn=7/a.csv", b"text\na\n")["error"]
+@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
+def test_partition_directories_are_columns(tmp_path, suffix):
+    for text, status in (("a", "final"), ("b", "entered-in-error")):
+        (directory := tmp_path / f"export/mrn=7/state={status}").mkdir(parents=True)
+        contents = {
+            "csv": encode_rows(["text"], [text]),
+            "jsonl": encode_json_lines([{"text": text}]),
+            "parquet": encode_parquet([text]),
+        }
+        (directory / f"a.{suffix}").write_bytes(contents[suffix])
+    assert "column 3 is not known" in run_unanswered(tmp_path, "export", None)["error"]
+    run_unanswered(tmp_path, "export", None, "--status-column=state")
+    assert read_all_notes(tmp_path) == ["a"]
+    assert run_remove(tmp_path, "--patient=7")["removed_count"] == 1
+
+
+@pytest.mark.parametrize("first_options", [[], ["--status-column=state", "--current-status=x"]])
+def test_corrected_answer_leaves_no_stale_one_for_other_json_fields(tmp_path, first_options):
+    record = {"mrn": 1, "note_id": 1, "state": "x", "text": "a"}
+    other = record | {"note_id": 2, "cosigner": "b"}
+    prepare_resources(tmp_path, record, other, options=["--ignore-other-columns", *first_options])
+    options = ["--status-column=state", "--retracted-status=x", "--replace-answers"]
+    prepare_resources(tmp_path, record, options=options)
+    assert "status" in prepare_resources(tmp_path, other)["error"]
+    prepare_resources(tmp_path, other, options=options)
+    assert prepare_resources(tmp_path, record, other)["error"] is None
+    assert read_all_notes(tmp_path) == []

@@ -26,6 +26,8 @@ class TableAnswer(msgspec.Struct):
     columns: dict[str, str]
     # The roles whose column an option named. The others were found by their default names.
     named_roles: frozenset[str] = frozenset()
+    # The roles that have since changed for a similar table, which may be the same export.
+    stale_roles: frozenset[str] = frozenset()
 
     def has_roles_in(self, folded_names: frozenset[str]) -> bool:
         return fold_names(self.columns.values()) <= folded_names
@@ -74,7 +76,17 @@ class Answers:
     def encode_answers(self, last_unit_id: int) -> bytes:
         """Add this run's answers to the sources that they were given for, and return all."""
         for question, answer in self.given.items():
-            for source in self._list_answered_sources(question):
+            sources = self._list_answered_sources(question)
+            for source in [source for source in sources if source.is_contradicted(question)]:
+                # The objects of one JSON export may have several sets of fields.
+                for other in self._list_similar_sources(source.stored.key):
+                    if (
+                        other is not source.stored
+                        and other.key.shares_question(question, source.stored.key)
+                        and other.key not in self._open_sources
+                    ):
+                        other.values[question] = []
+            for source in sources:
                 values = source.stored.values
                 earlier_answers = () if self._replaces_stored else values.get(question, ())
                 values[question] = sorted({*earlier_answers, answer})
@@ -106,6 +118,19 @@ class Answers:
             default=None,
         )
 
+    def mark_stale_tables(self, names: Sequence[str], role: str, name: str) -> None:
+        """Call it before `add_table`, if an option gives `role` the column `name` of `names`."""
+        name_set, column = fold_names(names), fold_names([name])
+        tables = [
+            (table, fold_names([table.columns.get(role, "")])) for table in self.stored.tables
+        ]
+        if any(table.names == frozenset(names) and other == column for table, other in tables):
+            return
+        for table, other in tables:
+            shared_names = name_set & fold_names(table.names)
+            if other != column and column | other <= shared_names and table.is_similar(name_set):
+                table.stale_roles |= {role}
+
     def add_table(self, table: TableAnswer) -> None:
         others = [other for other in self.stored.tables if other.names != table.names]
         self.stored.tables = [*others, table][-MAX_TABLE_COUNT:]
@@ -113,18 +138,22 @@ class Answers:
     def _create_source(self, key: SourceKey) -> StoredSource:
         """Take the answers of all tables that `key` may be a version of. They may disagree."""
         values: dict[str, list[str]] = {}
-        for source in self.stored.sources:
-            known_names = source.key.names
-            is_similar = has_most_names(key.names, known_names) or has_most_names(
-                known_names, key.names
-            )
-            if is_similar and source.key.note_id_prefix in (key.note_id_prefix, None):
-                for question, answers in source.values.items():
-                    if key.shares_question(question, source.key):
-                        values[question] = (
-                            answers if values.get(question, answers) == answers else []
-                        )
+        for source in self._list_similar_sources(key):
+            for question, answers in source.values.items():
+                if key.shares_question(question, source.key):
+                    values[question] = answers if values.get(question, answers) == answers else []
         return StoredSource(key, values)
+
+    def _list_similar_sources(self, key: SourceKey) -> list[StoredSource]:
+        return [
+            source
+            for source in self.stored.sources
+            if source.key.note_id_prefix in (key.note_id_prefix, None)
+            and (
+                has_most_names(key.names, source.key.names)
+                or has_most_names(source.key.names, key.names)
+            )
+        ]
 
     def _list_answered_sources(self, question: str) -> list[SourceAnswers]:
         """In a run of several systems, an answer is only for the sources that needed it."""

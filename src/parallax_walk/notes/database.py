@@ -22,6 +22,7 @@ NUMBER_INDICES = {
     "notes_by_number": "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
 }
 VERSION_4_SCHEMA = (
+    "CREATE TABLE identifier_systems (digest BLOB PRIMARY KEY, system_digest BLOB) WITHOUT ROWID",
     # A unit that had this note of a withdrawn patient. Its notes are withheld until an import
     # settles whether it is that patient.
     "CREATE TABLE suspensions (unit_id INTEGER NOT NULL, id_digest BLOB NOT NULL)",

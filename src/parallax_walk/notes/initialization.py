@@ -46,6 +46,9 @@ def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> 
             _inherit_state(writer, key, previous)
             if previous.read_format_version() < NOTES_FORMAT_VERSION:
                 _convert_earlier_state(writer, previous)
+            else:
+                rows = previous.read_rows("SELECT * FROM identifier_systems")
+                writer.execute_many("INSERT INTO identifier_systems VALUES (?, ?)", rows)
     write_file(writer.directory / KEY_FILE_NAME, key.key, mode=0o600)
     writer.execute("INSERT INTO digest_key VALUES (?)", (key.fingerprint,))
     tables = NoteTables(writer, key)

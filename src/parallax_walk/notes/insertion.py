@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
+from parallax_walk.notes.identifier_systems import check_identifier_systems
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     RETRACTED_STATUSES,
@@ -66,6 +67,10 @@ class NoteImporter:
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
         # By identifier, the location of each superseded text that is not the stored one.
         self._unmatched_supersessions: dict[bytes | None, str] = {}
+        # The stored notes that a row has repeated, with the last file that did.
+        self._tables.execute(
+            "CREATE TEMPORARY TABLE repeated (note_id INTEGER PRIMARY KEY, file_index)"
+        )
         self._counts = InsertionCounts()
         self._file: str | None = None
         self._last_note_id_before_file = self._last_old_note_id = self._tables.last_note_id
@@ -104,6 +109,7 @@ class NoteImporter:
         tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
+        check_identifier_systems(tables, record)
         if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
             if self._withdrawal_filter.exclude_record(record, text_hash, None):
                 counts.withdrawn_count += 1
@@ -115,7 +121,10 @@ class NoteImporter:
         if stored and not self._ignores_versions and compare_record(record, stored.version) < 0:
             counts.outdated_count += 1
         elif record.status == NoteStatus.UNREADABLE:
-            if stored and stored.note_id <= self._last_old_note_id:
+            # Only a note that this file has added is known to be up to date.
+            if stored and (
+                stored.note_id <= self._last_note_id_before_file or stored.is_held_out is not None
+            ):
                 raise UncertainSourcesError(
                     record.format_location(),
                     "a stored note has no usable text in this export; correct the export, erase "
@@ -209,6 +218,7 @@ class NoteImporter:
         if identity != (stored.id_digest, stored.version):
             query = "UPDATE notes SET id_digest = ?, version = ? WHERE note_id = ?"
             tables.execute(query, (*identity, stored.note_id))
+        tables.execute("REPLACE INTO repeated VALUES (?, ?)", (stored.note_id, record.file_index))
         self._counts.duplicate_count += 1
 
     def _add_note(
@@ -255,7 +265,9 @@ class NoteImporter:
 
     def _check_amendment(self, record: NoteRecord, stored: StoredNote) -> None:
         is_from_this_file = stored.note_id > self._last_note_id_before_file
-        if is_from_this_file and compare_record(record, stored.version) <= 0:
+        query = "SELECT 1 FROM repeated WHERE note_id = ? AND file_index = ?"
+        is_repeated = self._tables.writer.read_integer(query, stored.note_id, record.file_index)
+        if (is_from_this_file or is_repeated) and compare_record(record, stored.version) <= 0:
             raise UncertainSourcesError(
                 record.format_location(),
                 "rows of one file have the same note identifier and different texts; pass "

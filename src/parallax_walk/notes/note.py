@@ -72,6 +72,9 @@ class NoteRecord(msgspec.Struct, gc=False):
     file_index: int = 0
     # Whether `text` was joined from rows with line numbers.
     is_joined: bool = False
+    # The systems of `note_id` and `patient_id`, if they are the values of FHIR identifiers.
+    note_system: str | None = None
+    patient_system: str | None = None
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -63,6 +63,10 @@ class PatientTracker:
         self._last_old_unit_id = self._read_integer("SELECT max(unit_id) FROM units")
         self._last_old_note_id = self._tables.last_note_id
         self._answers_by_location: dict[str, SourceAnswers] = {}
+        # The pairs of units whose equal texts may be templates, however many they are.
+        self._doubtful_pairs: set[tuple[int, int]] = set()
+        # By unit, the withdrawn patients who had each of its withdrawn texts.
+        self._common_owners: dict[int, set[bytes]] = {}
         for table in _TEMPORARY_TABLES:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
         # An identifier keeps its unit until `resolve_patients`.
@@ -168,15 +172,13 @@ class PatientTracker:
         if holder is None:
             entry = (Kind.TEXT_WITHOUT_PATIENT, tables.key.encrypt_hashes(text_hash))
             if not withdrawals.is_empty and withdrawals.is_withdrawn(entry):
-                self._add_evidence("text", _WITHDRAWN_UNIT_ID, patient.unit_id, record)
-                if 1 in withdrawals.read_owner_states(text_hash) and (
-                    record.note_id is None or withdrawals.count_patient_texts(text_hash) == 1
-                ):
-                    self._add_shared_note(record, patient, None, 1)
+                self._compare_owners(record, patient, text_hash)
         elif holder.unit_id != patient.unit_id:
             condition = "text_digest = ? AND unit_id != ?"
             if not tables.find_note(condition, holder.text_digest, holder.unit_id):
                 self._add_evidence("text", holder.unit_id, patient.unit_id, record)
+                if record.note_id is not None and holder.id_digest is not None:
+                    self._doubtful_pairs.add((holder.unit_id, patient.unit_id))
 
     def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:
         """Call it for a withdrawn patient's text that the patient did not have before."""
@@ -240,6 +242,22 @@ class PatientTracker:
         )
         return merged_count
 
+    def _compare_owners(self, record: NoteRecord, patient: Unit, text_hash: bytes) -> None:
+        """`record` has a withdrawn text. It shows nothing if that text's patients remain."""
+        states = self._withdrawals.read_owner_states(text_hash)
+        owners = {digest for digest, is_withdrawn in states.items() if is_withdrawn}
+        if states and not owners:
+            return
+        self._add_evidence("text", _WITHDRAWN_UNIT_ID, patient.unit_id, record)
+        common_owners = self._common_owners.setdefault(patient.unit_id, set(owners))
+        common_owners &= owners
+        if record.note_id is not None or not common_owners:
+            self._doubtful_pairs.add((_WITHDRAWN_UNIT_ID, patient.unit_id))
+        if owners and (
+            record.note_id is None or self._withdrawals.count_patient_texts(text_hash) == 1
+        ):
+            self._add_shared_note(record, patient, None, 1)
+
     def _resolve_moves(self, source: int, target: int, note_count: int, location: str) -> bool:
         query = "SELECT count(*), min(file_index) FROM evidence WHERE kind = 'move' AND source = ?"
         [(target_count, file_index)] = self._tables.execute(query, (source,))
@@ -293,7 +311,9 @@ class PatientTracker:
         # Two patients of one import may share templates, so only a full and exclusive copy counts.
         if is_named and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target)):
             return False
-        if (is_named or not is_complete) and not self._is_same_patient(location):
+        is_denied = self._answers.given.get(Question.SAME_TEXT) == SameText.OTHER_PATIENT
+        is_in_doubt = is_named or is_denied or (source, target) in self._doubtful_pairs
+        if (is_in_doubt or not is_complete) and not self._is_same_patient(location):
             return False
         if is_withdrawn:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))

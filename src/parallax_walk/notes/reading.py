@@ -11,7 +11,6 @@ from typing import IO
 
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.cleaning import clean_note
-from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import (
     BadRow,
     Notice,
@@ -138,8 +137,6 @@ class SourceReader:
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
     ) -> Iterator[NoteRecord | PatientLink]:
         position = None
-        partitions = (name.partition("=")[0] for name in path.parent.parts if "=" in name)
-        has_patient_partition = any(is_patient_column(name, self._options) for name in partitions)
         try:
             with open_source_file(path) as file:
                 for row_index, row in enumerate(read_source(path, file, self._options)):
@@ -153,8 +150,6 @@ class SourceReader:
                         yield row
                         continue
                     position = row.position
-                    if has_patient_partition and isinstance(row, SourceNote):
-                        _check_partitioned_row(row)
                     if isinstance(row, SourceNote) and row.line_number is not None:
                         self.report.joined_row_count += 1
                         fragments.add_row(path, row)
@@ -213,6 +208,8 @@ class SourceReader:
             row.answers,
             self._file_indices[path],
             row.is_joined,
+            row.note_system,
+            row.patient_system,
         )
 
     def _count_note(self, row: SourceNote) -> None:
@@ -236,15 +233,6 @@ class SourceReader:
             self.report.first_problems.append(problem)
         if is_fatal and self._first_cause is None:
             self._first_cause = (f"{str(path)!r}, {position}", reason)
-
-
-def _check_partitioned_row(row: SourceNote) -> None:
-    if row.patient_id is None and row.status == NoteStatus.CURRENT:
-        raise SourceFileError(
-            "the patient column is only in the name of a directory; export the table without "
-            "partitioning by it, or pass --patient-column '' if the notes belong to no patient",
-            row.position,
-        )
 
 
 def _open_private_file(path: str, flags: int) -> int:

@@ -5,8 +5,10 @@ import gzip
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import IO, cast
+from urllib.parse import unquote
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.formats.delimited import read_delimited
@@ -22,6 +24,8 @@ IGNORED_NAME = re.compile(
     r"|_success(\.crc)?|_(common_)?metadata|_(started|committed)_\w+",
     re.IGNORECASE,
 )
+# How Spark, Hive and Arrow write a column by which a table is partitioned.
+_PARTITION = re.compile(r"([^=]+)=(?:__HIVE_DEFAULT_PARTITION__)?(.*)")
 SUFFIX_FORMATS = {
     **dict.fromkeys((".jsonl", ".ndjson"), SourceFormat.JSONL),
     ".json": SourceFormat.JSON,
@@ -77,6 +81,10 @@ def read_source(path: Path, file: IO[bytes], options: ReadOptions) -> Iterator[R
         raise SourceFileError(
             f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
         )
+    matches = filter(None, map(_PARTITION.fullmatch, path.parent.parts))
+    options = replace(
+        options, partition_values={unquote(match[1]): unquote(match[2]) for match in matches}
+    )
     stream = cast(IO[bytes], gzip.GzipFile(fileobj=file)) if name.endswith(".gz") else file
     try:
         if source_format != SourceFormat.PARQUET:

@@ -58,6 +58,10 @@ class WithdrawalFilter:
                 self._patients.withdraw_new_identifier(record, text_hash)
             if stored is not None:
                 withdrawals.withdraw_notes("note_id = ?", stored.note_id)
+            elif Kind.NOTE_ID in kinds and patient is not None:
+                # The store may hold the note from an export without identifiers.
+                condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
+                withdrawals.withdraw_notes(condition, text_digest, patient.unit_id)
         has_other_copy = kinds == {Kind.NOTE_ID} and tables.find_note(
             "text_digest = ? AND id_digest IS NOT NULL", text_digest
         )

@@ -73,20 +73,21 @@ class Withdrawals:
         self, id_digest: bytes, text_hash: bytes, patient_digest: bytes
     ) -> bool:
         """Whether having this PATIENT_NOTE_ID suggests that the patient is a withdrawn one."""
-        states = self.read_owner_states(text_hash) | {
+        states = set(self.read_owner_states(text_hash).values()) | {
             self.read_state((Kind.PATIENT, patient_digest))
         }
         is_owner_restored = 0 in states and 1 not in states
         return not (is_owner_restored or self.is_misfiled(id_digest, patient_digest))
 
-    def read_owner_states(self, text_hash: bytes) -> set[int | None]:
+    def read_owner_states(self, text_hash: bytes) -> dict[bytes, int | None]:
         """Return `is_withdrawn` of the entry of each patient for whom the text is withdrawn."""
         text = self._key.encrypt_hashes(text_hash)
         query = "SELECT value FROM withdrawal_entries WHERE kind = ? AND value BETWEEN ? AND ?"
         rows = self.tables.execute(
             query, (Kind.TEXT_OF_PATIENT, text, text + b"\xff" * DIGEST_BYTES)
         )
-        return {self.read_state((Kind.PATIENT, value[len(text) :])) for (value,) in rows}
+        digests = [value[len(text) :] for (value,) in rows]
+        return {digest: self.read_state((Kind.PATIENT, digest)) for digest in digests}
 
     def has_matched(self, entry: Entry) -> bool:
         """Whether `entry` is an earlier withdrawal that has erased or kept out a note."""

@@ -94,6 +94,13 @@ def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool
             for role, index in indices.items()
             if index is not None and (role in columns or role not in _CONTENT_ROLES)
         }
+        for role in _ROLES:
+            if (
+                getattr(options, f"{role}_column") is not None
+                and role in present
+                and role not in _CONTENT_ROLES
+            ):
+                options.answers.mark_stale_tables(names, role, present[role])
         option_roles = frozenset(role for role in _ROLES if getattr(options, f"{role}_column"))
         option_roles |= table.named_roles if table else frozenset()
         options.answers.add_table(TableAnswer(frozenset(names), present, option_roles))
@@ -101,6 +108,16 @@ def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool
         return layout
     fields = {name.partition(".")[0].strip().casefold(): index for index, name in enumerate(names)}
     return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
+
+
+def find_partition_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:
+    """Return the value of each column that only the file's directories hold."""
+    name_set = fold_names(names)
+    return {
+        name: value
+        for name, value in options.partition_values.items()
+        if not fold_names([name]) <= name_set
+    }
 
 
 def list_omitted_names(names: Sequence[str], options: ReadOptions) -> list[str]:
@@ -177,6 +194,13 @@ def _check_roles_kept(
     options: ReadOptions,
 ) -> None:
     """Without this, `--ignore-other-columns` would ignore a patient column that was renamed."""
+    for role in () if options.is_removal else sorted(table.stale_roles):
+        if getattr(options, f"{role}_column") is None:
+            option = _format_option(role)
+            raise SourceFileError(
+                f"{option} has changed for a table with similar columns; pass {option} NAME or "
+                f"{option} '' once for this one"
+            )
     for role, name in table.columns.items():
         if options.is_removal and role in ("status", "version"):
             continue

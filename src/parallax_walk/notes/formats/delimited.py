@@ -6,7 +6,12 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from typing import IO
 
-from parallax_walk.notes.formats.columns import Layout, find_layout, open_table_source
+from parallax_walk.notes.formats.columns import (
+    Layout,
+    find_layout,
+    find_partition_columns,
+    open_table_source,
+)
 from parallax_walk.notes.formats.header import MAX_HEADER_LINE_NUMBER, Header, require_header
 from parallax_walk.notes.formats.quoting import QUOTING_REMEDY, QuotingCheck
 from parallax_walk.notes.formats.rows import (
@@ -20,7 +25,6 @@ from parallax_walk.notes.formats.rows import (
     read_lines,
 )
 from parallax_walk.notes.formats.values import read_values
-from parallax_walk.notes.source_answers import SourceAnswers
 
 # The underline and the row count that SQL clients print, and a spreadsheet's last row.
 _REPORT_DECORATION = re.compile(r"[-+= ]{3,}|\(?\d+ rows?( affected| selected)?\)?\.?|totals?:?")
@@ -35,15 +39,17 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     ):
         return
     header = require_header(first_lines, options)
+    partitions = find_partition_columns(header.names, options)
+    names = [*header.names, *partitions]
     try:
-        layout = find_layout(header.names, options)
+        layout = find_layout(names, options)
     except SourceFileError as error:
         raise SourceFileError(str(error), f"line {header.line_number}") from None
-    answers = open_table_source(header.names, layout, options)
+    answers = open_table_source(names, layout, options)
     if any(line.strip() for line in first_lines[: header.line_number - 1]):
         yield Notice(f"the header is line {header.line_number}; the lines above it are skipped.")
-    # A space that starts a completion is part of it, unless the header is padded as well.
-    skips_spaces = layout.completion is None or (
+    # A space that starts a completion or a line is part of it, unless the header is padded too.
+    skips_spaces = (layout.completion is None and layout.line is None) or (
         f"{header.separator} " in first_lines[header.line_number - 1]
     )
     lines = itertools.chain(first_lines[header.line_number :], lines)
@@ -52,7 +58,9 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         if note_column_name in fields and _is_header(position, fields, header.names):
             yield BadRow(position, "repeats the header", is_decoration=True)
         elif any(map(str.strip, fields)):
-            yield _read_fields(position, fields, header.names, layout, options, answers)
+            problem = _check_fields(position, fields, header.names, layout)
+            values = [*fields, *partitions.values()]
+            yield problem or read_values(position, values, layout, options, answers)
 
 
 def _take_lines(lines: Iterator[str], line_count: int) -> list[str]:
@@ -99,17 +107,16 @@ def _read_records(
     quoting_check.check_file()
 
 
-def _read_fields(
-    position: str,
-    fields: list[str],
-    names: Sequence[str],
-    layout: Layout,
-    options: ReadOptions,
-    answers: SourceAnswers,
-) -> Row:
+def _check_fields(
+    position: str, fields: list[str], names: Sequence[str], layout: Layout
+) -> BadRow | None:
+    """Also remove the empty fields that trailing separators leave."""
     while len(fields) > len(names) and not fields[-1].strip():
         fields.pop()
-    if len(fields[0]) < 64 and _is_decoration(fields):
+    has_line_number = any(
+        index == layout.line and field.strip().isdigit() for index, field in enumerate(fields)
+    )
+    if not has_line_number and len(fields[0]) < 64 and _is_decoration(fields):
         return BadRow(position, "an underline or a total, not a note", is_decoration=True)
     if len(fields) != len(names):
         reason = (
@@ -117,7 +124,7 @@ def _read_fields(
             "holds a separator or a line break"
         )
         return BadRow(position, reason, is_uncertain=True)
-    return read_values(position, fields, layout, options, answers)
+    return None
 
 
 def _is_header(position: str, fields: list[str], names: list[str]) -> bool:

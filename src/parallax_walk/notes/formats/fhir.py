@@ -280,8 +280,8 @@ def _retract_reference(position: str, reference: str, options: ReadOptions) -> R
 def _read_document(
     position: str, document: DocumentReference, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
-    row = SourceNote(position, "", note_id=_get_note_id(document, options))
-    row.answers = open_fhir_source(options)
+    row = SourceNote(position, "", answers=open_fhir_source(options))
+    row.note_id, row.note_system = _get_note_identifier(document, options)
     row.version = read_version(document.meta and document.meta.last_updated)
     row.status = _apply_restrictions(context.status, document, list(document.content), options)
     is_in_error = "entered-in-error" in (document.status, document.doc_status)
@@ -303,7 +303,13 @@ def _read_document(
         if document.subject is not None:
             patient = _resolve_reference(document.subject, document.contained, options, context)
             row.patient_id = _get_patient_id(patient, options)
+            systems = (item.system for item in patient.identifier if item.value == row.patient_id)
+            row.patient_system = (
+                None if patient.id == row.patient_id else min(filter(None, systems), default=None)
+            )
             yield from _link_earlier_forms(patient, row.patient_id, options)
+            if (document.subject.reference or "").startswith("#"):
+                yield from _read_links(position, patient, options, context)
     except ValueError as error:
         subject_problem = BadRow(position, str(error), is_uncertain=True)
     is_final = is_final and document.status in (None, "current")
@@ -342,11 +348,14 @@ def _read_attachment(document: DocumentReference) -> str:
     raise ValueError("DocumentReference has no inline text/plain attachment")
 
 
-def _get_note_id(document: DocumentReference, options: ReadOptions) -> str | None:
+def _get_note_identifier(
+    document: DocumentReference, options: ReadOptions
+) -> tuple[str | None, str | None]:
+    """Return its value and its system."""
     if not has_note_ids(options):
-        return None
-    identifiers = filter(None, [document.master_identifier, *document.identifier])
-    return document.id or next((identifier.value for identifier in identifiers), None)
+        return None, None
+    identifier = document.master_identifier or next(iter(document.identifier), Identifier())
+    return (document.id, None) if document.id else (identifier.value, identifier.system)
 
 
 def _get_patient_id(patient: Patient, options: ReadOptions) -> str:
@@ -399,7 +408,9 @@ def _resolve_reference(
     elif reference.startswith("#"):
         for resource in contained:
             if resource.get("id") == reference[1:]:
-                patient.identifier += msgspec.convert(resource, Patient).identifier
+                contained_patient = msgspec.convert(resource, Patient)
+                patient.identifier += contained_patient.identifier
+                patient.link += contained_patient.link
     # A URN is valid in one Bundle only.
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference

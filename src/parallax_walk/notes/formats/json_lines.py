@@ -11,6 +11,7 @@ from parallax_walk.notes.formats.columns import (
     Layout,
     describe_note_columns,
     find_layout,
+    find_partition_columns,
     has_note_column,
     list_omitted_names,
     open_table_source,
@@ -75,6 +76,8 @@ class RecordParser:
             yield from read_resource(position, record, self._options)
         else:
             fields = _flatten_objects(record)
+            if self._options.partition_values:
+                fields = fields | find_partition_columns(list(fields), self._options)
             try:
                 row = self._read_fields(position, fields)
             except SourceFileError:
@@ -123,6 +126,13 @@ class RecordParser:
             yield self._read_incomplete_fields(position, fields)
             return
         shared = {name: value for name, value in fields.items() if not isinstance(value, list)}
+        for name, value in fields.items():
+            if value and isinstance(value, list) and not _is_wrapper_name(name):
+                # As a column, the list is asked about.
+                shared[f"{name}[]"] = None
+                if self._has_notes(value):
+                    reason = "an object has a further list of notes; join the lists into one array"
+                    yield BadRow(position, reason, is_uncertain=True)
         for number, item in enumerate(items, 1):
             record = shared | item if isinstance(item, dict) else item
             yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
@@ -139,9 +149,13 @@ class RecordParser:
                 row.position,
             )
 
+    def _has_notes(self, items: list[Any]) -> bool:
+        return any(
+            isinstance(item, dict) and has_note_column(list(item), self._options) for item in items
+        )
+
     def _check_not_wrapper(self, position: str, fields: dict[str, Any]) -> None:
-        items = (item for item in _list_wrapped_items(fields) if isinstance(item, dict))
-        if any(has_note_column(list(item), self._options) for item in items):
+        if self._has_notes(_list_wrapped_items(fields)):
             raise SourceFileError(
                 "an object has both a note and a list of notes; extract one of them, for example "
                 "with `jq -c '.data[]'`",

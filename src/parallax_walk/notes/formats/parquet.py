@@ -10,6 +10,7 @@ from parallax_walk.notes.formats.columns import (
     Layout,
     describe_note_columns,
     find_layout,
+    find_partition_columns,
     has_note_column,
     open_table_source,
 )
@@ -24,24 +25,34 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     """Parquet text is UTF-8, whatever `options.encoding` is."""
     row_number = 0
     try:
-        file = pyarrow.parquet.ParquetFile(stream, buffer_size=BUFFER_BYTES, pre_buffer=False)
+        file = pyarrow.parquet.ParquetFile(
+            stream, buffer_size=BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
+        )
         empty_table = file.schema_arrow.empty_table().flatten()
         names = empty_table.column_names
         if not has_note_column(names, options):
             raise SourceFileError(
                 f"no column named {describe_note_columns(options)}; check --text-column"
             )
+        partitions = find_partition_columns(names, options)
+        names = [*names, *partitions]
         layout = find_layout(names, options)
         answers = open_table_source(names, layout, options)
-        if layout.text is not None:
+        if layout.text is not None and names[layout.text] not in partitions:
             check_text_column(empty_table.column(layout.text))
         selected_names = [name for index, name in enumerate(names) if index in layout]
         layout = Layout(
             *(None if index is None else selected_names.index(names[index]) for index in layout)
         )
-        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=selected_names, use_threads=False):
+        file_names = [name for name in selected_names if name not in partitions]
+        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=file_names, use_threads=False):
             table = pyarrow.Table.from_batches([batch]).flatten()
-            columns = [_list_values(table.column(name)) for name in selected_names]
+            columns = [
+                [partitions[name]] * len(table)
+                if name in partitions
+                else _list_values(table.column(name))
+                for name in selected_names
+            ]
             for values in zip(*columns, strict=True):
                 row_number += 1
                 yield read_values(f"row {row_number}", values, layout, options, answers)

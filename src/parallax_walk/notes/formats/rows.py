@@ -55,6 +55,8 @@ class SourceNote(msgspec.Struct, gc=False):
     status: NoteStatus = NoteStatus.CURRENT
     answers: SourceAnswers = NO_ANSWERS
     is_joined: bool = False
+    note_system: str | None = None
+    patient_system: str | None = None
 
 
 class BadRow(NamedTuple):
@@ -112,6 +114,8 @@ class ReadOptions:
     answers: Answers = field(default_factory=Answers)
     # The FHIR Patient resources of all files of the run, by their normalized `id`.
     fhir_patients: dict[bytes, Any] = field(default_factory=dict)
+    # The columns that the directories of the current file hold, as in `year=2026/`.
+    partition_values: dict[str, str] = field(default_factory=dict)
     source_format: SourceFormat | None = None
     separator: str | None = None
     quoting: Quoting | None = None
