@@ -17,6 +17,7 @@ SLOW_WRITE_S, SLOW_BYTES_PER_S = 2.0, 10e6
 # An idle disk counts as slow for this long after such a write.
 SLOW_LIFETIME_S = 60.0
 HUNG_MESSAGE = f"a disk operation has not completed within {timeouts.WRITE_TIMEOUT_S:g} s"
+SLOW_MESSAGE = "disk writes take seconds each, so this site trains less often and votes late"
 
 
 class DiskBusyError(StorageError):

@@ -19,6 +19,7 @@ from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.disk_queue import SLOW_MESSAGE
 from parallax_walk.engine.gossip import Gossip
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.leases import LeaseKeeper
@@ -87,7 +88,8 @@ class SiteEngine:
 
     @property
     def storage_error(self) -> str | None:
-        return self.replica.writer.storage_error or self.weights.storage_error
+        error = self.replica.writer.storage_error or self.weights.storage_error
+        return error or (SLOW_MESSAGE if self.weights.is_disk_slow else None)
 
     @property
     def is_drained(self) -> bool:
@@ -191,12 +193,16 @@ class SiteEngine:
     def _advertise(self) -> None:
         is_available = self.replica.is_caught_up and not self.context.is_draining
         voter_id = self.replica.advertised_voter_id
-        is_durable = is_available and self.storage_error is None and voter_id != 0
+        is_durable = is_available and self.replica.environment.can_write and voter_id != 0
+        has_slow_disk = self.weights.is_disk_slow
         self._link_state.advertise(
             is_trainable=is_durable
+            # Each token brings weights to store, so the disk must have stored those of the last.
+            and not (has_slow_disk and self.replica.state.pending_saves)
             and self._host.trainer.is_ready()
             and not self.context.visit_backoff.is_suspended,
             is_durable=is_durable,
+            has_slow_disk=has_slow_disk,
             voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )

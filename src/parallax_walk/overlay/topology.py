@@ -20,6 +20,7 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_trainable: bool = False
     is_durable: bool = False
     manifest_serial: int = 0
+    has_slow_disk: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:

@@ -254,10 +254,15 @@ class StateDirectory:
             raise error_type(f"cannot read {path}: {error.strerror}") from error
 
     def delete_blobs(self, names: Sequence[str]) -> None:
-        with self._translate_errors():
-            for name in names:
-                with suppress(FileNotFoundError):
+        errors = []
+        for name in names:
+            try:
+                with self._translate_errors(), suppress(FileNotFoundError):
                     os.unlink(self._get_blob_path(name))
+            except StorageError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
 
     def list_blobs(self) -> list[str]:
         with self._translate_errors():

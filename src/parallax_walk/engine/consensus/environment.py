@@ -51,7 +51,7 @@ class SiteEnvironment:
 
     @property
     def can_write(self) -> bool:
-        return self._writer.storage_error is None
+        return self._writer.storage_error is None and self._weights.storage_error is None
 
     def get_process(self, site: int) -> Process:
         advertisement = self._context.topology.advertisements[site]

@@ -7,6 +7,7 @@ from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.receiver_role import ReceiverRole
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.versions.publisher import Publisher
@@ -24,6 +25,7 @@ from parallax_walk.protocol.records import Kind
 
 # An author applies its own early update only after the proposal has left.
 OWN_DIFF_DELAY_S = 0.002
+MAX_PROMPT_ELECTION_COUNT = 8
 
 
 class HolderRole:
@@ -127,6 +129,10 @@ class HolderRole:
     def _is_commit_overdue(self, turn: Turn) -> bool:
         replica = self._replica
         timeout_s = timeouts.COMMIT_TIMEOUT_S + 4 * self._weights.get_stall_timeout_s()
+        # Each election that commits nothing adds a record to the chain, so they become rarer.
+        election_count = replica.latest.chain.tail.epoch - replica.anchor.epoch
+        timeout_s *= 2 ** max(0, election_count - MAX_PROMPT_ELECTION_COUNT)
+        timeout_s += get_vote_delay_s(self._context.topology, replica.anchor)
         stalled_s = self._context.get_time() - max(turn.received_at, replica.committed_at)
         return replica.latest.chain.uncommitted_count > 0 and stalled_s > timeout_s
 

@@ -8,6 +8,7 @@ from parallax_walk.engine.consensus.notices import Notices
 from parallax_walk.engine.consensus.proposer import Proposer
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.resumer import Resumer
+from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
@@ -175,7 +176,9 @@ class Regenerator:
             self._propose_chain(candidacy, chain)
             return
         timeout_s = self._get_timeout_s()
-        if chain is not None:
+        if chain is None:
+            timeout_s += get_vote_delay_s(self._context.topology, replica.anchor)
+        else:
             timeout_s += self._weights.get_stall_timeout_s()
         if now - max(attempt.progress_at, self._weights.get_progress_time()) <= timeout_s:
             if now - attempt.sent_at >= timeouts.PREPARE_RESEND_INTERVAL_S:

@@ -35,6 +35,8 @@ from parallax_walk.protocol.versions import Review, Version
 SPREAD_BASE_S = 0.5
 # The time to spread a version, in transfers over the slowest link.
 SPREAD_TRANSFER_COUNT = 6
+# A holder that lacks the staged version leaves this much time for a neighbor's verdict on it.
+VERDICT_TIMEOUT_S = 1800.0
 # After a held version the next one is due sooner, so that lasting damage costs little budget.
 HELD_INTERVAL_SHARE = 0.25
 # An idle walk may have made its last version, which is measured up to this much earlier than due.
@@ -101,6 +103,9 @@ class Publisher:
                 return VersionFields(parent.staged, published or parent.published, review)
             # Every copy of the staged version may have been lost before it spread.
             is_due = age_s >= interval_s + 8 * spread_s
+            if self.archive.is_available(parent.staged):
+                # Only this site is behind, and a new version would cancel the others' evaluation.
+                is_due = age_s >= interval_s + 8 * spread_s + VERDICT_TIMEOUT_S
         elif is_damage_lasting(manifest, parent):
             is_due = False
         elif current.step == parent.staged.step and is_evidence_missing(parent):

@@ -1,19 +1,39 @@
 """Weights on disk: snapshots, and short chains of diffs on top of them."""
 
+import math
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.disk_queue import HUNG_MESSAGE, SLOW_BYTES_PER_S, DiskBusyError
 from parallax_walk.engine.weights.cache import CachedWeights, decode_and_verify
 from parallax_walk.errors import CorruptDataError, ParallaxError
 from parallax_walk.storage.layout import get_blob_name, parse_blob_name
+from parallax_walk.storage.store import MissingBlobError
 
 MAX_DIFF_CHAIN_LENGTH = 24
 COLLECTION_INTERVAL_S = 2.0
 WRITE_RETRY_INTERVAL_S = 2.0
+# After a failed write that no caller repeats, a file of its size tests the disk at this interval.
+PROBE_INTERVAL_S, PROBE_NAME = 5.0, "probe.partial"
+# Writes are behind once one has waited this long, plus the time to write a snapshot.
+MAX_QUEUE_WAIT_S = 10.0
+# Other sites wait this long for a file that fails to be read, before they do without it.
+UNREADABLE_TIMEOUT_S = 60.0
+# Callers cannot judge whether unreadable weights are needed, so this many stay without a pin.
+MAX_UNREADABLE_COUNT = 32
+
+
+class QueuedWrite(NamedTuple):
+    entry: CachedWeights | bytes
+    as_snapshot: bool
+    overdue_at: float
 
 
 class WeightFiles:
+    """A pinned file is deleted only if it was read and does not match its hash."""
+
     def __init__(self, context: Context) -> None:
         self._context = context
         self._host = context.host
@@ -21,19 +41,36 @@ class WeightFiles:
         self._bases: dict[bytes, bytes | None] = {}
         # Versions written or read back by this process.
         self._verified: set[bytes] = set()
+        # The files that fail to be read, each with the time of its first failure.
+        self._unreadable_since: dict[bytes, float] = {}
+        # The versions that depend on an unreadable or missing file.
+        self._unusable: set[bytes] = set()
         self._garbage: list[str] = []
-        self._queue: dict[bytes, tuple[CachedWeights | bytes, bool]] = {}
+        self._queue: dict[bytes, QueuedWrite] = {}
         self._pins_of_write: tuple[bytes | None, ...] = ()
         self._collected_at = context.get_time()
         self._failed_at = -WRITE_RETRY_INTERVAL_S + context.get_time()
-        self.storage_error: str | None = None
+        self._write_error: str | None = None
+        self._last_write_size = 1
+        self._is_probing = False
+        self._reread_at = -math.inf
         for name in self._host.disk.store.list_blobs():
             if parsed := parse_blob_name(name):
                 self._add_to_index(*parsed)
-        self._drop_orphans()
+        self._update_unusable()
 
     def __contains__(self, weights_hash: bytes) -> bool:
-        return weights_hash in self._bases
+        return weights_hash in self._bases and weights_hash not in self._unusable
+
+    @property
+    def storage_error(self) -> str | None:
+        return HUNG_MESSAGE if self._context.disk.is_hung else self._write_error
+
+    @property
+    def is_disk_slow(self) -> bool:
+        oldest = next(iter(self._queue.values()), None)
+        is_behind = oldest is not None and self._context.get_time() > oldest.overdue_at
+        return is_behind or self._context.disk.is_slow
 
     @property
     def queue_length(self) -> int:
@@ -46,14 +83,17 @@ class WeightFiles:
         return weights_hash in self._queue
 
     def has_snapshot(self, weights_hash: bytes) -> bool:
-        return weights_hash in self._bases and self._bases[weights_hash] is None
+        return weights_hash in self and self._bases[weights_hash] is None
 
     def get_diff_count(self, weights_hash: bytes) -> int:
         """Return the number of diffs between the stored weights and their snapshot."""
         return len(self._get_lineage(weights_hash)) - 1
 
     def list_hashes(self) -> list[bytes]:
-        return list(self._bases)
+        """Include the versions whose files have only recently failed to be read."""
+        min_time = self._context.get_time() - UNREADABLE_TIMEOUT_S
+        lost = {item for item, since in self._unreadable_since.items() if since < min_time}
+        return [item for item in self._bases if item in self or self._has_lineage(item, lost)]
 
     def save(self, entry: CachedWeights, as_snapshot: bool = False) -> None:
         """Queue `entry` for writing, unless it is stored and verified. Callers repeat the call."""
@@ -69,22 +109,35 @@ class WeightFiles:
         is_stored = weights_hash in self._verified and (
             not as_snapshot or self.has_snapshot(weights_hash)
         )
-        is_backing_off = self._context.get_time() - self._failed_at < WRITE_RETRY_INTERVAL_S
+        context, now = self._context, self._context.get_time()
+        is_backing_off = now - self._failed_at < WRITE_RETRY_INTERVAL_S or context.disk.is_hung
         if not is_stored and not is_backing_off and weights_hash not in self._queue:
-            self._queue[weights_hash] = (entry, as_snapshot)
+            overdue_at = now + MAX_QUEUE_WAIT_S + context.snapshot_size / SLOW_BYTES_PER_S
+            self._queue[weights_hash] = QueuedWrite(entry, as_snapshot, overdue_at)
             self._write_next()
 
     def load(
         self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
     ) -> None:
-        """Read and verify stored weights. Unreadable ones are removed from the index."""
+        """Read and verify stored weights. If a file fails, they no longer count as stored."""
         lineage = self._get_lineage(weights_hash)[::-1]
         names = [get_blob_name(item, self._bases[item]) for item in lineage]
+        # The index of the file that is being read or decoded.
+        index = 0
+
+        def read_blobs() -> list[bytes]:
+            nonlocal index
+            blobs: list[bytes] = []
+            for index in range(len(names)):
+                blobs.append(self._host.disk.store.read_blob(names[index]))
+            return blobs
 
         def decode_blobs(blobs: list[bytes]) -> CachedWeights:
-            entry = decode_and_verify(blobs[0], None, lineage[0])
-            for blob, item in zip(blobs[1:], lineage[1:], strict=True):
-                entry = decode_and_verify(blob, entry.weights, item)
+            nonlocal index
+            base = None
+            for index in range(len(blobs)):
+                entry = decode_and_verify(blobs[index], base, lineage[index])
+                base = entry.weights
             return entry
 
         def finish_read(result: list[bytes] | ParallaxError) -> None:
@@ -95,24 +148,19 @@ class WeightFiles:
 
         def finish_load(result: CachedWeights | ParallaxError) -> None:
             if not isinstance(result, ParallaxError):
-                self._verified.update(item for item in lineage if item in self._bases)
-            elif weights_hash in self._bases:
-                self._context.log_event(events.WeightsUnreadable(cause=str(result)))
-                self._remove_from_index(weights_hash)
-                self._drop_orphans()
-                self._verified.difference_update(lineage)
+                self._verified.update(item for item in lineage if item in self)
+            else:
+                self._record_read_failure(lineage[index], names[index], result)
             callback(result)
 
-        self._host.disk.run_io(
-            lambda: [self._host.disk.store.read_blob(name) for name in names], finish_read
-        )
+        self._context.disk.run_read(read_blobs, finish_read)
 
     def read_snapshot(
         self, weights_hash: bytes, callback: Callable[[bytes | ParallaxError], None]
     ) -> None:
         """Read a stored snapshot without decoding it. Its recipient verifies it."""
         name = get_blob_name(weights_hash, None)
-        self._host.disk.run_io(lambda: self._host.disk.store.read_blob(name), callback)
+        self._context.disk.run_read(lambda: self._host.disk.store.read_blob(name), callback)
 
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
         """Delete the files that no pinned version depends on."""
@@ -120,28 +168,106 @@ class WeightFiles:
         if now - self._collected_at < COLLECTION_INTERVAL_S:
             return
         self._collected_at = now
-        if now - self._failed_at > 5 * WRITE_RETRY_INTERVAL_S:
-            self.storage_error = None
         needed: set[bytes] = set()
-        for weights_hash in {*get_pinned_hashes(), *self._pins_of_write}:
-            if weights_hash is not None and weights_hash in self._bases:
-                needed.update(self._get_lineage(weights_hash))
+        unreadable = [item for item in self._bases if item not in self and self._get_lineage(item)]
+        for item in {
+            *get_pinned_hashes(),
+            *self._pins_of_write,
+            *unreadable[:MAX_UNREADABLE_COUNT],
+        }:
+            while item is not None and item not in needed:
+                needed.add(item)
+                item = self._bases.get(item)
         for weights_hash in [item for item in self._bases if item not in needed]:
             self._remove_from_index(weights_hash)
+        self._queue = {
+            item: write
+            for item, write in self._queue.items()
+            if item in needed or now < write.overdue_at
+        }
         self._delete_garbage()
+        if self._write_error and not self._queue and now - self._failed_at > PROBE_INTERVAL_S:
+            self._probe_disk()
+        if self._unreadable_since and now >= self._reread_at:
+            self._reread_files()
+
+    def _record_read_failure(self, weights_hash: bytes, name: str, error: ParallaxError) -> None:
+        if isinstance(error, DiskBusyError) or not self._is_indexed(name):
+            return
+        self._context.log_event(events.WeightsUnreadable(cause=str(error)))
+        if isinstance(error, CorruptDataError | MissingBlobError):
+            self._remove_from_index(weights_hash)
+        else:
+            self._unreadable_since.setdefault(weights_hash, self._context.get_time())
+        self._update_unusable()
+
+    def _reread_files(self) -> None:
+        """Return the unreadable files to use that can be read again, or that are missing."""
+        names = {item: get_blob_name(item, self._bases[item]) for item in self._unreadable_since}
+
+        def is_unreadable(name: str) -> bool:
+            try:
+                self._host.disk.store.read_blob(name)
+            except ParallaxError as error:
+                return not isinstance(error, MissingBlobError)
+            return False
+
+        def finish_reads(result: list[bytes] | ParallaxError) -> None:
+            # A bad sector can take seconds to fail, which must not keep the disk from writes.
+            now = self._context.get_time()
+            self._reread_at = now + min(10 * (now - started_at), UNREADABLE_TIMEOUT_S)
+            if result and not isinstance(result, ParallaxError):
+                for weights_hash in result:
+                    self._unreadable_since.pop(weights_hash, None)
+                self._update_unusable()
+                self._context.request_poll()
+
+        started_at, self._reread_at = self._context.get_time(), math.inf
+        self._context.disk.run_read(
+            lambda: [item for item, name in names.items() if not is_unreadable(name)], finish_reads
+        )
+
+    def _probe_disk(self) -> None:
+        store, size = self._host.disk.store, self._last_write_size
+
+        def write_probe() -> None:
+            store.write_blob(PROBE_NAME, bytes(size))
+            store.delete_blobs([PROBE_NAME])
+
+        def finish_probe(result: ParallaxError | None) -> None:
+            self._is_probing = False
+            if result is None:
+                self._write_error = None
+                self._context.request_poll()
+            else:
+                self._failed_at = self._context.get_time()
+
+        if not self._is_probing:
+            self._is_probing = True
+            self._context.disk.run_write(write_probe, finish_probe, size)
 
     def _delete_garbage(self) -> None:
-        """Queue the deletions now, so that they precede any later write of the same name."""
-        if self._garbage:
-            names, self._garbage = self._garbage, []
-            self._host.disk.run_io(
-                lambda: self._host.disk.store.delete_blobs(names), lambda result: None
-            )
+        """Queue the deletions. Those that fail are repeated at the next call."""
+        if not self._garbage:
+            return
+        # The file that is being written may have the name of one whose deletion failed.
+        busy_prefixes = tuple(item.hex() for item in self._pins_of_write[:1] if item)
+        garbage = [name for name in dict.fromkeys(self._garbage) if not self._is_indexed(name)]
+        self._garbage = [name for name in garbage if name.startswith(busy_prefixes)]
+        names = [name for name in garbage if name not in self._garbage]
+
+        def finish_deletion(result: ParallaxError | None) -> None:
+            if result is not None:
+                self._garbage += names
+
+        if names:
+            store = self._host.disk.store
+            self._context.disk.run_io(lambda: store.delete_blobs(names), finish_deletion)
 
     def _write_next(self) -> None:
         if self._pins_of_write or not self._queue:
             return
-        weights_hash, (entry, as_snapshot) = next(iter(self._queue.items()))
+        weights_hash, (entry, as_snapshot, _) = next(iter(self._queue.items()))
         base_hash, diff = (
             (None, None) if isinstance(entry, bytes) else (entry.base_hash, entry.diff)
         )
@@ -162,23 +288,26 @@ class WeightFiles:
                 finish_write(blob)
                 return
             self._delete_garbage()
-            self._host.disk.run_io(
-                lambda: self._host.disk.store.write_blob(name, blob), finish_write
+            self._last_write_size = len(blob)
+            self._context.disk.run_write(
+                lambda: self._host.disk.store.write_blob(name, blob), finish_write, len(blob)
             )
 
         def finish_write(result: ParallaxError | None) -> None:
             self._pins_of_write = ()
             del self._queue[weights_hash]
-            self._garbage = [item for item in self._garbage if item != name]
-            if result is None and base_hash is not None and base_hash not in self._bases:
-                result = CorruptDataError(f"the base of weights {weights_hash.hex()[:16]} is lost")
             if result is None:
-                self.storage_error = None
+                self._write_error = None
                 self._add_to_index(weights_hash, base_hash)
                 self._verified.add(weights_hash)
+                self._unreadable_since.pop(weights_hash, None)
+                if self._unusable or (base_hash is not None and base_hash not in self):
+                    self._update_unusable()
             else:
                 self._context.log_event(events.StorageFailed(cause=str(result)))
-                self.storage_error, self._failed_at = str(result), self._context.get_time()
+                self._write_error, self._failed_at = str(result), self._context.get_time()
+                # The write may have failed after its rename.
+                self._garbage.append(name)
                 self._queue.clear()
             self._write_next()
             self._context.request_poll()
@@ -212,7 +341,19 @@ class WeightFiles:
     def _remove_from_index(self, weights_hash: bytes) -> None:
         self._garbage.append(get_blob_name(weights_hash, self._bases.pop(weights_hash)))
         self._verified.discard(weights_hash)
+        self._unusable.discard(weights_hash)
+        self._unreadable_since.pop(weights_hash, None)
 
-    def _drop_orphans(self) -> None:
-        for weights_hash in [item for item in self._bases if not self._get_lineage(item)]:
-            self._remove_from_index(weights_hash)
+    def _is_indexed(self, name: str) -> bool:
+        parsed = parse_blob_name(name)
+        return parsed is not None and parsed in self._bases.items()
+
+    def _has_lineage(self, weights_hash: bytes, excluded: set[bytes]) -> bool:
+        """Return whether the files of `weights_hash` are all present, and none is `excluded`."""
+        lineage = self._get_lineage(weights_hash)
+        return bool(lineage) and excluded.isdisjoint(lineage)
+
+    def _update_unusable(self) -> None:
+        unreadable = set(self._unreadable_since)
+        self._unusable = {item for item in self._bases if not self._has_lineage(item, unreadable)}
+        self._verified -= self._unusable

@@ -40,6 +40,10 @@ class WeightStore:
     def storage_error(self) -> str | None:
         return self._files.storage_error
 
+    @property
+    def is_disk_slow(self) -> bool:
+        return self._files.is_disk_slow
+
     def get(self, weights_hash: bytes) -> CachedWeights | None:
         """Return the weights if they are in memory."""
         return self._cache.get(weights_hash)

@@ -1,0 +1,145 @@
+"""Disks that are slow, hang, or fail reads, deletions or large writes."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.versions.review import is_verdict_pending
+from parallax_walk.errors import StorageError
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def set_failure(simulation, site, method, is_failing):
+    """Make the `Store` method named `method` of the disk of `site` fail, or work again."""
+
+    def raise_error(*arguments):
+        raise StorageError("input/output error")
+
+    if is_failing:
+        setattr(simulation.machines[site].disk, method, raise_error)
+    else:
+        delattr(simulation.machines[site].disk, method)
+
+
+def delay_writes(simulation, site, delay_s):
+    """Add `delay_s` to each write of the running process of `site`. Reads stay fast."""
+    host, delays_s = simulation.hosts[site], []
+
+    def wrap_method(method):
+        def call_method(*arguments):
+            delays_s.append(delay_s)
+            return method(host.store, *arguments)
+
+        setattr(host.store, method.__name__, call_method)
+
+    wrap_method(SimulatedDisk.write_batch)
+    wrap_method(SimulatedDisk.write_blob)
+    host._draw_disk_latency_s = lambda: delays_s.pop() if delays_s else 0.001
+
+
+def count_events(simulation, site, name):
+    return simulation.hosts[site].engine.context.event_counts[name]
+
+
+@pytest.mark.parametrize("duration_s", [5, 100])
+def test_read_errors_at_a_restart_delete_no_weights(duration_s):
+    simulation = ScriptedSimulation(3)
+    simulation.stop_sites(simulation.sites)
+    for site in simulation.sites:
+        set_failure(simulation, site, "read_blob", True)
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(duration_s)
+    for site in simulation.sites:
+        set_failure(simulation, site, "read_blob", False)
+    simulation.expect_resumption()
+
+
+def test_failed_deletions_are_repeated():
+    simulation = ScriptedSimulation(5)
+    set_failure(simulation, 1, "delete_blobs", True)
+    simulation.wait_for_saves(40)
+    set_failure(simulation, 1, "delete_blobs", False)
+    simulation.stop_sites([0, 2, 3, 4])
+    simulation.loop.run_for(10)
+    host = simulation.hosts[1]
+    assert len(host.store.blobs) == len(host.engine.weights.list_file_hashes())
+
+
+def test_required_acceptor_without_room_for_weights_causes_no_elections():
+    simulation = ScriptedSimulation(3)
+    epoch = simulation.checker.chosen[-1].epoch
+    set_failure(simulation, 2, "write_blob", True)
+    for _ in range(20):
+        simulation.loop.run_for(7)
+        assert simulation.get_status(2).storage_error == "input/output error"
+    set_failure(simulation, 2, "write_blob", False)
+    simulation.wait_for_saves(10)
+    assert simulation.checker.chosen[-1].epoch <= epoch + 1
+
+
+def test_hung_disk_fails_its_reads_and_queues_nothing_more():
+    simulation, results = ScriptedSimulation(5), []
+    host = simulation.hosts[1]
+    delay_writes(simulation, 1, 1e9)
+    simulation.loop.run_for(2)
+    host.engine.weights.load(host.engine.weights.list_file_hashes()[0], results.append)
+    simulation.loop.run_for(35)
+    assert "not completed" in str(*results)
+    job_count, write_count = len(host._io_jobs), host.engine.weights._files.queue_length
+    simulation.wait_for_saves(30)
+    assert len(host._io_jobs) == job_count < 100
+    assert host.engine.weights._files.queue_length <= write_count
+
+
+def test_suspension_during_a_write_is_no_storage_failure():
+    simulation = ScriptedSimulation(5)
+    host = simulation.hosts[1]
+    delay_writes(simulation, 1, 0.3)
+    assert simulation.loop.run_until(lambda: host.engine.replica.writer._is_writing, 10)
+    host.clock_offset_s += 100
+    simulation.loop.run_for(5)
+    assert count_events(simulation, 1, "storage_failed") == 0
+
+
+def test_slow_site_reports_its_disk_and_takes_no_more_tokens_than_it_can_save():
+    simulation = ScriptedSimulation(5)
+    delay_writes(simulation, 1, 4)
+    simulation.loop.run_for(40)
+    save_count = count_events(simulation, 1, "saved")
+    simulation.loop.run_for(60)
+    engine = simulation.hosts[1].engine
+    assert "writes take seconds" in simulation.get_status(1).storage_error
+    assert len(engine.replica.state.pending_saves) <= 2
+    assert engine.weights._files.queue_length <= 16
+    assert count_events(simulation, 1, "saved") > save_count
+
+
+def test_holder_that_lacks_the_staged_version_does_not_cancel_its_evaluation():
+    simulation = ScriptedSimulation(5)
+    engine = simulation.hosts[1].engine
+    delay_writes(simulation, 1, 20)
+
+    def is_only_at_neighbors():
+        staged = engine.replica.anchor.staged
+        return (
+            is_verdict_pending(engine.replica.anchor)
+            and engine.publisher.archive.is_available(staged)
+            and not engine.weights.has_snapshot(staged.weights_hash)
+        )
+
+    assert simulation.loop.run_until(is_only_at_neighbors, 15)
+    parent, staged = engine.replica.anchor, engine.replica.anchor.staged
+    current = replace(staged, step=staged.step + 100, walk_time_ms=staged.walk_time_ms + 60_000)
+    assert engine.publisher.choose_versions(parent, current).staged == staged
+
+
+@pytest.mark.parametrize("delay_s", [5, 12])
+def test_walk_advances_at_the_pace_of_a_slow_disk_that_every_quorum_needs(delay_s):
+    simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
+    delay_writes(simulation, 2, delay_s)
+    before = simulation.checker.chosen[-1]
+    simulation.loop.run_for(30 * delay_s)
+    after = simulation.checker.chosen[-1]
+    assert after.step >= before.step + 10
+    assert after.epoch <= before.epoch + 1
