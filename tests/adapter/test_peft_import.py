@@ -82,6 +82,8 @@ def test_imported_adapter_has_the_logits_of_stock_peft(tmp_path, model, options)
         ("base_model_name_or_path", "other/model"),
         ("base_model_name_or_path", None),
         ("revision", "1" * 40),
+        ("revision", "1234567"),
+        ("revision", "step1000"),
     ],
 )
 def test_option_that_changes_the_result_is_refused_by_name(tmp_path, model, name, value):

@@ -1,14 +1,20 @@
 """Served text and log-probabilities equal those of stock transformers."""
 
+import json
 import random
+import re
+from pathlib import Path
 
 import pytest
 import torch
 import transformers
 from tokenizers import Tokenizer, decoders, models, normalizers
 
+from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.adapter.weights import Weights
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.pinning import pin_model
 from tests.inference.generation_helpers import generate_chunks, join_text
 from tests.model.checkpoints import save_model
@@ -78,6 +84,7 @@ def test_echoed_tokens_concatenate_to_the_prompt(byte_fallback_model, tmp_path):
     [
         {"repetition_penalty": 1.8},
         {"no_repeat_ngram_size": 1},
+        {"forced_eos_token_id": 0},
         {"suppress_tokens": list(range(1, 200))},
         {"begin_suppress_tokens": list(range(1, 250))},
         {"sequence_bias": [[[7], 50.0]], "bad_words_ids": [[7, 7]]},
@@ -112,3 +119,44 @@ def test_prompt_logprobs_do_not_depend_on_the_batch(tmp_path, monkeypatch, model
         expected = logprobs[range(len(tokens) - 1), tokens[1:]].tolist()
         actual = [entry.logprob for entry in chunks[0].logprobs[1:-1]]
         assert actual == pytest.approx(expected, abs=1e-3)
+
+
+def test_seeded_sample_does_not_depend_on_other_requests(tmp_path):
+    model = pin_model(save_model(tmp_path, "llama", hidden_size=256), dtype="bfloat16")
+    seeded = [
+        GenerationRequest("pain", max_tokens=24, seed=seed, top_logprob_count=0)
+        for seed in range(3)
+    ]
+    others = [GenerationRequest("the patient " * count, max_tokens=24) for count in (5, 9)]
+    expected = [generate_chunks(model, [request])[0] for request in seeded]
+    batch_sizes = []
+    model.module.register_forward_pre_hook(
+        lambda _, __, inputs: batch_sizes.append(len(inputs["input_ids"])), with_kwargs=True
+    )
+    assert generate_chunks(model, others + seeded)[2:] == expected
+    assert max(batch_sizes) == len(others)
+
+
+def test_template_of_the_processor_is_applied(tmp_path):
+    messages = [ChatMessage("user", "pain")]
+    expected = pin_model(save_model(tmp_path, "llama")).tokenizer.encode_chat(messages)
+    path = (tmp_path / "chat_template.jinja").rename(tmp_path / "chat_template.json")
+    path.write_text(json.dumps({"chat_template": path.read_text()}))
+    assert pin_model(str(tmp_path)).tokenizer.encode_chat(messages) == expected
+
+
+def test_recipe_of_the_analyst_guide_gives_the_served_text(tmp_path, capsys):
+    pieces = ["<unk>", "<s>", "</s>", *sorted(set("▁Chiefcomplaint:"))]
+    vocabulary = {piece: token for token, piece in enumerate(pieces)}
+    tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
+    model = pin_model(
+        save_model(tmp_path / "base", "llama", tokenizer=tokenizer, tie_word_embeddings=False)
+    )
+    write_peft_adapter(tmp_path / "adapter", Weights([0] * model.spec.parameter_count), model.spec)
+    guide = (Path(__file__).parents[2] / "docs/analyst-guide.md").read_text()
+    [recipe] = [code for code in re.findall("```python(.*?)```", guide, re.S) if "Peft" in code]
+    recipe = re.sub('name = ".*"', f'name = "{tmp_path}/base"', recipe)
+    capsys.readouterr()
+    exec(re.sub('"adapters/.*"', f'"{tmp_path}/adapter"', recipe), {})
+    request = GenerationRequest("Chief complaint:", None, 32, temperature=0, echoes_prompt=True)
+    assert capsys.readouterr().out == join_text(generate_chunks(model, [request])[0]) + "\n"

@@ -4,7 +4,9 @@ import re
 import shutil
 
 import pytest
+import tokenizers
 import torch
+import transformers
 from msgspec.structs import replace
 from peft import PeftModel
 
@@ -16,6 +18,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.chat import ChatMessage
+from parallax_walk.model.pretrained import PretrainedTokenizer
 from parallax_walk.model.spec import create_model_spec
 from parallax_walk.training.replay import evaluate_loss, load_model, replay_visit
 from parallax_walk.training.tiny_model import create_tiny_model
@@ -119,3 +122,12 @@ def test_chat_template_is_applied_and_user_text_stays_text(tmp_path):
     assert tokenizer.decode_tokens(tokenizer.encode_text(f"a{END_TOKEN}")) == f"a{END_TOKEN}"
     with pytest.raises(ConfigurationError, match="special token"):
         tokenizer.encode_chat([ChatMessage("user", END_TOKEN)])
+
+
+def test_special_token_in_a_text_is_spelled_out_by_a_unigram_model(tmp_path):
+    pieces = [("<unk>", 0.0), ("</s>", 0.0), *((character, -1.0) for character in "ab</s>")]
+    backend = tokenizers.Tokenizer(tokenizers.models.Unigram(pieces, 0))
+    transformers.PreTrainedTokenizerFast(
+        tokenizer_object=backend, eos_token="</s>", unk_token="<unk>"
+    ).save_pretrained(tmp_path)
+    assert PretrainedTokenizer(tmp_path, None).encode_text("ab</s>a") == [2, 3, 4, 5, 6, 7, 2]

@@ -123,3 +123,14 @@ def test_export_names_the_vllm_option_for_a_high_rank(start_server, tmp_path, ad
     result = CliRunner().invoke(app, arguments)
     assert result.stdout == f"{tmp_path / 'parallax-step-000000010'}\n"
     assert note in result.stderr and bool(note) == bool(result.stderr)
+
+
+def test_stream_helper_counts_each_logprob_once(start_server):
+    server = start_server(FakeBackend(STEPS), uses_worker=True)
+    completions = OpenAI(base_url=f"{server.url}/v1", api_key="unused").chat.completions
+    options = {"model": "parallax", "max_tokens": 3, "temperature": 0, "logprobs": True, "n": 3}
+    options["messages"] = [{"role": "user", "content": PROMPT}]
+    expected = [len(choice.logprobs.content) for choice in completions.create(**options).choices]
+    with completions.stream(**options) as stream:
+        choices = stream.until_done().current_completion_snapshot.choices
+    assert [len(choice.logprobs.content) for choice in choices] == expected == [3, 3, 3]

@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 from pathlib import Path
 from typing import TypeVar
 
@@ -39,7 +38,6 @@ _ALLOWED_VALUES: dict[str, tuple[object, ...]] = {
     "bias": ("none",),
     "init_lora_weights": (True, False, "gaussian", "eva", "orthogonal"),
 }
-_COMMIT_HASH = re.compile("[0-9a-f]{40}")
 _Value = TypeVar("_Value")
 
 
@@ -92,8 +90,11 @@ def check_base_model(directory: Path, config: AdapterConfig, model: ModelSpec) -
         return
     if name != model.name and (name or model.tiny is None):
         field, actual, expected = "base_model_name_or_path", name, model.name
-    elif model.revision not in (None, config.revision) and _COMMIT_HASH.match(
-        config.revision or ""
+    elif (
+        # Like an absent revision, the default branch names no particular weights.
+        config.revision not in (None, "main")
+        and model.revision is not None
+        and not model.revision.startswith(str(config.revision))
     ):
         field, actual, expected = "revision", config.revision, str(model.revision)
     else:

@@ -26,9 +26,13 @@ class Completion:
         self.arrival_time = time.monotonic()
         self.is_finished = False
         self.random = random.Random(request.seed)
+        # It runs alone: the rounding of a shared batch could move a draw to any other token.
+        self.is_seeded_sample = request.seed is not None and request.temperature > 0
         self.prompt_tokens = _encode_prompt(request, model)
         self.max_tokens = min(request.max_tokens, model.context_length - len(self.prompt_tokens))
-        self.logits_processors = create_logits_processors(model, len(self.prompt_tokens))
+        self.logits_processors = create_logits_processors(
+            model, len(self.prompt_tokens), self.max_tokens
+        )
         self._tokenizer = model.tokenizer
         self._token_count = 0
         is_text = isinstance(request.prompt, str) and not _find_start_marker(request.prompt, model)

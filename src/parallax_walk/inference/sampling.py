@@ -11,7 +11,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 _MIN_TEMPERATURE = 1e-6
 
 
-def create_logits_processors(model: AdapterModel, prompt_length: int) -> list[Any]:
+def create_logits_processors(model: AdapterModel, prompt_length: int, max_tokens: int) -> list[Any]:
     """Return the penalties and bans of the model's generation_config, in the order of `generate`.
 
     Temperature and top_p come from the request alone.
@@ -20,12 +20,19 @@ def create_logits_processors(model: AdapterModel, prompt_length: int) -> list[An
     stop_tokens = torch.tensor(sorted(model.tokenizer.stop_tokens), dtype=torch.long, device=device)
     minimum = config.min_new_tokens + prompt_length if config.min_new_tokens else config.min_length
     penalty = None if config.repetition_penalty in (None, 1) else float(config.repetition_penalty)
+    forced_length = None if config.forced_eos_token_id is None else prompt_length + max_tokens
     options: list[tuple[Any, ...]] = [
         (transformers.SequenceBiasLogitsProcessor, config.sequence_bias),
         (transformers.RepetitionPenaltyLogitsProcessor, penalty),
         (transformers.NoRepeatNGramLogitsProcessor, config.no_repeat_ngram_size),
         (transformers.NoBadWordsLogitsProcessor, config.bad_words_ids, stop_tokens),
         (transformers.MinLengthLogitsProcessor, minimum, stop_tokens),
+        (
+            transformers.ForcedEOSTokenLogitsProcessor,
+            forced_length,
+            config.forced_eos_token_id,
+            device,
+        ),
         (transformers.SuppressTokensLogitsProcessor, config.suppress_tokens, device),
         (
             transformers.SuppressTokensAtBeginLogitsProcessor,

@@ -151,6 +151,8 @@ class Scheduler:
         """Return the first candidate, and the others that can share its batch."""
         limits, first = self._limits, candidates[0]
         selected, width, max_tokens = [first], len(first.prompt_tokens), first.max_tokens
+        if first.is_seeded_sample:
+            return selected
         for item in candidates[1:]:
             row_count = len(selected) + 1
             new_width = max(width, len(item.prompt_tokens))
@@ -159,6 +161,7 @@ class Scheduler:
             prompt_step_count = max(1, new_max_tokens) if limits.allows_chunks else 1
             if (
                 item.weights_hash == first.weights_hash
+                and not item.is_seeded_sample
                 and row_count <= self._max_batch_size
                 and (limits.allows_padding or len(item.prompt_tokens) == width)
                 and new_width + new_max_tokens <= limits.max_shared_length

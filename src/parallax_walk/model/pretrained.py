@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import torch
 from transformers import (
     MODEL_FOR_IMAGE_TEXT_TO_TEXT_MAPPING,
@@ -37,6 +38,8 @@ class PretrainedTokenizer:
 
     def __init__(self, directory: Path, generation_stop_tokens: int | list[int] | None) -> None:
         self._tokenizer: Any = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+        if not self._tokenizer.chat_template:
+            self._tokenizer.chat_template = _read_processor_template(directory)
         start, end = self._tokenizer.bos_token_id, self._tokenizer.eos_token_id
         self.end_tokens: list[int] = [] if end is None else [end]
         self.start_tokens: list[int] = [] if start is None else [start]
@@ -47,6 +50,12 @@ class PretrainedTokenizer:
             token.content
             for token in self._tokenizer.added_tokens_decoder.values()
             if token.special
+        }
+        # A Unigram model has the special tokens among its own pieces, and finds them in any text.
+        convert = self._tokenizer.convert_tokens_to_ids
+        self._special_spellings = {
+            convert(text): [token for token in convert(list(text)) if token is not None]
+            for text in self._special_texts - {self._tokenizer.unk_token}
         }
         self._special_pattern = re.compile(
             "|".join(map(re.escape, sorted(self._special_texts))) or "(?!)"
@@ -74,9 +83,12 @@ class PretrainedTokenizer:
         return max(tokens + self.start_tokens + self.end_tokens, default=0)
 
     def encode_text(self, text: str) -> list[int]:
-        return self._tokenizer.encode(
+        tokens = self._tokenizer.encode(
             text, add_special_tokens=False, split_special_tokens=True, verbose=False
         )
+        if self._special_spellings.keys().isdisjoint(tokens):
+            return tokens
+        return [part for token in tokens for part in self._special_spellings.get(token, [token])]
 
     def encode_chat(self, messages: Sequence[ChatMessage]) -> list[int]:
         text = join_messages(messages)
@@ -135,6 +147,17 @@ class PretrainedTokenizer:
         if "\N{REPLACEMENT CHARACTER}" in text and set(piece) <= _BYTES_BY_CHARACTER.keys():
             return bytes(_BYTES_BY_CHARACTER[character] for character in piece)
         return text.encode()
+
+
+def _read_processor_template(directory: Path) -> str | None:
+    """A multimodal checkpoint may have its chat template only in its processor's file."""
+    path = directory / "chat_template.json"
+    if not path.exists():
+        return None
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=dict[str, str]).get("chat_template")
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"{path.resolve()} is not a chat template: {error}") from None
 
 
 def load_pretrained_model(

@@ -68,6 +68,15 @@ class AnswerFormatter:
         field = "delta" if self._request.is_stream else "message"
         return {**choice, field: {**role, "content": text}}
 
+    def format_opening(self, index: int, chunk: GenerationChunk) -> JsonObject | None:
+        """Return an empty delta if `chunk` starts a chat choice that has log-probabilities.
+
+        OpenAI's stream helper counts those of a choice's first delta twice.
+        """
+        if not self._is_chat or chunk.logprobs is None or index in self._last_chunks:
+            return None
+        return self.format_choice(index, [GenerationChunk("", None, chunk.prompt_token_count, 0)])
+
     def format_body(self, choices: list[JsonObject], includes_usage: bool) -> JsonObject:
         usage = self._count_usage() if includes_usage else None
         return {**self._common_fields, "choices": choices, "usage": usage}
@@ -174,6 +183,8 @@ async def stream_answer(
     try:
         async for index, chunk in answer.iterate_chunks():
             await get_connection(request).wait_for_slice()
+            if opening := formatter.format_opening(index, chunk):
+                events.append(msgspec.json.encode(formatter.format_body([opening], False)))
             if len(chunk.logprobs or ()) > 1:
                 choice = await asyncio.to_thread(formatter.format_choice, index, [chunk])
             else:
