@@ -12,7 +12,8 @@ rate clamped them to int32.
 within 5% of the step that the settings ask for. That multiple, `delta_scale`, travels in the update's
 header, so the deltas stay as small as before. Only a new adapter, whose factor B is zero, is still
 rounded. A late update under lookahead moves to any finer grid of its parent. A grid that cannot hold
-the weights fails the visit before its step is charged.
+the weights fails the visit before its step is charged. On a fine grid no weight may be a single step, from
+which an import reads the grid, so `base_model.json` then states `grid_step`.
 
 **Rejected.** Multiplying the deltas before they are encoded needs no new field, but takes them out
 of the codec's small digits. Dividing the requested step instead of the parent's grid rounds the parent

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.adapter.codec import decode_weights
+from parallax_walk.adapter.export import write_peft_adapter
+from parallax_walk.adapter.peft_import import read_peft_adapter
 from parallax_walk.adapter.update import Update, apply_update
 from parallax_walk.adapter.update_batch import apply_encoded_updates
 from parallax_walk.adapter.update_codec import encode_update
@@ -87,3 +89,11 @@ def test_late_update_keeps_any_finer_grid_of_its_parent(block_indices):
     assert apply_encoded_updates(parent, [early.diff]) == child.weights
     record = create_genesis_record(b"", parent.weights_hash, (Voter(0, 0),))
     assert early.attach_to_record(record).weights_hash == child.weights_hash
+
+
+def test_export_of_a_fine_grid_is_imported_exactly(tmp_path):
+    values = create_parent(1.0, 3_000_000).values
+    write_peft_adapter(tmp_path, Weights(np.where(abs(values) == 1, 2, values), 3e-8), MODEL)
+    assert np.array_equal(
+        read_peft_adapter(tmp_path, MODEL).values, np.where(abs(values) == 1, 2, values)
+    )

@@ -23,6 +23,8 @@ class BaseModelFile(msgspec.Struct, frozen=True):
     file_hashes: dict[str, str]
     # The arguments of transformers' BitsAndBytesConfig.
     quantization_config: dict[str, bool | str] | None
+    # Set only if it is not the smallest magnitude of a weight.
+    grid_step: float | msgspec.UnsetType = msgspec.UNSET
 
 
 def write_peft_adapter(directory: str | Path, weights: Weights, model: ModelSpec) -> None:
@@ -49,5 +51,8 @@ def write_peft_adapter(directory: str | Path, weights: Weights, model: ModelSpec
     save_file(tensors, directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
     (directory / CONFIG_FILE_NAME).write_text(json.dumps(config, indent=2) + "\n")
     quantization = NF4_OPTIONS if model.dtype == "nf4" else None
-    base_model = msgspec.json.encode(BaseModelFile(model.dtype, model.file_hashes, quantization))
+    grid_step = msgspec.UNSET if (np.abs(weights.values) == 1).any() else weights.grid_step
+    base_model = msgspec.json.encode(
+        BaseModelFile(model.dtype, model.file_hashes, quantization, grid_step)
+    )
     (directory / BASE_MODEL_FILE_NAME).write_bytes(msgspec.json.format(base_model) + b"\n")

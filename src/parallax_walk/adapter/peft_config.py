@@ -77,12 +77,18 @@ def read_adapter_config(directory: Path) -> AdapterConfig:
     return config
 
 
+def read_base_model_file(directory: Path) -> BaseModelFile | None:
+    path = directory / BASE_MODEL_FILE_NAME
+    if not path.exists():
+        return None
+    return _read_json(path, BaseModelFile, "a description of a base model")
+
+
 def check_base_model(directory: Path, config: AdapterConfig, model: ModelSpec) -> None:
     """Compare the hashes of the base weights if the adapter has them, and otherwise the names."""
-    name, path = config.base_model_name_or_path, directory / BASE_MODEL_FILE_NAME
-    if path.exists() and model.tiny is None:
-        hashes = _read_json(path, BaseModelFile, "a description of a base model").file_hashes
-        if _list_weight_hashes(hashes) != _list_weight_hashes(model.file_hashes):
+    name, described = config.base_model_name_or_path, read_base_model_file(directory)
+    if described is not None and model.tiny is None:
+        if _list_weight_hashes(described.file_hashes) != _list_weight_hashes(model.file_hashes):
             raise ConfigurationError(
                 f"{directory} was trained on {name}, whose weight files differ from those of the "
                 f"consortium's base model {model.name}"

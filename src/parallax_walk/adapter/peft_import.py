@@ -8,7 +8,11 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, deserialize
 
 from parallax_walk.adapter.export import WEIGHTS_FILE_NAME
-from parallax_walk.adapter.peft_config import check_base_model, read_adapter_config
+from parallax_walk.adapter.peft_config import (
+    check_base_model,
+    read_adapter_config,
+    read_base_model_file,
+)
 from parallax_walk.adapter.weights import Weights, split_tensors
 from parallax_walk.config.git_lfs import check_not_lfs_pointer
 from parallax_walk.config.model import ModelSpec
@@ -55,10 +59,12 @@ def _round_to_grid(values: NDArray[np.float32], model: ModelSpec, path: Path) ->
     magnitude = float(np.abs(values).max())
     if not 0 < magnitude < math.inf:
         raise ConfigurationError(f"the largest weight in {path} is {magnitude}")
-    # In an export, the smallest magnitude is the grid step.
+    # In an export, the smallest magnitude is the grid step, unless the export states another.
     grid_step = np.abs(values).min(initial=magnitude, where=values != 0)
+    if (described := read_base_model_file(path.parent)) and isinstance(described.grid_step, float):
+        grid_step = np.float32(described.grid_step)
     if magnitude < float(grid_step) * _MAX_GRID_VALUE:
-        integers = np.rint(values / grid_step)
+        integers = np.rint(values / np.float64(grid_step)).astype(np.float32)
         if np.array_equal(integers * grid_step, values):
             return Weights(integers.astype(np.int32), float(grid_step))
     median = _compute_median_magnitude(values, model)

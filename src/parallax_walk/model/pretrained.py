@@ -52,7 +52,7 @@ class PretrainedTokenizer:
             if token.special
         }
         # A Unigram model has the special tokens among its own pieces, and finds them in any text.
-        convert = self._tokenizer.convert_tokens_to_ids
+        convert: Any = self._tokenizer.convert_tokens_to_ids
         self._special_spellings = {
             convert(text): [token for token in convert(list(text)) if token is not None]
             for text in self._special_texts - {self._tokenizer.unk_token}
