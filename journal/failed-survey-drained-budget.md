@@ -7,7 +7,8 @@ or a survey that outlasted the deadline.
 
 **Fix.** A survey is stored when it is charged, and again with its result. An interrupted one gives rows of
 the full width. A negative one is kept, and takes the site off the route with its reason in the status. The
-survey and the step's reading are fitted to the deadline. A first version matched a smaller survey's cost
+survey and the step's reading are fitted to the deadline, and a step that would be killed is not
+charged. A first version matched a smaller survey's cost
 at order 2, which gave it too little noise for higher orders; it now has at least the step's noise.
 
 **Cost.** After correcting notes without changing their number of units, the operator deletes the survey's file.

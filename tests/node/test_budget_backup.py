@@ -265,6 +265,7 @@ def test_cost_is_announced_before_the_first_part_of_an_update(consortium):
 @pytest.mark.parametrize("fault", ["unmounted", "hung"])
 def test_unusable_copy_is_named_and_stops_only_the_releases(tmp_path, monkeypatch, fault):
     consortium, results = BudgetConsortium(tmp_path, monkeypatch, has_share=True), []
+    assert consortium.release_result(STEP)
     trainer, client = create_trainer(consortium)
     consortium.set_share_mounted(fault != "unmounted")
     consortium.hung_jobs = [] if fault == "hung" else None
@@ -274,6 +275,7 @@ def test_unusable_copy_is_named_and_stops_only_the_releases(tmp_path, monkeypatc
     assert [type(result) for result in results] == [StorageError]
     assert not client.start_visit.called and not trainer.is_ready()
     assert str(tmp_path / "share") in trainer.get_error() == trainer.get_budget_status().error
+    assert trainer.get_budget_status().spent_share > 0
     jobs, consortium.hung_jobs = consortium.hung_jobs or [], None
     for job in jobs:
         consortium.run_job(*job)

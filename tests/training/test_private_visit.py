@@ -13,7 +13,7 @@ from parallax_walk.adapter.weights import change_grid, create_initial_weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import StorageError
+from parallax_walk.errors import StorageError, WorkerError
 from parallax_walk.notes.dataset import NoteDataset, open_notes
 from parallax_walk.training.calibration import measure_noise_tolerance
 from parallax_walk.training.defaults import create_default_training
@@ -156,6 +156,15 @@ def test_every_step_is_charged_before_the_visit_returns(trainer, budget):
     expected = survey_cost + 3 * accountant.compute_cost(sample_rate, contribution.noise_multiplier)
     assert budget.get_spent_cost("training", settings.privacy) == pytest.approx(expected)
     assert contribution.spent_share == pytest.approx(expected / accountant.limit)
+
+
+def test_step_that_would_be_killed_is_not_charged(trainer, budget, monkeypatch):
+    monkeypatch.setattr(PrivateSteps, "measure_token_s", lambda _, length, count: 100 / length)
+    trainer.prepare_visit(SETTINGS, 0, 30)
+    expected = budget.get_spent_cost("training", SETTINGS.privacy)
+    with pytest.raises(WorkerError, match="visit_deadline_s"):
+        run_visit(trainer, limit_s=30)
+    assert budget.get_spent_cost("training", SETTINGS.privacy) == expected
 
 
 def test_ledger_shows_two_digits_of_the_unit_count_and_no_note_count():

@@ -7,6 +7,8 @@ import logging
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
@@ -61,9 +63,10 @@ class BudgetBackup:
         settings = self._context.manifest.training.privacy
         if not settings.enabled:
             return None
-        if error := self.get_refusal():
-            return BudgetStatus(None, None, None, settings.epsilon, error)
-        return self._result.status if self._result else None
+        error = self.get_refusal()
+        if self._result is not None:
+            return replace(self._result.status, error=error)
+        return BudgetStatus(None, None, None, settings.epsilon, error) if error else None
 
     def get_refusal(self, splits: Sequence[Split] = ()) -> str | None:
         """Return why no result may leave, or why none may be charged to one of `splits`."""
@@ -174,6 +177,9 @@ class BudgetBackup:
         previous_refusal = self.get_refusal(["training"])
         if isinstance(result, ParallaxError):
             self._set_storage_error(str(result))
+        elif result.write_error is not None:
+            self._result = result
+            self._set_storage_error(result.write_error)
         else:
             self._result, self.storage_error = result, None
             self._table.announce_spending(result.changes)

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.versions.planning import MAX_BUDGET_SHARE
+from parallax_walk.errors import StorageError
 from parallax_walk.evaluation.private_release import TRAINING_BUDGET_SHARE
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.rejoin import Continuity
@@ -37,6 +38,8 @@ class ExchangeResult(NamedTuple):
     needs_declaration: bool
     # The splits of which only the reserve for releases that absent members may know of is left.
     reserved_splits: tuple[Split, ...]
+    # If this is set, the other fields describe a history that could not be stored.
+    write_error: str | None
 
 
 class BudgetExchange:
@@ -45,22 +48,30 @@ class BudgetExchange:
     def __init__(self, budget: PrivacyBudget, continuity: Continuity) -> None:
         self._budget = budget
         self._continuity = continuity
+        self._has_started = False
         self._key: object = None
         self._result: ExchangeResult | None = None
 
     def exchange_spending(self, request: ExchangeRequest, tests_writing: bool) -> ExchangeResult:
-        """Raise StorageError if a file is unusable. Unchanged files are not read again."""
+        """Raise StorageError if a file is unreadable. Unchanged files are not read again."""
         files = self._budget.files
         revisions = files.get_revisions()
         if self._result is not None and not tests_writing and (request, revisions) == self._key:
             return self._result._replace(has_restored_costs=False)
-        with files.edit_history(tests_writing) as history:
-            if self._result is None:
-                self._start_process(history)
-            has_restored_costs = restore_costs(history, request.known)
-            _verify_history(history, request)
-        changes = describe_spending(history, request.known, request.settings)
-        self._key = request._replace(known=request.known.merge_copy(changes)), revisions
+        write_error, has_restored_costs, changes, self._key = None, False, Spending(), None
+        try:
+            with files.edit_history(tests_writing) as history:
+                if not self._has_started:
+                    self._start_process(history)
+                lacked_costs = restore_costs(history, request.known)
+                _verify_history(history, request)
+        except StorageError as error:
+            write_error, history = str(error), files.read_history()
+            restore_costs(history, request.known)
+        else:
+            self._has_started, has_restored_costs = True, lacked_costs
+            changes = describe_spending(history, request.known, request.settings)
+            self._key = request._replace(known=request.known.merge_copy(changes)), revisions
         self._result = ExchangeResult(
             self._budget.describe_history(history, request.settings),
             changes,
@@ -69,6 +80,7 @@ class BudgetExchange:
             history.is_restored,
             _needs_declaration(history, request),
             _list_reserved_splits(history, request.settings),
+            write_error,
         )
         return self._result
 

@@ -54,7 +54,7 @@ class Contribution(msgspec.Struct, frozen=True):
 
 
 class BudgetStatus(msgspec.Struct, frozen=True):
-    """A site's lifetime spending under the current limit. It is None if there is an `error`."""
+    """A site's lifetime spending under the current limit. An `error` makes it a lower bound."""
 
     spent_share: float | None
     held_out_spent_share: float | None

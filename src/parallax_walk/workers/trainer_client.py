@@ -15,6 +15,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.training.contribution import Contribution
+from parallax_walk.training.padding import DEADLINE_GRACE_S
 from parallax_walk.training.update import DeltasCallback, TrainedUpdate
 from parallax_walk.workers.connection import WorkerConnection
 from parallax_walk.workers.messages import (
@@ -34,8 +35,6 @@ MIN_RESTART_DELAY_S = 0.25
 MAX_RESTART_DELAY_S = 60.0
 # A site with too few notes stays off the route this long, and then counts them again.
 NOTE_RETRY_S = 60.0
-# A worker that is still in a step this long after the deadline is killed.
-DEADLINE_GRACE_S = 2.0
 # A forked worker is released this long after the last prepare or train call.
 PREPARED_TIMEOUT_S = 15.0
 IDLE_TIMEOUT_S = 3.0

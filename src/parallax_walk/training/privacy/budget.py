@@ -40,15 +40,20 @@ class PrivacyBudget:
 
     def read_status(self, settings: PrivacySettings) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
-        return self.describe_history(self.files.read_history(), settings)
+        status = self.describe_history(self.files.read_history(), settings)
+        if status.error:
+            # The files' shares are too low, and an operator might declare them.
+            return BudgetStatus(None, None, None, settings.epsilon, status.error)
+        return status
 
     def has_runtime_copy(self) -> bool:
         paths = [path for path in self.copy_paths if path.parent == get_runtime_directory()]
         return any(read_copy(path) != History() for path in paths)
 
     def describe_history(self, history: History, settings: PrivacySettings) -> BudgetStatus:
-        if error := self._describe_missing_steps(history):
-            # The files' shares are too low, and an operator might declare them.
+        """After a restore, the shares are lower bounds, and the status has an error."""
+        error = self._describe_missing_steps(history)
+        if history.missing_step_count:
             return BudgetStatus(None, None, None, settings.epsilon, error)
         accountant = create_filter(settings.epsilon, settings.delta)
         training, held_out = (history.compute_cost(split, accountant) for split in SPLITS)
@@ -57,6 +62,7 @@ class PrivacyBudget:
             held_out / accountant.limit,
             accountant.convert_to_epsilon(training),
             settings.epsilon,
+            error,
         )
 
     def charge_release(

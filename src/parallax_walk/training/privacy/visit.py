@@ -12,11 +12,11 @@ from parallax_walk.adapter.grid import select_update_grid
 from parallax_walk.adapter.update import BLOCK_LENGTH
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.errors import PrivacyBudgetError
+from parallax_walk.errors import PrivacyBudgetError, WorkerError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.protocol.records import Visit
-from parallax_walk.training.padding import PassTimer
+from parallax_walk.training.padding import DEADLINE_GRACE_S, PassTimer
 from parallax_walk.training.privacy import step_size
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.clipping import CLIPPING_NORM
@@ -114,6 +114,11 @@ class PrivateTrainer:
 
     def run_visit(self, request: VisitRequest, timer: PassTimer) -> VisitResult:
         plan = self._take_plan(request)
+        if time.monotonic() + plan.step_s > request.deadline + DEADLINE_GRACE_S:
+            raise WorkerError(
+                f"a step of {plan.step_s:.1f} s no longer fits walk.visit_deadline_s, so it was "
+                "neither started nor charged"
+            )
         settings = plan.settings
         delta_step = step_size.get_grid_step(settings, self._count_parameters(), request.step)
         grid = select_update_grid(self._model.spec, request.values, request.grid_step, delta_step)
