@@ -67,6 +67,18 @@ def test_detached_cluster_stops_and_resumes(tmp_path):
     assert "no cluster" in run_command("cluster", "down", "--directory", tmp_path).stderr
 
 
+def test_paused_cluster_starts(tmp_path):
+    arguments = "cluster", "up", "-d", "-n", 3, "--json", "--api-port=0", "--directory", tmp_path
+    try:
+        url = json.loads(run_command(*arguments).stdout)["api_urls"]["s000"]
+        for command in (["pause"], ["push", "--url", url]):
+            run_command("consortium", *command, "--authority", tmp_path / "authority")
+        run_command("cluster", "down", "--directory", tmp_path)
+        assert "pause" in json.loads(run_command(*arguments).stdout)["pause_reason"]
+    finally:
+        run_command("cluster", "down", "--directory", tmp_path)
+
+
 def test_demo_regenerates_and_passes_its_audit():
     result = run_command("demo", "--nodes=8", "--duration-s=4")
     assert result.returncode == 0, result.stdout + result.stderr

@@ -49,7 +49,8 @@ def start_cluster_command(
             return
         for site_id, url in info.api_urls.items():
             typer.echo(f"{site_id}  {url}")
-        typer.echo(f"The walk is running. To stop: parallax cluster down --directory {directory}")
+        state = f"paused: {info.pause_reason}" if info.pause_reason else "running"
+        typer.echo(f"The walk is {state}. To stop: parallax cluster down --directory {directory}")
 
     scenario, is_enrolled = select_scenario(directory, node_count)
     if detach:

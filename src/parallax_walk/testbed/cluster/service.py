@@ -8,9 +8,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+import aiohttp
 import msgspec
 import psutil
 
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.cluster.processes import ClusterError
 from parallax_walk.testbed.scenario import Scenario
@@ -18,6 +20,14 @@ from parallax_walk.testbed.scenario import Scenario
 INFO_FILE_NAME = "cluster.json"
 LOCK_FILE_NAME = "cluster.lock"
 STOP_TIMEOUT_S = 60.0
+_OPERATOR_CAUSES = (
+    PauseCause.ORDERED,
+    PauseCause.DAMAGED_VERSIONS,
+    PauseCause.AWAITS_IMPORT,
+    PauseCause.NEEDS_RECOVERY,
+    PauseCause.FORK,
+    PauseCause.MANIFEST_CONFLICT,
+)
 
 
 class ClusterInfo(msgspec.Struct):
@@ -27,6 +37,31 @@ class ClusterInfo(msgspec.Struct):
     create_time: float
     # Empty until the walk has started.
     api_urls: dict[str, str] = {}
+    # Set if the walk started in a pause that only an operator can end.
+    pause_reason: str | None = None
+
+
+class _ServedCluster(LocalCluster):
+    pause_reason: str | None = None
+
+    async def wait_for_walk(self) -> None:
+        start = asyncio.ensure_future(super().wait_for_walk())
+        try:
+            while not (await asyncio.wait([start], timeout=0.5))[0]:
+                if reason := await self._find_operator_pause():
+                    self.pause_reason = reason
+                    return
+            start.result()
+        finally:
+            start.cancel()
+
+    async def _find_operator_pause(self) -> str | None:
+        try:
+            statuses = [await self.get_status(site_id) for site_id in self.site_ids]
+        except aiohttp.ClientError:
+            return None
+        reasons = (item.pause_reason for item in statuses if item.pause_cause in _OPERATOR_CAUSES)
+        return next(reasons, None)
 
 
 async def serve_cluster(
@@ -40,7 +75,7 @@ async def serve_cluster(
     assert task is not None
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-    cluster = LocalCluster(scenario, directory, options)
+    cluster = _ServedCluster(scenario, directory, options)
     info = ClusterInfo(os.getpid(), psutil.Process().create_time())
     with (directory / LOCK_FILE_NAME).open("w") as lock_file:
         try:
@@ -54,6 +89,7 @@ async def serve_cluster(
         ):
             async with cluster:
                 info.api_urls = {site: cluster.get_api_url(site) for site in cluster.site_ids}
+                info.pause_reason = cluster.pause_reason
                 write_info(directory, info)
                 announce(info)
                 while True:
