@@ -14,9 +14,11 @@ from parallax_walk.evaluation.repetition import measure_repetition
 from parallax_walk.evaluation.scoring import Scorer
 from parallax_walk.evaluation.types import EvaluationPlan, MeasurementRequest
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.spec import create_tiny_model_spec
-from parallax_walk.notes.note import PromptCompletion
+from parallax_walk.notes.note import Conversation, PromptCompletion
 from parallax_walk.protocol.versions import AbstentionCause
+from parallax_walk.training.batches import IGNORED_LABEL
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import run_command
 from tests.evaluation.test_scoring import run_steps
@@ -123,7 +125,7 @@ def test_pinned_texts_and_examples_are_exact_and_cost_no_budget(measure, tmp_pat
     options = {"pinned_texts": texts, "version_hash": b"noise", "repeated_string": "No fever."}
     first, second = (measure(PRIVATE, **options).comparison for _ in range(2))
     assert first == second and first.accuracy.value == 0
-    assert first.repetitive_share.value == 0.5
+    assert first.pinned_repetitive_share.value == 0.5
     assert not (tmp_path / "budget").exists()
 
 
@@ -172,3 +174,44 @@ def test_report_reads_no_training_unit_that_was_added_without_held_out_ones(
     )
     assert run_steps(VersionMeasurer(scorer, config).measure_version(request)).comparison
     assert set(texts) == {"old"}
+
+
+def test_every_pinned_token_and_answer_is_scored_once(model, measure, monkeypatch):
+    labels, score_sample = [], Scorer.score_sample
+
+    def record_labels(self, weights_hash, sample):
+        labels[:] = [item for row in sample.rows for item in row.labels if item != IGNORED_LABEL]
+        return score_sample(self, weights_hash, sample)
+
+    monkeypatch.setattr(Scorer, "score_sample", record_labels)
+    text, answers = "".join(f"K={index}; " for index in range(300)), ["yes", "no", "daily"]
+    turns = [(ChatMessage("user", "And then?"), ChatMessage("assistant", a)) for a in answers]
+    measure(PLAIN, pinned_texts=(text, Conversation(sum(turns, ()))))
+    expected = model.tokenizer.encode_text(text) + model.tokenizer.end_tokens
+    for answer in answers:
+        expected += model.tokenizer.encode_answer(answer, "And then?", "\n")
+    assert sorted(labels) == sorted(expected)
+
+
+@pytest.mark.parametrize(
+    ("pinned_texts", "held_out_fraction"), [((), 0.5), (("Cough.",), 0.5), (("Cough.",), 0)]
+)
+def test_header_is_found_in_long_notes(model, tmp_path, pinned_texts, held_out_fraction):
+    source, directory = tmp_path / "notes.jsonl", tmp_path / "notes"
+    texts = ("DISCHARGE SUMMARY. " + f"day {index} " * 200 for index in range(60))
+    source.write_text("".join(f'{{"text": "{text}"}}\n' for text in texts))
+    options = ["--output", directory, "--held-out-fraction", held_out_fraction]
+    run_command("data", "prepare", source, *options)
+    measurer = VersionMeasurer(Scorer(model, lambda _: None), NotesConfig(directory=str(directory)))
+    request = MeasurementRequest(PLAN, b"initial", None, None, 0, PLAIN, 0.0, pinned_texts)
+
+    def measure_share(string, **changes):
+        steps = measurer.measure_version(replace(request, repeated_string=string, **changes))
+        return run_steps(steps).comparison.repetitive_share
+
+    assert measure_share("DISCHARGE SUMMAR").value == 1
+    assert measure_share("Patient declined").value == 0
+    if pinned_texts:
+        assert measure_share("DISCHARGE SUMMAR", settings=PRIVATE) is None
+        cause = AbstentionCause.NO_CONSENT
+        assert measure_share("DISCHARGE SUMMAR", abstention_cause=cause) is None

@@ -1,9 +1,12 @@
 """One site's measurement of a version, in short steps between which the worker answers analysts."""
 
+import contextlib
 import math
 import time
+from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.errors import ConfigurationError, ParallaxError
@@ -20,6 +23,7 @@ from parallax_walk.evaluation.scoring import (
 )
 from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRequest
 from parallax_walk.notes.dataset import NoteDataset, open_notes
+from parallax_walk.notes.note import Note
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, Measurement
 
 # The notes that are scored without privacy.
@@ -27,6 +31,8 @@ MIN_NOTE_COUNT, MAX_NOTE_COUNT = 16, 256
 # The loss of a wrong answer that a sample may have missed. Between versions that barely differ,
 # it changes by at most this multiple of the changes that were seen.
 MISSED_ANSWER_LOSS, MISSED_CHANGE_FACTOR = 3.0, 10.0
+# Samples imitate the start of a note, which is also searched as the tokenizer normalizes it.
+NORMALIZED_CHARACTER_COUNT = 2048
 
 
 class VersionMeasurer:
@@ -63,12 +69,16 @@ class VersionMeasurer:
 
     def _compare_pinned_texts(self, request: MeasurementRequest) -> Steps[Comparison]:
         length = request.settings.sequence_length
-        sample = self._scorer.encode_units([[text] for text in request.pinned_texts], length)
+        sample = self._scorer.encode_whole_notes(request.pinned_texts, length)
         if not sample.rows:
             raise ConfigurationError(
                 f"no pinned example fits training.sequence_length, which is {length}"
             )
-        return (yield from self._compare_sample(request, sample))
+        comparison = yield from self._compare_sample(request, sample)
+        if request.repeated_string is None:
+            return comparison
+        share = self._estimate_repetitive_share(request.pinned_texts, request.repeated_string)
+        return replace(comparison, pinned_repetitive_share=share)
 
     def _compare_notes(self, request: MeasurementRequest) -> Steps[Comparison | AbstentionCause]:
         if self._token_s is None:
@@ -121,10 +131,6 @@ class VersionMeasurer:
         losses, matches = scores[request.version_hash]
         changes = losses - scores[request.baseline_hash].losses
         missed_change = min(MISSED_ANSWER_LOSS, MISSED_CHANGE_FACTOR * float(changes.std()))
-        is_repetitive = sample.is_example
-        if (string := request.repeated_string) is not None:
-            texts = (self._scorer.model.tokenizer.decode_tokens(row.tokens) for row in sample.rows)
-            is_repetitive = is_repetitive | [contains_shingle(text, string) for text in texts]
         return Comparison(
             loss=_estimate_with_miss(sample, losses, MISSED_ANSWER_LOSS),
             change=_estimate_with_miss(sample, changes, missed_change),
@@ -132,9 +138,35 @@ class VersionMeasurer:
             if request.plan.measures_base_loss
             else None,
             accuracy=sample.estimate_accuracy(matches),
-            repetitive_share=sample.estimate_share(is_repetitive),
+            repetitive_share=self._search_site_notes(request),
             unit_count=len(np.unique(sample.unit_indices)),
         )
+
+    def _search_site_notes(self, request: MeasurementRequest) -> Estimate | None:
+        """Return the share of notes that explain `repeated_string`, or None if none can be read."""
+        string = request.repeated_string
+        if string is None or request.abstention_cause or request.settings.privacy.enabled:
+            return None
+        sample: list[Note] = []
+        with contextlib.suppress(ParallaxError):
+            self._notes = notes = self._notes or open_notes(self._notes_config)
+            sample = [note for unit in read_held_out_units(notes, MAX_NOTE_COUNT) for note in unit]
+            if not sample and notes.training_unit_count:
+                # A consortium with pinned texts needs no held-out notes.
+                sample = [notes.get_training_note(index) for index in range(MAX_NOTE_COUNT)]
+        return self._estimate_repetitive_share(sample, string) if sample else None
+
+    def _estimate_repetitive_share(self, notes: Sequence[Note], string: str) -> Estimate:
+        tokenizer = self._scorer.model.tokenizer
+
+        def is_repetitive(note: Note) -> bool:
+            if not isinstance(note, str) or contains_shingle(note, string):
+                return True
+            tokens = tokenizer.encode_text(note[:NORMALIZED_CHARACTER_COUNT])
+            return contains_shingle(tokenizer.decode_tokens(tokens), string)
+
+        share = sum(map(is_repetitive, notes)) / len(notes)
+        return Estimate(round(share, 4), round(math.sqrt(share * (1 - share) / len(notes)), 4))
 
 
 def _estimate_with_miss(sample: Sample, values: Values, missed_value: float) -> Estimate:

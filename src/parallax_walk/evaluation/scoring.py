@@ -5,7 +5,7 @@ worker can answer analysts in between.
 """
 
 import random
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -13,10 +13,23 @@ import torch
 from numpy.typing import NDArray
 
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import Note
 from parallax_walk.protocol.versions import MAX_LOSS, Estimate
-from parallax_walk.training.batches import IGNORED_LABEL, Batch, Row, encode_note, stack_rows
+from parallax_walk.training.batches import (
+    IGNORED_LABEL,
+    Batch,
+    Row,
+    create_example_row,
+    encode_note,
+    stack_rows,
+)
+from parallax_walk.training.supervised import (
+    MAX_CHARACTERS_PER_TOKEN,
+    create_dialogue,
+    encode_answer,
+)
 
 T = TypeVar("T")
 Steps = Generator[None, None, T]
@@ -50,9 +63,6 @@ class Sample(NamedTuple):
         token_counts = [sum(label != IGNORED_LABEL for label in row.labels) for row in self.rows]
         return _estimate_mean(losses, np.array(token_counts, np.float64), self.unit_indices)
 
-    def estimate_share(self, flags: NDArray[np.bool_]) -> Estimate:
-        return _estimate_mean(flags.astype(np.float64), np.ones(len(flags)), self.unit_indices)
-
     def estimate_accuracy(self, matches: Values) -> Estimate | None:
         """Return the share of examples that are answered exactly, or None without examples."""
         if not self.is_example.any():
@@ -77,11 +87,15 @@ class Scorer:
             for position, (index, note) in enumerate(notes)
             if (row := encode_note(self.model.tokenizer, note, length, position)).labels
         ]
-        encoded.sort(key=lambda item: len(item[0].labels))
-        return Sample(
-            [item[0] for item in encoded],
-            np.array([item[1] for item in encoded], np.int64),
-            np.array([item[2] for item in encoded], np.bool_),
+        return _create_sample(encoded)
+
+    def encode_whole_notes(self, notes: Sequence[Note], length: int) -> Sample:
+        """Return rows in which each token of a text, and each answer that fits, has one label."""
+        return _create_sample(
+            (row, index, not isinstance(note, str))
+            for index, note in enumerate(notes)
+            for row in _encode_all_rows(self.model.tokenizer, note, length)
+            if row.labels
         )
 
     def get_batch_size(self, width: int) -> int:
@@ -131,6 +145,28 @@ def read_held_out_units(notes: NoteDataset, max_note_count: int) -> list[list[No
             notes.read_unit_notes("held_out", index, max_note_count // len(indices), generator)
             for index in indices
         ]
+
+
+def _create_sample(encoded: Iterable[tuple[Row, int, bool]]) -> Sample:
+    ordered = sorted(encoded, key=lambda item: len(item[0].labels))
+    return Sample(
+        [item[0] for item in ordered],
+        np.array([item[1] for item in ordered], np.int64),
+        np.array([item[2] for item in ordered], np.bool_),
+    )
+
+
+def _encode_all_rows(tokenizer: Tokenizer, note: Note, length: int) -> Iterator[Row]:
+    if isinstance(note, str):
+        tokens = tokenizer.start_tokens + tokenizer.encode_text(note) + tokenizer.end_tokens
+        for start in range(0, len(tokens) - 1, length):
+            window = tokens[start : start + length + 1]
+            yield Row(window, window[1:])
+        return
+    dialogue, max_characters = create_dialogue(note), length * MAX_CHARACTERS_PER_TOKEN
+    for index in dialogue.answer_indices:
+        _, tokens, is_answer = encode_answer(tokenizer, dialogue, index, length + 1, max_characters)
+        yield create_example_row(tokens, is_answer)
 
 
 def _estimate_mean(values: Values, weights: Values, unit_indices: NDArray[np.int64]) -> Estimate:

@@ -143,6 +143,8 @@ class Comparison(Extensible, frozen=True):
     repetitive_share: Estimate | None = None
     # Without privacy: the number of units that were scored.
     unit_count: int | None = None
+    # As `repetitive_share`, for the pinned texts.
+    pinned_repetitive_share: Estimate | None = None
 
 
 class Measurement(Extensible, frozen=True):

@@ -130,6 +130,10 @@ def encode_note(
         _hash_position(position),
         is_single_answer,
     )
+    return create_example_row(tokens, is_answer)
+
+
+def create_example_row(tokens: list[int], is_answer: list[bool]) -> Row:
     labels = [token if is_answer[i] else IGNORED_LABEL for i, token in enumerate(tokens)]
     return Row(tokens, labels[1:])
 

@@ -44,7 +44,7 @@ def pool_reports(
     """Return None if too few of `reports` have a comparison for one site not to decide alone."""
     comparisons = {item.site: item.comparison for item in reports if item.comparison}
     if comparisons and manifest.evaluation_texts:
-        return _select_pinned_report(comparisons)
+        return _select_pinned_report(comparisons, count_members(manifest))
     causes = [item.measurement.abstention_cause for item in reports if item.measurement]
     site_count = count_members(manifest) - causes.count(AbstentionCause.NO_NOTES)
     if len(comparisons) < max(1, min(2, site_count)):
@@ -78,7 +78,7 @@ def pool_reports(
         change_without_worst=pool_changes(changes[:-1]),
         worst_site=ranked[-1][1],
         worst_change=changes[-1].change,
-        is_repetition_normal=sum(map(_has_repetitive_notes, items)) >= min(2, site_count),
+        is_repetition_normal=_is_repetition_normal(items, site_count),
         outlier_site=find_outlier_site(losses, has_examples),
     )
 
@@ -98,10 +98,12 @@ def _pool_comparisons(
     return pool_estimates(estimates, [item.unit_count for item in sample], site_count, deviation)
 
 
-def _select_pinned_report(comparisons: dict[int, Comparison]) -> Evidence:
+def _select_pinned_report(comparisons: dict[int, Comparison], member_count: int) -> Evidence:
     """All sites score the same texts, and the quantity is the loss on exactly those."""
     change, site = statistics.median_high((c.change.value, s) for s, c in comparisons.items())
     item, exact_change = comparisons[site], Estimate(change, 0.0)
+    items = list(comparisons.values())
+    site_count = member_count - sum(other.repetitive_share is None for other in items)
     return Evidence(
         loss=Estimate(item.loss.value, 0.0),
         base_loss=item.base_loss and Estimate(item.base_loss.value, 0.0),
@@ -112,10 +114,16 @@ def _select_pinned_report(comparisons: dict[int, Comparison]) -> Evidence:
         change_without_worst=exact_change,
         worst_site=site,
         worst_change=exact_change,
-        is_repetition_normal=_has_repetitive_notes(item),
+        is_repetition_normal=_is_repetition_normal(items, site_count),
     )
 
 
-def _has_repetitive_notes(comparison: Comparison) -> bool:
-    share = comparison.repetitive_share
+def _is_repetition_normal(comparisons: list[Comparison], site_count: int) -> bool:
+    count = sum(_is_share_common(item.repetitive_share) for item in comparisons)
+    return count >= max(1, min(2, site_count)) or any(
+        _is_share_common(item.pinned_repetitive_share) for item in comparisons
+    )
+
+
+def _is_share_common(share: Estimate | None) -> bool:
     return share is not None and share.value > MIN_REPETITIVE_SHARE
