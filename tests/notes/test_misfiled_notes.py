@@ -73,6 +73,26 @@ def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_pa
     assert "--same-text" in prepare_rows(tmp_path, row)["error"]
 
 
+@pytest.mark.parametrize(
+    ("answer", "expected_units"),
+    [("same-patient", [["a", "b", "c"]]), ("other-patient", [["a", "c"], ["b"]])],
+)
+def test_new_note_reopens_a_merge_that_rests_on_one_note(tmp_path, answer, expected_units):
+    prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"), options=NO_HELD_OUT)
+    prepare_rows(tmp_path, (2, 1, "a"))
+    assert "--same-text" in prepare_rows(tmp_path, (1, 2, "b"))["error"]
+    prepare_rows(tmp_path, (1, 2, "b"), options=[f"--same-text={answer}"])
+    assert list_units(tmp_path) == expected_units
+
+
+@pytest.mark.xfail(strict=True, reason="moving a patient's only note is taken for a merge")
+def test_removal_after_refiling_an_only_note_keeps_the_other_patient(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"), options=NO_HELD_OUT)
+    prepare_rows(tmp_path, (2, 1, "a"))
+    run_remove(tmp_path, "--patient=1")
+    assert "c" in read_all_notes(tmp_path)
+
+
 def test_templates_under_other_identifiers_merge_no_patients_unasked(tmp_path):
     prepare_rows(tmp_path, *TWO_PATIENTS)
     rows = [(2, 5, "a"), (2, 6, "b")]

@@ -22,6 +22,8 @@ NUMBER_INDICES = {
     "notes_by_number": "CREATE INDEX notes_by_number ON notes (is_held_out, number)",
 }
 VERSION_4_SCHEMA = (
+    # A patient who was merged because their only note moved, which may have been misfiled.
+    "CREATE TABLE unconfirmed_merges (digest BLOB PRIMARY KEY, id_digest BLOB) WITHOUT ROWID",
     "CREATE TABLE identifier_systems (digest BLOB PRIMARY KEY, system_digest BLOB) WITHOUT ROWID",
     # A unit that had this note of a withdrawn patient. Its notes are withheld until an import
     # settles whether it is that patient.

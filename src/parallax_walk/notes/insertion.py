@@ -114,6 +114,7 @@ class NoteImporter:
             if self._withdrawal_filter.exclude_record(record, text_hash, None):
                 counts.withdrawn_count += 1
             else:
+                self._patients.review_merge(record)
                 patient = self._patients.register_patient(record)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
@@ -182,6 +183,8 @@ class NoteImporter:
         text_digest: bytes,
     ) -> None:
         tables, patients = self._tables, self._patients
+        if stored is None and id_digest is not None:
+            patients.review_merge(record)
         patient = patients.register_patient(record)
         # The unit that this text was when an import named no patient for it.
         text_unit = tables.find_unit("digest = ?", text_digest)

@@ -21,7 +21,7 @@ _CACHED_PATIENT_COUNT = 1 << 16
 _TEMPORARY_TABLES = (
     # The patients that this import names, with the last file that does.
     "named (unit_id INTEGER PRIMARY KEY, file_index)",
-    "moved_notes (id_digest, source, target)",
+    "moved_notes (id_digest, source, target, UNIQUE (source, id_digest, target))",
     # What suggests that patient `source` is now `target`: a note that has moved, a text that only
     # `source` had, or a note identifier that has both another text and another patient.
     """evidence (kind, source, target, note_count, location, file_index,
@@ -71,6 +71,7 @@ class PatientTracker:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
         # An identifier keeps its unit until `resolve_patients`.
         self._get_unit = functools.lru_cache(_CACHED_PATIENT_COUNT)(self._register_identifier)
+        self._unconfirmed_merges = dict(self._tables.execute("SELECT * FROM unconfirmed_merges"))
         self._unnamed_suspended_ids = set(self._list_suspended_units())
 
     def register_patient(self, record: NoteRecord) -> Unit | None:
@@ -79,6 +80,19 @@ class PatientTracker:
         if unit is not None:
             self._review_suspension(record, unit)
         return unit
+
+    def review_merge(self, record: NoteRecord) -> None:
+        """Call it for a new note. Under a merged number, it suggests two patients."""
+        if not self._unconfirmed_merges or record.patient_id is None:
+            return
+        digest = self._tables.key.digest_patient_id(record.patient_id)
+        if (id_digest := self._unconfirmed_merges.pop(digest, None)) is None:
+            return
+        self._tables.execute("DELETE FROM unconfirmed_merges WHERE digest = ?", (digest,))
+        if not self._is_move_a_merge(record.format_location()):
+            self._tables.execute("UPDATE units SET successor_id = NULL WHERE digest = ?", (digest,))
+            self._withdrawals.record_entries([(Kind.MISFILED_NOTE, id_digest + digest)])
+            self._get_unit.cache_clear()
 
     def record_skipped_row(self, record: NoteRecord) -> None:
         """A row that stores no note still shows that its record number is in use."""
@@ -154,7 +168,7 @@ class PatientTracker:
                     source.unit_id,
                     target.unit_id,
                 )
-                self._tables.execute("INSERT INTO moved_notes VALUES (?, ?, ?)", row)
+                self._tables.execute("REPLACE INTO moved_notes VALUES (?, ?, ?)", row)
             if is_amended:
                 self.record_conflict(record, source, target)
             if not is_amended or record.answers.trusts_note_ids:
@@ -270,14 +284,24 @@ class PatientTracker:
         # A note that moves between two patients who both remain was filed wrongly.
         if has_notes and (is_in_use or target <= self._last_old_unit_id):
             return False
-        if (has_notes or (is_in_use and note_count == 1)) and not self._is_move_a_merge(location):
+        is_answered = Question.SAME_TEXT in self._answers.given
+        is_in_doubt = has_notes or (note_count == 1 and (is_in_use or is_answered))
+        if is_in_doubt and not self._is_move_a_merge(location):
             return False
+        if note_count == 1 and Question.SAME_TEXT not in self._answers.given:
+            self._tables.execute(
+                """REPLACE INTO unconfirmed_merges SELECT digest, id_digest
+                FROM moved_notes CROSS JOIN units ON unit_id = source WHERE source = ?""",
+                (source,),
+            )
         return self._merge_units(source, target)
 
     def _record_misfiled_notes(self) -> None:
         """The site's list keeps these for a backup that has the note under its former patient."""
         withdrawals = self._withdrawals
-        for id_digest, *unit_ids in self._tables.execute("SELECT * FROM moved_notes"):
+        for id_digest, *unit_ids in self._tables.execute(
+            "SELECT * FROM moved_notes ORDER BY rowid"
+        ):
             source, target = map(self._tables.get_unit, unit_ids)
             withdrawals.clear_entries([(Kind.MISFILED_NOTE, id_digest + target.digest)])
             if len(set(map(self._get_survivor_id, unit_ids))) > 1:
