@@ -99,7 +99,8 @@ class Publisher:
                 min_age_s = min(spread_s + self.archive.get_stagger_s(), interval_s / 2)
                 if reports is None or age_s < min_age_s:
                     return fields
-                review, published = judge_version(manifest, parent, reports)
+                trainable_count = len(self._context.topology.get_view().trainable)
+                review, published = judge_version(manifest, parent, reports, trainable_count)
                 return VersionFields(parent.staged, published or parent.published, review)
             # Every copy of the staged version may have been lost before it spread.
             is_due = age_s >= interval_s + 8 * spread_s

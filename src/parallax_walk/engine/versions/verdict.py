@@ -58,10 +58,16 @@ class PublicationDecision(NamedTuple):
 
 
 def judge_version(
-    manifest: Manifest, record: Record, reports: Sequence[EvaluationReport]
+    manifest: Manifest,
+    record: Record,
+    reports: Sequence[EvaluationReport],
+    trainable_count: int = 0,
 ) -> PublicationDecision:
-    """Decide on `record.staged`. At least one of `reports` must have a measurement."""
-    review = _record_costs(manifest, record, reports)
+    """Decide on `record.staged`. At least one of `reports` must have a measurement.
+
+    The evaluators were drawn from `trainable_count` sites, or from all members if that is 0.
+    """
+    review = _record_costs(manifest, record, reports, trainable_count or count_members(manifest))
     review, reports = _select_baseline(review, record.published, reports)
     measurements = [item.measurement for item in reports if item.measurement]
     version = replace(record.staged, loss_source=review.loss_source)
@@ -98,7 +104,7 @@ def _publish_close_version(
 
 
 def _record_costs(
-    manifest: Manifest, record: Record, reports: Sequence[EvaluationReport]
+    manifest: Manifest, record: Record, reports: Sequence[EvaluationReport], candidate_count: int
 ) -> Review:
     review = get_review(manifest, record)
     causes = {
@@ -115,8 +121,9 @@ def _record_costs(
     shares = [item.comparison.budget_share for item in reports if item.comparison]
     if not any(shares):
         return review
-    share, member_count = statistics.median_high(shares), count_members(manifest)
-    consortium_share = share * min(1.0, len(shares) / member_count)
+    share = statistics.median_high(shares)
+    # A site pays whenever it is drawn, however many of the others abstain.
+    consortium_share = share * min(1.0, len(reports) / candidate_count)
     next_step = compute_next_measurement_step(record.staged.step, consortium_share)
     return replace(review, next_measurement_step=next_step, budget_share=share)
 
