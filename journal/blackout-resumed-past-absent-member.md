@@ -9,6 +9,9 @@ them with no alarm, even while an absent member still had the later saves. When 
 exposes the restore, and `parallax recover` keeps its saves. The simulator's exemption requires that every member was
 reachable. The Spin model has a follower whose copy must survive, and a mutant that does not wait for it.
 
+Removing the absent member does not end the pause: records count the removed sites, and a removal since the newest
+certificate needs `recover`.
+
 **Cost.** After four acceptors reboot together, one member that stays down pauses the walk until it returns or an operator
 runs `recover`. That includes an enrolled member that has never started. With 600 sites this is the likely case.
 

@@ -126,6 +126,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     voter_id: int = 0
     pause_cause: PauseCause | None = None
     required_site_count: int = 0
+    # Whether fewer sites, or others than `required_sites`, may end the pause too.
+    has_alternative_sites: bool = False
     # The serial of the manifest that the newest committed record names.
     committed_manifest_serial: int = 0
     # The walk's own clock at the newest record.

@@ -234,7 +234,7 @@ def test_conflicting_manifest_disconnects_a_running_site():
 def request_ancestry(site, slot):
     """Return a list that receives the slots of each reply's rows."""
     replies, network = [], site.engine.context.network
-    network.send_to_neighbors = lambda _, reply: replies.append([r.record.slot for r in reply.rows])
+    network.send = lambda _, reply: replies.append([r.record.slot for r in reply.rows])
     network._dispatch(1, AncestryRequest(slot))
     return replies
 
@@ -245,7 +245,7 @@ def commit_records(site, count):
         site.replica.apply_input(InstallManifest(0, site.create_chain(b"new").entries[-1]))
 
 
-@pytest.mark.parametrize(("slot", "expected_slots"), [(1, [1, 2]), (3, [3])])
+@pytest.mark.parametrize(("slot", "expected_slots"), [(1, [1, 2, 3]), (3, [3])])
 def test_ancestry_reply_includes_the_rows_that_were_not_written_yet(site, slot, expected_slots):
     commit_records(site, 3)
     site.wait_for_write("rows")

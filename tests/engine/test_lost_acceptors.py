@@ -169,3 +169,22 @@ def test_pause_after_a_blackout_has_no_alternatives(absent):
     simulation.start_sites(simulation.list_others(absent))
     pause = simulation.expect_pause()
     assert (pause.sites, pause.site_count, pause.has_alternatives) == (absent, len(absent), False)
+
+
+@pytest.mark.parametrize("is_removed_first", [False, True])
+def test_member_that_is_removed_during_a_blackout_may_hold_a_save(is_removed_first):
+    simulation = ScriptedSimulation(15)
+    route = cut_power_after_save(simulation)
+    absent = simulation.list_others(route + simulation.list_acceptors())[0]
+    others = simulation.list_others([absent])
+    simulation.start_sites(simulation.sites if is_removed_first else others)
+    simulation.loop.run_for(10)
+    assert simulation.authority.remove_site(absent)
+    simulation.install_newest_manifest(others[0])
+    if is_removed_first:
+        simulation.wait_for_saves(5)
+        simulation.cut_power(simulation.sites)
+        simulation.start_sites(others)
+        simulation.expect_resumption()
+    else:
+        assert not simulation.expect_recovery()

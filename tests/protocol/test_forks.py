@@ -6,8 +6,10 @@ from parallax_walk.protocol.forks import (
     Fork,
     is_ancestry_hidden,
     is_conflict,
+    is_same_history,
     may_have_other_history,
 )
+from parallax_walk.protocol.holder import MAX_EARLIER_ELECTION_COUNT
 from parallax_walk.protocol.records import Ballot, Kind, LedgerRow
 from tests.protocol.chains import SECOND_BALLOT, append_record, create_started_chain
 
@@ -45,7 +47,7 @@ def test_neighboring_slots_conflict_even_in_one_election():
 
 @pytest.mark.parametrize("field", ["epoch", "term", "step"])
 def test_counter_that_falls_is_a_conflict(field):
-    newer = FIRST.tail.replace_fields(slot=20, election_slot=19)
+    newer = FIRST.tail.replace_fields(slot=20, election_slot=19, earlier_elections=())
     assert not is_conflict(FIRST.tail, newer)
     assert is_conflict(FIRST.tail.replace_fields(**{field: 9}), newer)
 
@@ -54,9 +56,21 @@ def test_records_of_different_generations_never_conflict():
     assert not is_conflict(FIRST.tail, create_recovery(FIRST.get_prefix(6)))
 
 
-def test_ancestry_is_hidden_only_by_a_later_election_of_the_same_generation():
+def test_ancestry_is_hidden_only_by_more_elections_than_a_record_lists():
     older = FIRST.entries[2].record
-    assert is_ancestry_hidden(older, create_branch(4).tail)
+    chain = create_branch(4)
+    for number in range(MAX_EARLIER_ELECTION_COUNT):
+        assert is_same_history(older, chain.tail)
+        assert is_conflict(FIRST.tail, chain.tail)
+        chain = append_record(chain, Kind.REGENERATE, ballot=Ballot(3 + number, 2, 1))
+    chain = append_record(chain, Kind.REGENERATE, ballot=Ballot(99, 2, 1))
+    for record in (older, FIRST.tail):
+        assert not is_ancestry_hidden(record, chain.tail), "the walk has not started"
+        started = record.replace_fields(walk_state_hash=b"started")
+        assert is_ancestry_hidden(started, chain.tail)
+        assert not is_same_history(chain.tail, started)
+        assert not is_ancestry_hidden(started.replace_fields(kind=Kind.RECOVER), chain.tail)
+        assert not is_ancestry_hidden(started, create_recovery(chain))
     assert not is_ancestry_hidden(older, FIRST.tail)
     assert not is_ancestry_hidden(older, create_branch(3, update_count=0).tail)
     assert not is_ancestry_hidden(older, create_recovery(create_branch(4)))

@@ -240,9 +240,12 @@ class Cluster:
         site.apply_input(inputs.RequestPromises())
 
     def run_site_propose_elected(
-        self, site, name=None, parent=None, ballot=None, avoid="", **options
+        self, site, name=None, parent=None, ballot=None, avoid="", hides_ancestry=False, **options
     ):
-        """Extend the chain that the promises select. `parent` and `ballot` plant a mistake."""
+        """Extend the chain that the promises select. `parent` and `ballot` plant a mistake.
+
+        `hides_ancestry` stands for more elections than a record lists.
+        """
         state, entry = site.state, None
         unobtainable = {self.entries[item].record.hash for item in avoid.split(",") if item}
         chain = select_elected_chain(state, site, unobtainable) or state.committed
@@ -253,9 +256,10 @@ class Cluster:
                 number=int(ballot or state.own_ballot.number)
             )
             kind = Kind.REGENERATE if record.next_holder else Kind.MEMBERSHIP
-            entry = self._name_entry(
-                name, create_child(record, kind, site.index, b"walk", **changes)
-            )
+            entry = create_child(record, kind, site.index, b"walk", **changes)
+            if hides_ancestry:
+                entry = replace(entry, record=entry.record.replace_fields(earlier_elections=()))
+            self._name_entry(name, entry)
         site.apply_input(inputs.ProposeElected(entry, unobtainable))
 
     def run_site_survey(self, site, generation="0", id="1"):
@@ -304,7 +308,7 @@ class Cluster:
         slots = range(int(slot), int(slot) + int(rows))
         found = [row for row in site.disk.rows if row.record.slot in slots]
         found[:1] = [_cut_votes(row, votes) for row in found[:1]]
-        site.send(parse_sites(destination), AncestryReply(int(slot), found))
+        site.send(parse_sites(destination), AncestryReply(int(slot), found, site.state.committed))
 
     def run_site_send_fork_proof(self, site, destinations, votes=None):
         fork = replace(site.state.fork, other_row=_cut_votes(site.state.fork.other_row, votes))

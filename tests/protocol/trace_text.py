@@ -94,8 +94,8 @@ class Formatter:
             yield f"accepts {self.format_proposal(new.acceptor.accepted)}"
         if new.held_token not in (None, old.held_token):
             yield f"takes the token of {self.names[new.held_token]}"
-        if new.has_checked_ancestry != old.has_checked_ancestry:
-            yield "finishes the ancestry check"
+        if new.unconfirmed_hash != old.unconfirmed_hash:
+            yield "cannot confirm its anchor"
         if new.has_rejoined and not old.has_rejoined:
             yield "has rejoined"
         if new.own_ballot != old.own_ballot:

@@ -181,6 +181,8 @@ def test_status_command_explains_a_pause(start_server):
     assert "paused: no quorum" in output
     assert "required sites  s1, s2" in output
     assert json.loads(run_command(server, "status", "--json"))["required_sites"] == ["s1", "s2"]
+    server.backend.status_changes["has_alternative_sites"] = True
+    assert "s1, s2, or possibly fewer or others" in run_command(server, "status")
 
 
 def test_status_command_points_an_isolated_site_to_doctor(start_server):

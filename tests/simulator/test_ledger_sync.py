@@ -1,9 +1,11 @@
 """Ledger copies pass rows that no disk holds, and drop the rows that a recovery abandoned."""
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.engine.ledger import stored_rows
 from parallax_walk.engine.ledger.sync import NEIGHBOR_TIMEOUT_S
+from parallax_walk.overlay.router import LEDGER_PRIORITY
 from parallax_walk.protocol.records import Kind, LedgerRow
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from tests.simulator.scripted import ScriptedSimulation
@@ -159,3 +161,36 @@ def test_row_of_another_history_is_found_although_its_site_restarted_before_the_
     with pytest.raises(ViolationError, match="site 6 reports a fork"):
         simulation.start_site(6)
         simulation.loop.run_for(15)
+
+
+def test_row_with_a_damaged_certificate_is_not_copied():
+    simulation = ScriptedSimulation(8, link_offsets=(1,))
+    simulation.loop.run_for(12)
+    disks = [machine.disk for machine in simulation.machines]
+    row = next(row for row in disks[0].read_rows(3, 10) if row.certificate)
+    first, *others = row.certificate.votes
+    certificate = replace(row.certificate, votes=(first._replace(value=b"damaged"), *others))
+    slot = row.record.slot
+    disks[0].rows[slot] = disks[2].rows[slot] = damaged = LedgerRow(row.record, certificate)
+    simulation.stop_sites([1])
+    simulation.machines[1].wipe_disk(disk := simulation.create_disk(), simulation.loop.now)
+    simulation.start_site(1)
+    assert simulation.loop.run_until(lambda: slot in disk.rows, 60)
+    assert disk.rows[slot] != damaged
+
+
+def test_rows_cross_links_on_which_weights_leave_no_room_for_lower_priorities():
+    simulation = ScriptedSimulation(8)
+    simulation.loop.run_for(8)
+    send_frame = simulation.links.send_frame
+
+    def send_urgent_frame(site, neighbor, frame, priority):
+        if neighbor != 1 or priority < LEDGER_PRIORITY:
+            send_frame(site, neighbor, frame, priority)
+
+    simulation.links.send_frame = send_urgent_frame
+    simulation.stop_sites([1])
+    simulation.machines[1].wipe_disk(disk := simulation.create_disk(), simulation.loop.now)
+    simulation.start_site(1)
+    slots = range(1, simulation.checker.chosen[-1].slot)
+    assert simulation.loop.run_until(lambda: not disk.find_ledger_gaps(slots), 30)

@@ -173,6 +173,29 @@ def test_site_that_missed_its_turn_drops_its_work():
     assert counts["early_visit_dropped"] > 0
 
 
+def test_work_on_a_committed_ancestor_is_dropped_for_its_age():
+    simulation = ScriptedSimulation(8, lookahead_depth=4)
+    simulation.wait_for_saves(10)
+    lookahead, causes = simulation.hosts[0].engine._lookahead, []
+    assert simulation.loop.run_until(
+        lambda: (
+            lookahead._visit is not None
+            and lookahead._visit.is_ancestor_committed
+            and get_newest_route(simulation)[0] != 0
+        ),
+        30,
+    )
+    simulation.listeners.append(lambda now, site, event, fields: causes.append(fields.get("cause")))
+    simulation.set_isolated([0], True)
+    simulation.wait_for_saves(20)
+    simulation.set_isolated([0], False)
+    position = simulation.checker.chosen[-1].position
+    assert simulation.loop.run_until(
+        lambda: simulation.checker.last_update_positions[0] > position, 30
+    )
+    assert "the ancestor is too old" in causes
+
+
 def test_stalled_walk_drops_its_results_and_trains_no_more():
     simulation = ScriptedSimulation(7, lookahead_depth=4)
     simulation.wait_for_saves(10)

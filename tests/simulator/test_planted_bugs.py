@@ -60,7 +60,7 @@ DIRECTED_BUGS = {
         "discarded weights",
     ),
     bugs.keep_old_early_visit: (
-        lookahead_cases.test_site_that_missed_its_turn_drops_its_work,
+        lookahead_cases.test_work_on_a_committed_ancestor_is_dropped_for_its_age,
         ViolationError,
         "ancestor of age",
     ),

@@ -3,9 +3,11 @@ import sqlite3
 import stat
 from contextlib import closing
 
+import msgspec
 import pytest
 
-from parallax_walk.errors import ConfigurationError, StorageError
+from parallax_walk.engine.ledger.stored_rows import read_requested_rows
+from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
 from parallax_walk.protocol.records import LedgerRow
 from parallax_walk.storage.ledger_reader import read_ledger
 from parallax_walk.storage.state_directory import StateDirectory, ensure_store_id
@@ -98,3 +100,15 @@ def test_newer_format_is_refused_and_left_alone(tmp_path):
     with pytest.raises(ConfigurationError, match="format 99"):
         StateDirectory(tmp_path)
     assert not list(tmp_path.glob("corrupt-*"))
+
+
+def test_row_that_is_damaged_while_the_store_is_open_is_withheld_alone(tmp_path):
+    with closing(StateDirectory(tmp_path)) as store:
+        store.write_batch({}, ROWS)
+        # The record and its hash are intact, and the missing certificate has become an empty one.
+        damaged = msgspec.msgpack.encode((ROWS[2].record, ((0, 0, 0), ())))
+        with closing(sqlite3.connect(tmp_path / "state.db")) as database, database:
+            database.execute("UPDATE ledger SET row = ? WHERE slot = 3", (damaged,))
+        with pytest.raises(CorruptDataError, match="slot 3 does not match its checksum"):
+            store.read_rows(1, 100)
+        assert read_requested_rows(store, [range(1, 100)], 100) == [*ROWS[:2], *ROWS[3:]]

@@ -33,7 +33,8 @@ def format_sites(site_ids: list[str]) -> str:
 def format_required_sites(status: NodeStatus) -> str:
     text = format_sites(status.required_sites)
     is_choice = 0 < status.required_site_count < len(status.required_sites)
-    return f"any {status.required_site_count} of {text}" if is_choice else text
+    text = f"any {status.required_site_count} of {text}" if is_choice else text
+    return f"{text}, or possibly fewer or others" if status.has_alternative_sites else text
 
 
 def format_status(status: NodeStatus) -> str:

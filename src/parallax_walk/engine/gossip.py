@@ -9,7 +9,7 @@ from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
-from parallax_walk.protocol.forks import is_conflict
+from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict
 from parallax_walk.protocol.inputs import CatchUp
 from parallax_walk.protocol.records import Record
 
@@ -89,7 +89,10 @@ class Gossip:
     def _has_caught_up(self) -> bool:
         """Return whether this site knows as much as a caught-up neighbor, or as a majority."""
         position, topology = self._replica.anchor.position, self._context.topology
-        for _, status in self._neighbors.list_statuses():
+        statuses = [status for _, status in self._neighbors.list_statuses()]
+        if any(is_ancestry_hidden(self._replica.anchor, s.committed.anchor) for s in statuses):
+            return False
+        for status in statuses:
             if status.is_caught_up and status.committed.anchor.position <= position:
                 return True
         majority, now = topology.static_view.majority_size, self._context.get_time()

@@ -8,7 +8,7 @@ from parallax_walk.overlay.topology import Advertisement
 from parallax_walk.protocol.chain import Chain, Proposal
 from parallax_walk.protocol.leases import Grant
 from parallax_walk.protocol.messages import Message, ProtocolMessage
-from parallax_walk.protocol.records import Ballot, LedgerRow, Position
+from parallax_walk.protocol.records import Ballot, LedgerRow, Position, Record
 from parallax_walk.protocol.spending import Spending
 from parallax_walk.protocol.versions import EvaluationReport, Version
 from parallax_walk.status import PauseCause
@@ -113,6 +113,9 @@ class DiffChunk(Message, frozen=True, tag=29):
 class LedgerRequest(Message, frozen=True, tag=18):
     # Ascending ranges of slots, each as start and exclusive stop.
     gaps: list[tuple[int, int]]
+    anchor: Record
+    # Earlier replies have not arrived, as on a link that weights keep full.
+    is_urgent: bool
 
 
 class LedgerRows(Message, frozen=True, tag=19):
@@ -146,7 +149,8 @@ class LeaseGrant(Message, frozen=True, tag=43):
 class VersionList(Message, frozen=True, tag=50):
     """The versions that the sender retains, and the weights that it has as snapshots."""
 
-    generation: int
+    # A committed record of the history that published them.
+    anchor: Record
     published: list[Version]
     stored_hashes: list[bytes]
 

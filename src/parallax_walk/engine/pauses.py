@@ -48,6 +48,13 @@ def get_pause(site: SiteEngine) -> Pause | None:
         return Pause(PauseCause.NEEDS_RECOVERY, reason)
     if replica.alarm is not None:
         return Pause(PauseCause.FORK, replica.alarm)
+    if not replica.is_caught_up and replica.state.unconfirmed_hash == replica.anchor.hash:
+        reason = (
+            "no site that was asked has the ledger rows to show that the walk continues this "
+            f"site's slot {replica.anchor.slot}; if that lasts, keep a copy of the state "
+            "directory, and start the node with an empty one"
+        )
+        return Pause(PauseCause.NOT_CAUGHT_UP, reason)
     return _find_missing_sites(site) or _find_idle_cause(site)
 
 

@@ -54,6 +54,7 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
         has_fork=replica.state.fork is not None,
         pause_cause=pause.cause if pause else None,
         required_site_count=pause.site_count if pause else 0,
+        has_alternative_sites=pause is not None and pause.has_alternatives,
     )
 
 

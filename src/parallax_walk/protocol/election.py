@@ -45,7 +45,8 @@ def open_resumption(ready: Ready, environment: Environment, survey_id: int) -> N
     if membership.reachable - reports.keys():
         return
     members, writable_sites = membership.members, membership.durable
-    decision = judge_reports(committed, reports, members, writable_sites)
+    removed_site_count = len(environment.site_keys) - len(members)
+    decision = judge_reports(committed, reports, members, writable_sites, removed_site_count)
     ready.immediate_outputs.append(ReportSurvey(decision))
     if decision.rule is None or decision.missing_sites:
         return

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.records import Kind, LedgerRow, Record
 
 
 class Fork(msgspec.Struct, frozen=True, array_like=True):
@@ -16,7 +16,7 @@ def is_conflict(first: Record, second: Record) -> bool:
     """Return True if neither record can be an ancestor of the other. False proves nothing.
 
     A second history starts with an election, which `election_id` exposes from any distance, until
-    the longer history has another election beyond the end of the shorter one.
+    the longer history has more elections beyond the end of the shorter one than a record lists.
     """
     if first.generation != second.generation:
         return False
@@ -31,17 +31,45 @@ def is_conflict(first: Record, second: Record) -> bool:
 
 
 def is_ancestry_hidden(older: Record, newer: Record) -> bool:
-    """Return whether `newer` descends from an election that is too late to show a conflict."""
-    is_later = older.generation == newer.generation and newer.election_slot > older.slot
-    return is_later and newer.parent_hash != older.hash and not is_conflict(older, newer)
+    """Return whether `newer` shows neither that it extends `older`, nor a conflict."""
+    # Every record of a generation extends its root, and nothing is lost before the walk starts.
+    if older.generation != newer.generation or older.kind is Kind.RECOVER:
+        return False
+    is_unknown = older.has_walk_started and _get_election_id(newer, older.slot) is None
+    return is_unknown and newer.parent_hash != older.hash and not is_conflict(older, newer)
+
+
+def is_same_history(first: Record, second: Record) -> bool:
+    """Return whether two records of one generation show that one of them extends the other."""
+    return first.generation == second.generation and not (
+        is_conflict(first, second)
+        or is_ancestry_hidden(first, second)
+        or is_ancestry_hidden(second, first)
+    )
 
 
 def has_other_election(first: Record, second: Record) -> bool:
-    """Return whether the records' ancestors in some slot descend from different elections."""
-    newest_election_slot = max(first.election_slot, second.election_slot)
-    return first.election_id != second.election_id and newest_election_slot <= min(
-        first.slot, second.slot
-    )
+    """Return whether the records' ancestors in the lower slot descend from different elections."""
+    ids = _get_election_ids(first, second)
+    return None not in ids and len(ids) == 2
+
+
+def has_same_election(first: Record, second: Record) -> bool:
+    """Return whether those ancestors descend from one election, which has a single line."""
+    ids = _get_election_ids(first, second)
+    return None not in ids and len(ids) == 1
+
+
+def _get_election_ids(first: Record, second: Record) -> set[int | None]:
+    slot = min(first.slot, second.slot)
+    return {_get_election_id(first, slot), _get_election_id(second, slot)}
+
+
+def _get_election_id(record: Record, slot: int) -> int | None:
+    """Return the `election_id` of the ancestor in `slot`, or None if `record` does not list it."""
+    if record.election_slot <= slot:
+        return record.election_id
+    return next((item for start, item in record.earlier_elections if start <= slot), None)
 
 
 def may_have_other_history(anchor: Record, recovery: Record, fork: Fork | None) -> bool:

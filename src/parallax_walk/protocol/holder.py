@@ -14,6 +14,9 @@ from parallax_walk.protocol.outputs import Ready
 from parallax_walk.protocol.records import Entry, Kind, Record, compute_hash
 from parallax_walk.protocol.state import PendingSave, ReplicaState, observe_proposal
 
+# A site that has missed more elections compares ledgers before it adopts a certificate.
+MAX_EARLIER_ELECTION_COUNT = 8
+
 
 def has_token(state: ReplicaState) -> bool:
     """Return whether this process may create the child of the latest proposal's tail."""
@@ -77,4 +80,8 @@ def create_child(
     if fields["ballot"] != parent.child_ballot:
         digest = compute_hash(parent.hash + msgspec.msgpack.encode(fields["ballot"]))
         fields |= {"election_slot": parent.slot + 1, "election_id": int.from_bytes(digest[:4])}
+        elections = ((parent.election_slot, parent.election_id), *parent.earlier_elections)
+        fields["earlier_elections"] = elections[:MAX_EARLIER_ELECTION_COUNT]
+    if kind is Kind.RECOVER:
+        fields["removed_site_count"] = None
     return Entry(parent.replace_fields(**fields), walk_state)

@@ -25,13 +25,6 @@ def learn_chain(ready: Ready, environment: Environment, chain: Chain) -> bool:
     return not ready.is_chain_refused
 
 
-def awaits_ancestry_check(state: ReplicaState, record: Record) -> bool:
-    """Return whether a starting site must compare ledgers before it adopts `record`."""
-    if state.is_caught_up or state.has_checked_ancestry or state.fork:
-        return False
-    return state.anchor.has_walk_started and is_ancestry_hidden(state.anchor, record)
-
-
 def check_certificate(environment: Environment, record: Record, certificate: Certificate) -> None:
     verify_certificate(record, certificate, environment.site_keys, environment.verify_signature)
 
@@ -99,19 +92,26 @@ def receive_fork_proof(ready: Ready, environment: Environment, fork: Fork) -> No
     record_fork(ready, fork)
 
 
-def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
+def is_chain_usable(environment: Environment, chain: Chain) -> bool:
+    """Return False if `chain` needs a newer manifest. Raise if it is malformed."""
     if chain.entries and chain.tail.manifest_serial > environment.manifest_serial:
         return False
     try:
         check_chain(chain, len(environment.site_keys))
     except UnknownSiteError:
         return False
+    return True
+
+
+def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
+    if not is_chain_usable(environment, chain):
+        return False
     state, anchor = ready.state, chain.anchor
     has_conflict = is_conflict(anchor, state.anchor)
     if anchor.position <= state.anchor.position and not has_conflict:
         return True
-    # Only a manifest commits a recovery record.
-    if anchor.kind is Kind.RECOVER or awaits_ancestry_check(state, anchor):
+    # Only a manifest commits a recovery record, and only `startup` one of hidden ancestry.
+    if anchor.kind is Kind.RECOVER or is_ancestry_hidden(state.anchor, anchor):
         return False
     # After a fork alarm, only the same election proves the same history.
     if state.fork and anchor.election_id != state.anchor.election_id:

@@ -103,6 +103,6 @@ def _receive_message(
         case messages.ForkProof():
             learning.receive_fork_proof(ready, environment, message.fork)
         case messages.AncestryReply():
-            startup.receive_ancestry(ready, environment, origin, message)
+            startup.receive_ancestry(ready, environment, message)
         case _:
             assert_never(message)

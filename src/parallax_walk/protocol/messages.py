@@ -73,10 +73,11 @@ class ForkProof(Message, frozen=True, tag=41):
 
 
 class AncestryReply(Message, frozen=True, tag=45):
-    """The sender's stored rows of `slot` and the next slot."""
+    """The sender's first stored rows from `slot` on, and the certificate that they lead to."""
 
     slot: int
     rows: list[LedgerRow]
+    committed: Chain
 
 
 ProtocolMessage = (

@@ -48,7 +48,7 @@ class AdvertiseVoter(Output, frozen=True):
 
 
 class RequestAncestry(Output, frozen=True):
-    """Ask `neighbors` for their rows of `slot` and the next slot."""
+    """Ask `neighbors` for their first rows from `slot` on."""
 
     neighbors: Collection[int]
     slot: int

@@ -124,6 +124,10 @@ class Header(Extensible, frozen=True):
     # The slot of the newest record that a candidate created, and a digest of its ancestry.
     election_slot: int = 0
     election_id: int = 0
+    # The same for the elections before that one, newest first.
+    earlier_elections: tuple[tuple[int, int], ...] = ()
+    # The removed sites in manifest `manifest_serial`. None in a root, and before release 0.5.0.
+    removed_site_count: int | None = None
 
     def get_identity(self) -> Hashable:
         return Header

@@ -71,7 +71,11 @@ def list_receivers(chain: Chain) -> list[Holder]:
 
 
 def judge_reports(
-    committed: Chain, reports: Mapping[int, SiteReport], members: Set[int], writable_sites: Set[int]
+    committed: Chain,
+    reports: Mapping[int, SiteReport],
+    members: Set[int],
+    writable_sites: Set[int],
+    removed_site_count: int = 0,
 ) -> ResumptionDecision:
     """Decide whether the term after `committed`, the newest certificate reported, may be closed."""
     committee = committed.anchor.child_acceptors
@@ -91,7 +95,9 @@ def judge_reports(
     if is_first_term and not restored and writable_count >= get_quorum_size(len(committee)):
         return ResumptionDecision(Rule.FIRST_START)
     needed = acceptors.union(holder.site for holder in receivers)
-    if not restored and needed <= members:
+    # A member that was removed since the anchor cannot answer, and may hold a newer save.
+    has_same_members = committed.anchor.removed_site_count in (None, removed_site_count)
+    if not restored and needed <= members and has_same_members:
         # These cannot promise now, and could still vote in an earlier ballot later.
         unfenced = acceptors - writable_sites
         # The rebooted disks may be old images, and then any member may hold a newer save.

@@ -1,8 +1,8 @@
 """What a starting process must establish before it takes part.
 
-A certificate cannot show its ancestry beyond its newest election. A site that adopted one from
-another history would lose its own, before the copying of the ledger revealed the fork. So it first
-compares its anchor with the ledgers of the neighbors that are ahead.
+A certificate cannot show its ancestry beyond the elections that its record lists. A site that
+adopted one from another history would lose its own. So a site that is further behind, after a start
+or an outage, adopts only the certificate of a site whose ledger extends its anchor.
 """
 
 from collections.abc import Mapping
@@ -10,8 +10,13 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.forks import Fork, is_conflict
-from parallax_walk.protocol.learning import awaits_ancestry_check, check_certificate, record_fork
+from parallax_walk.protocol.forks import Fork, is_ancestry_hidden, is_conflict, is_same_history
+from parallax_walk.protocol.learning import (
+    check_certificate,
+    commit_chain,
+    is_chain_usable,
+    record_fork,
+)
 from parallax_walk.protocol.messages import AncestryReply
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready, RequestAncestry
 from parallax_walk.protocol.reads import is_read_confirmed
@@ -30,33 +35,34 @@ def start_process(ready: Ready, stored_identity: Identity) -> None:
 
 
 def check_ancestry(ready: Ready, anchors: Mapping[int, Record]) -> None:
-    """Ask the neighbors that are ahead, until all have said that they lack the rows.
-
-    A neighbor that is silent is waited for as long as its link is up.
-    """
-    state, slot = ready.state, ready.state.anchor.slot
-    ahead = [site for site, anchor in anchors.items() if awaits_ancestry_check(state, anchor)]
-    if unanswered := [site for site in ahead if (site, slot) not in state.ancestry_gaps]:
-        ready.immediate_outputs.append(RequestAncestry(unanswered, slot))
-    elif ahead:
-        ready.update_state(has_checked_ancestry=True)
+    """Ask the neighbors whose anchors hide their ancestry, and take no part meanwhile."""
+    anchor = ready.state.anchor
+    ahead = [site for site, record in anchors.items() if is_ancestry_hidden(anchor, record)]
+    if ahead and ready.state.fork is None:
+        if ready.state.is_caught_up:
+            ready.update_state(is_caught_up=False)
+        ready.immediate_outputs.append(RequestAncestry(ahead, anchor.slot))
 
 
-def receive_ancestry(
-    ready: Ready, environment: Environment, origin: int, reply: AncestryReply
-) -> None:
-    state, anchor = ready.state, ready.state.anchor
-    if state.is_caught_up or reply.slot != anchor.slot:
+def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryReply) -> None:
+    """Adopt the sender's certificate if its rows extend the anchor. Missing rows prove nothing."""
+    state, anchor, committed = ready.state, ready.state.anchor, reply.committed
+    if state.fork is not None or not is_chain_usable(environment, committed):
         return
-    ready.update_state(ancestry_gaps=state.ancestry_gaps | {(origin, reply.slot)})
-    # Only a row with a certificate proves the fork to other sites, so those come first.
-    for row in sorted(reply.rows, key=lambda row: row.certificate is None):
-        if anchor.hash in (row.record.hash, row.record.parent_hash):
-            ready.update_state(has_checked_ancestry=True)
-        elif is_conflict(anchor, row.record):
-            if row.certificate is not None:
-                check_certificate(environment, row.record, row.certificate)
-            record_fork(ready, Fork(LedgerRow(anchor, state.committed.certificate), row))
+    if not is_ancestry_hidden(anchor, committed.anchor):
+        return
+    rows = [row for row in reply.rows if row.record.slot >= anchor.slot]
+    if conflicts := [row for row in rows if is_conflict(anchor, row.record)]:
+        # Only a row with a certificate proves the fork to other sites.
+        row = min(conflicts, key=lambda row: row.certificate is None)
+        if row.certificate is not None:
+            check_certificate(environment, row.record, row.certificate)
+        record_fork(ready, Fork(LedgerRow(anchor, state.committed.certificate), row))
+    elif any(is_same_history(anchor, row.record) for row in rows):
+        check_certificate(environment, committed.anchor, committed.certificate)
+        commit_chain(ready, committed.get_prefix(1))
+    elif reply.slot == anchor.slot and state.unconfirmed_hash != anchor.hash:
+        ready.update_state(unconfirmed_hash=anchor.hash)
 
 
 def finish_rejoin(ready: Ready, arrival_id: int) -> None:

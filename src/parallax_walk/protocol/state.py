@@ -69,9 +69,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     # Starting
     is_caught_up: bool = False
-    has_checked_ancestry: bool = False
-    # The neighbors that lack the rows for that check, each with the slot that it was asked for.
-    ancestry_gaps: frozenset[tuple[int, int]] = frozenset()
+    # The hash of an anchor that the ledger of a site ahead neither extended nor contradicted.
+    unconfirmed_hash: bytes | None = None
     # Whether a quorum of continuous acceptors has confirmed a read of this process.
     has_rejoined: bool = False
 

@@ -82,5 +82,11 @@ def list_kept_versions(
         if version.step <= weights.step
         and (version.step not in abandoned or weights.step in abandoned)
     ]
+    details = previous.recovery if previous and weights.step not in abandoned else None
+    if previous and details and weights.step >= details.source_step:
+        # An older version that it does not list may be of another history.
+        reported = [
+            v for v in reported if v in details.versions or v.step > previous.published.step
+        ]
     by_step = {item.step: item for item in (*reported, *listed)}
     return [by_step[step] for step in sorted(by_step)]

@@ -187,10 +187,14 @@ class StateDirectory:
     def read_rows(self, first_slot: int, limit: int) -> list[LedgerRow]:
         with self._translate_errors():
             stored_rows = self._database.execute(
-                "SELECT slot, hash, row FROM ledger WHERE slot >= ? ORDER BY slot LIMIT ?",
+                "SELECT slot, generation, hash, row, checksum FROM ledger WHERE slot >= ? "
+                "ORDER BY slot LIMIT ?",
                 (first_slot, limit),
             ).fetchall()
-        return [decode_row(*stored_row) for stored_row in stored_rows]
+        for stored_row in stored_rows:
+            if stored_row != append_checksum(*stored_row[:-1]):
+                raise CorruptDataError(f"ledger slot {stored_row[0]} does not match its checksum")
+        return [decode_row(slot, key, data) for slot, _, key, data, _ in stored_rows]
 
     def find_ledger_gaps(self, slots: range) -> list[range]:
         execute = self._database.execute

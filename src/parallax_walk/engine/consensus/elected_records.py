@@ -4,7 +4,11 @@ from dataclasses import replace
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.visits.record_builder import create_committee, create_next_committee
+from parallax_walk.engine.visits.record_builder import (
+    count_removed_sites,
+    create_committee,
+    create_next_committee,
+)
 from parallax_walk.engine.visits.region_mixing import plan_run_limits
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
@@ -91,6 +95,7 @@ def create_elected_entry(
         walk_state,
         ballot=candidacy.ballot,
         manifest_serial=max(parent.manifest_serial, context.manifest.serial),
+        removed_site_count=count_removed_sites(context),
         walk_time_ms=parent.walk_time_ms + (round(1000 * stall_s) if parent.next_holder else 0),
         **changes,
     )

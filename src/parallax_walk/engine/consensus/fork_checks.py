@@ -1,9 +1,8 @@
-"""Repeating a starting site's ancestry requests, answering them, and spreading a fork's proof."""
+"""Repeating a site's ancestry requests, answering them, and spreading a fork's proof."""
 
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.ledger.stored_rows import read_requested_rows
 from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import ParallaxError
@@ -11,6 +10,9 @@ from parallax_walk.protocol.inputs import CheckAncestry
 from parallax_walk.protocol.messages import AncestryReply, ForkProof
 from parallax_walk.protocol.outputs import RequestAncestry
 from parallax_walk.protocol.records import LedgerRow
+
+# A few, because some rows have no certificate.
+ANCESTRY_ROW_COUNT = 4
 
 
 class ForkChecks:
@@ -24,31 +26,38 @@ class ForkChecks:
 
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
-        if not replica.is_caught_up:
-            statuses = self._neighbors.list_statuses()
-            replica.apply_input(CheckAncestry({s: item.committed.anchor for s, item in statuses}))
+        anchors = {site: item.committed.anchor for site, item in self._neighbors.list_statuses()}
+        if any(anchor.election_slot > replica.anchor.slot for anchor in anchors.values()):
+            replica.apply_input(CheckAncestry(anchors))
         if replica.fork is not None and now - self._proof_sent_at >= timeouts.NOTICE_INTERVAL_S:
             self._proof_sent_at = now
             proof = ForkProof(replica.fork)
             self._context.network.send_to_neighbors(self._neighbors.list_live(), proof)
 
     def _send_request(self, request: RequestAncestry) -> None:
-        now = self._context.get_time()
+        context, now = self._context, self._context.get_time()
         if now - self._requested_at >= timeouts.SURVEY_RESEND_INTERVAL_S:
             self._requested_at = now
             message = AncestryRequest(request.slot)
-            self._context.network.send_to_neighbors(request.neighbors, message)
+            context.network.send_to_neighbors(request.neighbors, message)
+            distant_sites = sorted(context.topology.get_view().durable - {*request.neighbors})
+            if distant_sites and self._replica.state.unconfirmed_hash == self._replica.anchor.hash:
+                context.network.send(context.random.choice(distant_sites), message)
 
     def _receive_request(self, origin: int, request: AncestryRequest) -> None:
-        """Answer also without rows, because the sender waits for every neighbor."""
+        """Answer also without rows, so that the sender asks other sites."""
         disk, writer, slot = self._context.host.disk, self._replica.writer, request.slot
 
         def send_rows(result: list[LedgerRow] | ParallaxError) -> None:
-            reply = AncestryReply(slot, [] if isinstance(result, ParallaxError) else result)
-            self._context.network.send_to_neighbors([origin], reply)
+            rows = [] if isinstance(result, ParallaxError) else result
+            reply = AncestryReply(slot, rows, self._replica.committed)
+            if origin in self._neighbors.statuses:
+                self._context.network.send_to_neighbors([origin], reply)
+            else:
+                self._context.network.send(origin, reply)
 
         def read_rows() -> None:
-            disk.run_io(lambda: read_requested_rows(disk.store, [range(slot, slot + 2)]), send_rows)
+            disk.run_io(lambda: disk.store.read_rows(slot, ANCESTRY_ROW_COUNT), send_rows)
 
         if writer.is_hung or not 0 < slot <= self._replica.anchor.slot:
             send_rows([])

@@ -15,6 +15,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_same_history
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -93,13 +94,13 @@ class RecoveryPlanner:
                     finish([])
 
     def _list_inventories(self, survey: Survey) -> list[Inventory]:
-        """After a fork, only the same election proves that a site has this site's history."""
+        """After a fork, leave out the sites that are not shown to have this history."""
         state = self._replica.state
         return [
             reply.inventory
             for _, reply in sorted(state.surveys[survey.survey_id].replies.items())
             if state.fork is None
-            or reply.report.acceptor.chain.anchor.election_id == state.anchor.election_id
+            or is_same_history(reply.report.acceptor.chain.anchor, state.anchor)
         ]
 
     def _finish_request(

@@ -32,8 +32,6 @@ _POLLED_FIELDS = (
     "committed",
     "fork",
     "is_caught_up",
-    "has_checked_ancestry",
-    "ancestry_gaps",
     "candidacy",
     "surveys",
     "read_replies",
@@ -150,7 +148,7 @@ class Replica:
             context.log_event(events.RestoreDetected(self.anchor.slot, cause))
         if state.fork is not old.fork:
             self._log_fork()
-        if state.is_caught_up != old.is_caught_up:
+        if state.is_caught_up and not old.is_caught_up:
             context.log_event(events.CaughtUp(slot=self.anchor.slot))
         if state.has_rejoined != old.has_rejoined:
             context.log_event(events.Rejoined(slot=self.anchor.slot, source="quorum"))

@@ -1,10 +1,13 @@
 """The ledger sync's work on the disk. Everything here runs inside an I/O function."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
 
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.errors import CorruptDataError
+from parallax_walk.protocol.forks import has_other_election, has_same_election
 from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.storage.store import Store
 
@@ -27,6 +30,8 @@ class LedgerScanner:
         self._recovery: Record | None = None
         # The oldest record that is known to lead to `_recovery`.
         self._ancestor: Record | None = None
+        # The same, if the elections that records list may stand in for missing rows.
+        self._distant_ancestor: Record | None = None
         # Rows from here on have yet to be compared with their children, and so have those of
         # `_earlier_slots`, because the last process may have stopped before it reached them.
         self._linked_slot = store.get_ledger_end()
@@ -40,13 +45,24 @@ class LedgerScanner:
             for generation, slot in manifest.recovery_positions:
                 self._store.truncate_ledger(slot, generation)
                 self._forget_slots_from(slot)
-            self._recovery = self._ancestor = manifest.recovery.record
+            self._recovery = self._ancestor = self._distant_ancestor = manifest.recovery.record
         if self._ancestor is not None:
             self._ancestor = self._prune_rows_before(self._ancestor)
         candidates = [*self._gaps, range(self._next_slot, last_slot + 1)]
         self._gaps = [gap for slots in candidates for gap in self._store.find_ledger_gaps(slots)]
         self._next_slot = max(self._next_slot, last_slot + 1)
+        if self._ancestor is None or self._distant_ancestor is None:
+            self._distant_ancestor = None
+        else:
+            oldest = min(self._ancestor, self._distant_ancestor, key=lambda record: record.slot)
+            self._distant_ancestor = self._prune_rows_across_gaps(oldest)
         return self._gaps
+
+    def get_first_verified_slot(self, manifest: Manifest) -> int:
+        """Return the slot below which rows may be of a history that a recovery abandoned."""
+        if manifest.recovery is not None and manifest.recovery.record != self._recovery:
+            return manifest.recovery.record.slot
+        return self._distant_ancestor.slot if self._distant_ancestor else 1
 
     def find_unlinked_rows(self) -> tuple[LedgerRow, LedgerRow] | None:
         """Return adjacent rows that do not link, among the next ones of the ledger's prefix.
@@ -99,6 +115,33 @@ class LedgerScanner:
             ancestor = record
         return ancestor
 
+    def _prune_rows_across_gaps(self, ancestor: Record) -> Record:
+        """Pass the rows that lead to `ancestor`, and remove those of another election."""
+        stop = ancestor.slot
+        for gap in reversed(self._gaps):
+            stop = gap.start if gap.stop == stop else stop
+        if not any(
+            has_same_election(row.record, ancestor)
+            or has_other_election(row.record, ancestor)
+            or row.record.hash == ancestor.parent_hash
+            for row in read_slots(self._store, range(stop - 1, stop))
+        ):
+            return ancestor
+        rows = read_slots(self._store, range(max(1, stop - PRUNING_ROW_COUNT), stop))
+        abandoned_slots = []
+        for record in (row.record for row in reversed(rows)):
+            if record.hash == ancestor.parent_hash or (
+                record.slot + 1 < ancestor.slot and has_same_election(record, ancestor)
+            ):
+                ancestor = record
+            elif has_other_election(record, ancestor):
+                abandoned_slots.append(record.slot)
+            else:
+                break
+        if abandoned_slots:
+            self._delete_rows(abandoned_slots[::-1])
+        return ancestor
+
     def _forget_slots_from(self, slot: int) -> None:
         self._next_slot = min(self._next_slot, slot)
         self._gaps = [
@@ -111,10 +154,16 @@ def read_slots(store: Store, slots: range, limit: int | None = None) -> list[Led
     return [row for row in rows if row.record.slot in slots]
 
 
-def read_requested_rows(store: Store, gaps: Sequence[range]) -> list[LedgerRow]:
+def read_requested_rows(store: Store, gaps: Sequence[range], limit: int) -> list[LedgerRow]:
+    """Return up to `limit` rows in `gaps`. A damaged row withholds no other."""
     rows: list[LedgerRow] = []
     for gap in gaps:
-        rows += read_slots(store, gap, MAX_ROW_COUNT - len(rows))
+        try:
+            rows += read_slots(store, gap, limit - len(rows))
+        except CorruptDataError:
+            for slot in gap[: limit - len(rows)]:
+                with suppress(CorruptDataError):
+                    rows += read_slots(store, range(slot, slot + 1))
     return rows
 
 

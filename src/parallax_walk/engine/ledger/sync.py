@@ -4,8 +4,8 @@ A site stores the rows that it sees committed, and asks its neighbors for the sl
 A slot that no reachable site holds delays no other, and is asked for until retention passes it.
 """
 
+import math
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import dropwhile
 from typing import TypeVar
 
@@ -25,9 +25,10 @@ from parallax_walk.engine.replica_view import ReplicaView
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError, ParallaxError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
-from parallax_walk.overlay.router import LEDGER_PRIORITY
+from parallax_walk.overlay.router import LEDGER_PRIORITY, TOKEN_PRIORITY
+from parallax_walk.protocol.forks import is_same_history
 from parallax_walk.protocol.messages import Message
-from parallax_walk.protocol.records import LedgerRow, Record
+from parallax_walk.protocol.records import Kind, LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
 from parallax_walk.storage.layout import MANIFEST_KEY
 
@@ -35,6 +36,8 @@ T = TypeVar("T")
 
 REQUEST_INTERVAL_S = 3.0
 MAX_GAP_COUNT = 64
+# An urgent reply delays the token's weights.
+MAX_URGENT_ROW_COUNT = 64
 # A slot that is missing for this long is also requested from a site that is not a neighbor.
 NEIGHBOR_TIMEOUT_S = 8.0
 # After this long without progress, `ledger_end` passes the slots that are still missing.
@@ -64,6 +67,8 @@ class LedgerSync:
         self._is_replacing = False
         # The oldest missing slot, and since when it has been that.
         self._oldest_gap = (0, context.get_time())
+        # The time of the first request since the last reply.
+        self._unanswered_since = math.inf
         self._record_progress()
         context.network.subscribe(LedgerRequest, self._receive_request)
         context.network.subscribe(LedgerRows, self._receive_rows)
@@ -147,7 +152,13 @@ class LedgerSync:
 
     def _ask_next_source(self) -> None:
         if self._gaps and self._sources:
-            request = LedgerRequest([(gap.start, gap.stop) for gap in self._gaps])
+            now = self._context.get_time()
+            self._unanswered_since = min(self._unanswered_since, now)
+            request = LedgerRequest(
+                [(gap.start, gap.stop) for gap in self._gaps],
+                self._replica.anchor,
+                is_urgent=now - self._unanswered_since > NEIGHBOR_TIMEOUT_S,
+            )
             self._send_message(self._sources.pop(), request, CONTROL_PRIORITY)
 
     def _send_message(self, site: int, message: Message, priority: int) -> None:
@@ -166,19 +177,28 @@ class LedgerSync:
         self._context.disk.run_io(function, finish_io)
 
     def _receive_request(self, origin: int, request: LedgerRequest) -> None:
-        stop_slot = self._replica.anchor.slot + 1
-        gaps = [
-            range(start, min(stop, stop_slot))
-            for start, stop in request.gaps[:MAX_GAP_COUNT]
-            if 0 < start < stop_slot
-        ]
-        self._run_io(
-            lambda: read_requested_rows(self._store, gaps),
-            lambda rows: self._send_message(origin, LedgerRows(rows), LEDGER_PRIORITY),
-        )
+        """Send only rows that are shown to be of the history of `request.anchor`."""
+        anchor, manifest = self._replica.anchor, self._context.manifest
+        requested = request.gaps[:MAX_GAP_COUNT] if is_same_history(anchor, request.anchor) else []
+        limit = MAX_URGENT_ROW_COUNT if request.is_urgent else MAX_ROW_COUNT
+        priority = TOKEN_PRIORITY if request.is_urgent else LEDGER_PRIORITY
+
+        def read_rows() -> list[LedgerRow]:
+            first_slot = self._scanner.get_first_verified_slot(manifest)
+            gaps = [
+                range(max(start, first_slot), min(stop, anchor.slot + 1))
+                for start, stop in requested
+                if 0 < start <= anchor.slot
+            ]
+            return read_requested_rows(self._store, gaps, limit)
+
+        self._run_io(read_rows, lambda rows: self._send_message(origin, LedgerRows(rows), priority))
 
     def _receive_rows(self, origin: int, message: LedgerRows) -> None:
-        expected_rows = [row for row in message.rows if self._is_expected(row.record)]
+        self._unanswered_since = math.inf
+        expected_rows = [
+            row for row in message.rows if self._is_expected(row.record) and self._is_intact(row)
+        ]
         runs = _split_into_runs(expected_rows, self._replica.anchor.generation)
 
         def store_runs(links: list[RunLinks]) -> None:
@@ -221,7 +241,7 @@ class LedgerSync:
         other. Within a generation the two rows belong to different histories.
         """
         stored, received = link.stored, link.received
-        if link.is_confirmed or any(map(self._is_certified, run[run.index(received) :])):
+        if link.is_confirmed or any(map(_has_votes, run[run.index(received) :])):
             self._report_fork(stored, received)
         return stored.record.slot < received.record.slot and (
             stored.record.generation < self._replica.anchor.generation
@@ -235,17 +255,19 @@ class LedgerSync:
         """
         if self._is_gap_overdue():
             return run
-        return [*dropwhile(lambda row: not self._is_certified(row), reversed(run))][::-1]
+        return [*dropwhile(lambda row: not _has_votes(row), reversed(run))][::-1]
 
     def _is_gap_overdue(self) -> bool:
         return self._context.get_time() - self._oldest_gap[1] > NEIGHBOR_TIMEOUT_S
 
-    def _is_certified(self, row: LedgerRow) -> bool:
-        if row.certificate is not None:
-            with suppress(InvalidMessageError):
+    def _is_intact(self, row: LedgerRow) -> bool:
+        """A child's hash covers the record of `row`, but not its certificate."""
+        if row.certificate is not None and row.record.kind is not Kind.RECOVER:
+            try:
                 self._context.verify_certificate(row.record, row.certificate)
-                return True
-        return False
+            except InvalidMessageError:
+                return False
+        return True
 
     def _store_rows(self, origin: int, rows: list[LedgerRow], is_truncated: bool) -> None:
         replica = self._replica
@@ -260,6 +282,10 @@ class LedgerSync:
             stop = rows[0].record.slot
             self._gaps = [range(g.start, min(g.stop, stop)) for g in self._gaps if g.start < stop]
         self._ask_next_source()
+
+
+def _has_votes(row: LedgerRow) -> bool:
+    return row.certificate is not None and row.record.kind is not Kind.RECOVER
 
 
 def _split_into_runs(rows: list[LedgerRow], generation: int) -> list[list[LedgerRow]]:

@@ -23,6 +23,7 @@ from parallax_walk.engine.weights.sources import get_acceptor_sites
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
+from parallax_walk.protocol.forks import is_same_history
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
@@ -60,6 +61,8 @@ class Archive:
         self._missing: list[Version] = []
         self._update_at = float("-inf")
         self._anchor_versions: object = None
+        # The anchor at the last change of those. Each new value causes a message to the neighbors.
+        self._listed_anchor = replica.anchor
         self._scrub_at = context.get_time() + self._get_scrub_interval_s() * context.random.random()
         self._scrub_count = 0
         # The newest staged version, and the time from which this site downloads it.
@@ -155,7 +158,7 @@ class Archive:
             [
                 version
                 for message in self._neighbor_lists.values()
-                if message.generation == anchor.generation and self._replica.fork is None
+                if is_same_history(message.anchor, anchor) and self._replica.fork is None
                 for version in message.published
             ]
         )
@@ -170,7 +173,7 @@ class Archive:
             if version.weights_hash not in stored_hashes
             and (version in (anchor.published, anchor.staged) or self.is_available(version))
         ]
-        self.broadcast.set_message(VersionList(anchor.generation, self.versions, stored_hashes))
+        self.broadcast.set_message(VersionList(self._listed_anchor, self.versions, stored_hashes))
         if anchor.step and not self.is_available(self._context.manifest.genesis.published):
             self._recreate_initial_weights()
 
@@ -213,9 +216,9 @@ class Archive:
             self._generation, self._anchor_versions = anchor.generation, None
             last_step = max((item.step for item in self.versions), default=0)
             self._stored_step = min(self._stored_step, last_step)
-        anchor_versions = (anchor.staged, anchor.published, anchor.review)
+        anchor_versions = (anchor.staged, anchor.published, anchor.review, anchor.election_id)
         if anchor_versions != self._anchor_versions:
-            self._anchor_versions = anchor_versions
+            self._anchor_versions, self._listed_anchor = anchor_versions, anchor
             self._merge_versions(
                 [r.published for r in records if r.generation == anchor.generation]
             )

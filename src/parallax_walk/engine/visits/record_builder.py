@@ -93,6 +93,8 @@ class RecordBuilder:
         serial = context.manifest.serial if kind is Kind.MEMBERSHIP else parent.manifest_serial
         # A committee consists of members of the manifest that its record names.
         is_manifest_current = serial == context.manifest.serial
+        if is_manifest_current:
+            changes["removed_site_count"] = count_removed_sites(context)
         return create_child(
             parent,
             kind,
@@ -165,6 +167,10 @@ class RecordBuilder:
             topology.get_view(), usable, walk.route, placement, slot_count, parent.hash
         )
         return None if sites is None else create_next_committee(context, sites, parent)
+
+
+def count_removed_sites(context: Context) -> int:
+    return len(context.manifest.sites) - len(context.topology.static_view.members)
 
 
 def create_committee(context: Context, sites: Iterable[int], parent: Record) -> Committee:

@@ -10,9 +10,10 @@ export const isCutOff = (status) => 2 * status.reachable_count <= status.member_
 // A site dates a commit from when it learned of it. Unless commits keep arriving, that may be far later.
 const isAgeLowerBound = (status) => status.pause_reason !== null || !status.is_caught_up;
 
-function describeRequiredSites({ required_sites: sites, required_site_count: count }) {
-  const selection = count < sites.length ? `any ${count} of these ${sites.length}` : `${count > 1 ? "all " : ""}${count}`;
-  return `${selection}: ${sites.join(", ")}`;
+function describeRequiredSites({ required_sites: sites, required_site_count: count, has_alternative_sites: hasAlternatives }) {
+  const quantifier = hasAlternatives ? "at most " : "all ";
+  const selection = count < sites.length ? `any ${count} of these ${sites.length}` : `${count > 1 ? quantifier : ""}${count}`;
+  return `${selection}: ${sites.join(", ")}${hasAlternatives ? ", or possibly others" : ""}`;
 }
 
 // Returns the label of the walk's state, followed by its explanations.

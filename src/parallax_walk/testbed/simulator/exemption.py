@@ -42,6 +42,9 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         is_possible = len(reachable) >= quorum_size and bool(damaged)
     else:
         is_complete = view.reachable == view.members and len(reachable) == len(committee)
+        is_complete &= (
+            anchor.kind is Kind.RECOVER or list_members(simulation, anchor) <= view.members
+        )
         is_possible = is_complete and len(damaged) >= quorum_size
     is_evident = any(
         machines[voter.site].has_evident_damage or _is_vote_missing(simulation, voter, engines)
@@ -62,6 +65,17 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
     }
     generation = max(engine.context.manifest.generation for engine in engines)
     return Resumption(anchor, simulation.loop.now, traces, generation)
+
+
+def list_members(simulation: "Simulation", record: Record) -> set[int]:
+    """Return the members in the manifest that `record` names. Genesis names none."""
+    return {
+        index
+        for manifest in simulation.manifests.values()
+        if manifest.serial == record.manifest_serial
+        for index, site in enumerate(manifest.sites)
+        if not site.removed
+    }
 
 
 def _is_vote_missing(simulation: "Simulation", voter: Voter, engines: Sequence[SiteEngine]) -> bool:

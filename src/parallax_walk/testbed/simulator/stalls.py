@@ -5,6 +5,7 @@ from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.exemption import list_members
 from parallax_walk.testbed.simulator.history import get_required_vote_count
 from parallax_walk.testbed.simulator.simulation import Simulation
 
@@ -80,7 +81,7 @@ def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
 
 
 def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
-    """Too few acceptors can be continuous, and one or a receiver was removed or lost its state."""
+    """Too few acceptors can be continuous, and a member was removed, or one lost its state."""
     hosts, machines = simulation.hosts, simulation.machines
     anchor = hosts[site].engine.replica.anchor
     members, committee = (
@@ -93,7 +94,9 @@ def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
         for entry in hosts[member].engine.replica.latest.chain.entries
         if entry.record.next_holder and entry.record.position >= anchor.position
     }
-    if not members >= holders | {voter.site for voter in committee}:
+    if not members >= holders | {voter.site for voter in committee} | list_members(
+        simulation, anchor
+    ):
         return True
     continuous = [
         voter

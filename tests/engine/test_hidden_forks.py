@@ -1,0 +1,156 @@
+"""No site takes certificates, rows or versions of a history that is not shown to be its own."""
+
+import pytest
+
+from parallax_walk.engine.messages import VersionList
+from parallax_walk.status import PauseCause
+from tests.simulator.forked import ForkedSimulation, disable_checker
+
+# More than a record lists.
+HIDING_ELECTION_COUNT = 10
+
+
+def create_fork(monkeypatch, election_count, is_suspended=False, **options):
+    """Return the simulation and the witness's anchor, while the witness is still out."""
+    simulation = ForkedSimulation(**options)
+    disable_checker(monkeypatch)
+    if is_suspended:
+        simulation.set_paused(simulation.witness, True)
+    else:
+        simulation.stop_sites([simulation.witness])
+        simulation.start_site(simulation.witness)
+        simulation.stop_sites([simulation.witness])
+    anchor = simulation.hosts[simulation.witness].engine.replica.anchor
+    simulation.restore_others()
+    simulation.wait_for_events("saved", anchor.slot + 15)
+    simulation.run_elections(election_count)
+    return simulation, anchor
+
+
+def delete_all_rows(simulation, sites):
+    simulation.stop_sites(sites)
+    for site in sites:
+        disk = simulation.machines[site].disk
+        disk.delete_rows(list(disk.rows))
+        disk.sync()
+    simulation.start_sites(sites)
+
+
+def list_stored_hashes(simulation, sites):
+    disks = [simulation.machines[site].disk for site in sites]
+    return {row.record.hash for disk in disks for row in disk.rows.values()}
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+@pytest.mark.parametrize("election_count", [1, HIDING_ELECTION_COUNT])
+def test_witness_keeps_its_history_despite_later_elections(
+    monkeypatch, election_count, is_suspended
+):
+    simulation, anchor = create_fork(monkeypatch, election_count, is_suspended)
+    simulation.set_paused(simulation.witness, False)
+    simulation.start_site(simulation.witness)
+    simulation.loop.run_for(10)
+    assert (
+        simulation.hosts[simulation.witness].engine.replica.anchor.election_id == anchor.election_id
+    )
+    assert simulation.event_counts["fork_detected"] == len(simulation.sites)
+
+
+def test_witness_keeps_its_state_to_itself_if_no_row_can_decide(monkeypatch):
+    simulation, anchor = create_fork(monkeypatch, HIDING_ELECTION_COUNT)
+    witness, others = simulation.witness, simulation.others
+    delete_all_rows(simulation, others)
+    own_hashes = list_stored_hashes(simulation, [witness])
+    simulation.start_site(witness)
+    simulation.loop.run_for(30)
+    assert simulation.hosts[witness].engine.replica.anchor == anchor
+    assert list_stored_hashes(simulation, [witness]) == own_hashes
+    assert own_hashes.isdisjoint(list_stored_hashes(simulation, others))
+    pause = simulation.get_pause(witness)
+    assert (pause.cause, "with an empty one" in pause.reason) == (PauseCause.NOT_CAUGHT_UP, True)
+    simulation.wait_for_events("saved", 3)
+
+    simulation.stop_sites([witness])
+    simulation.machines[witness].wipe_disk(simulation.create_disk(), simulation.loop.now)
+    simulation.start_site(witness)
+    assert simulation.loop.run_until(
+        lambda: simulation.hosts[witness].engine.replica.has_rejoined, 20
+    )
+
+
+def test_site_that_missed_many_elections_of_its_own_history_catches_up():
+    simulation = ForkedSimulation()
+    simulation.set_paused(simulation.witness, True)
+    simulation.run_elections(HIDING_ELECTION_COUNT)
+    position = simulation.checker.chosen[-1].position
+    simulation.set_paused(simulation.witness, False)
+    positions = simulation.checker.last_update_positions
+    assert simulation.loop.run_until(lambda: positions[simulation.witness] > position, 30)
+
+
+def test_version_list_of_another_history_is_not_merged(monkeypatch):
+    simulation, _ = create_fork(
+        monkeypatch, HIDING_ELECTION_COUNT, is_suspended=True, retained_version_count=100
+    )
+    message = simulation.hosts[simulation.witness].engine.publisher.archive.broadcast._message
+    assert isinstance(message, VersionList)
+    archive = simulation.hosts[simulation.others[0]].engine.publisher.archive
+    own_steps = {version.step for version in archive.versions}
+    foreign = {version for version in message.published if version.step not in own_steps}
+    assert foreign
+    archive._receive_list(simulation.witness, message)
+    simulation.loop.run_for(5)
+    assert foreign.isdisjoint(archive.versions)
+
+
+@pytest.mark.parametrize("election_count", [1, HIDING_ELECTION_COUNT])
+def test_abandoned_rows_behind_a_gap_do_not_spread_after_a_recovery(monkeypatch, election_count):
+    simulation, _ = create_fork(monkeypatch, election_count)
+    witness, others = simulation.witness, simulation.others
+    abandoned_hashes = list_stored_hashes(simulation, [witness])
+    delete_all_rows(simulation, others)
+    recover_through_site(simulation, monkeypatch, others[0])
+    simulation.start_site(witness)
+    simulation.loop.run_for(30)
+    assert simulation.hosts[witness].engine.replica.has_rejoined
+    assert abandoned_hashes.isdisjoint(list_stored_hashes(simulation, others))
+    # The witness deletes them only if the recovery record shows their election to be another.
+    kept_hashes = abandoned_hashes & list_stored_hashes(simulation, [witness])
+    assert kept_hashes == (set() if election_count == 1 else abandoned_hashes)
+
+
+def recover_through_site(simulation, monkeypatch, site):
+    planner = simulation.hosts[site].engine.recovery_planner
+    plan_recovery = planner.plan_recovery
+    with monkeypatch.context() as patch:
+        patch.setattr(type(planner), "plan_recovery", lambda _, callback: plan_recovery(callback))
+        patch.setattr(simulation.checker, "check_recovery", lambda *arguments: False)
+        simulation.authority.start_recovery()
+        assert simulation.loop.run_until(lambda: not simulation.authority.is_recovering, 120)
+    simulation.wait_for_events("saved", 3)
+
+
+def list_versions(simulation, site):
+    return set(simulation.hosts[site].engine.publisher.list_published()[1:])
+
+
+@pytest.mark.parametrize("is_witness_present", [False, True])
+@pytest.mark.parametrize("election_count", [1, HIDING_ELECTION_COUNT])
+def test_recovery_keeps_exactly_the_versions_of_the_chosen_history(
+    monkeypatch, election_count, is_witness_present
+):
+    simulation, _ = create_fork(monkeypatch, election_count, retained_version_count=1000)
+    witness, site = simulation.witness, simulation.others[0]
+    kept = list_versions(simulation, site)
+    abandoned = list_versions(simulation, witness) - kept
+    assert abandoned
+    if is_witness_present:
+        simulation.start_site(witness)
+        simulation.wait_for_events("fork_detected", len(simulation.sites))
+    # The second recovery also hears what a witness that missed the first has on its disk.
+    for _ in range(2):
+        recover_through_site(simulation, monkeypatch, site)
+        simulation.start_site(witness)
+    simulation.loop.run_for(10)
+    assert kept <= list_versions(simulation, site)
+    assert all(abandoned.isdisjoint(list_versions(simulation, item)) for item in simulation.sites)
