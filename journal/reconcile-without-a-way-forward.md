@@ -13,7 +13,8 @@ its own, and its sites get new indexes with their keys and links. A site that wo
 other copy's links, or proposed ones. `admin/change_validation.py` checks what `init`, `reconcile` and
 every change sign. An order that the node has not seen gets the new serial. One that it may have carried
 out is withdrawn with a warning, because a second rollback would discard training. An order that the
-other copy canceled stays canceled.
+other copy canceled stays canceled: an independent test of the operator's tools had seen a canceled
+`rollback 0` reset the model. `consortium show` names the order.
 
 **Cost.** A node whose index changes must be restarted. After an offline `reconcile`, a pending order
 must be given again.

@@ -86,6 +86,8 @@ def test_order_is_carried_out_once_or_withdrawn_with_a_warning(authorities, is_p
         assert any("step 3 is withdrawn" in warning for warning in warnings)
     else:
         assert merged.rollback.version == FIRST_VERSION
+        shown = run_command("consortium", "show", "--authority", authority.directory)
+        assert shown["order"] == "a rollback to step 3"
         assert merged.rollback.serial == merged.serial > incoming.rollback.serial
 
 

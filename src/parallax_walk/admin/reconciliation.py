@@ -101,7 +101,7 @@ def _merge_orders(
 def _describe_order(kept: Manifest, merged: Manifest) -> Iterator[str]:
     if (order := kept.rollback) is None or order == merged.rollback:
         return
-    name = "an import" if order.is_import else f"a rollback to step {order.version.step}"
+    name = order.describe_order()
     if merged.rollback is not None and merged.rollback.version == order.version:
         yield f"the order for {name} is kept; `rollback --cancel` withdraws it"
     else:

@@ -192,6 +192,7 @@ def show_manifest(
         "dtype": manifest.model.dtype,
         "rank": manifest.model.rank,
         "evaluation_text_count": len(manifest.evaluation_texts),
+        "order": manifest.rollback.describe_order() if manifest.rollback else None,
     }
     print_result(
         as_json,

@@ -68,6 +68,9 @@ class Rollback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # True if the weights come from `parallax import`, for which the walk waits.
     is_import: bool = False
 
+    def describe_order(self) -> str:
+        return "an import" if self.is_import else f"a rollback to step {self.version.step}"
+
 
 class ManifestIdentifier(NamedTuple):
     serial: int
