@@ -6,7 +6,8 @@
 
 **Fix.** A daemon thread compares the files with the spending table each second, with a timeout of 20 s.
 Results wait for it. It tests writing at the start and after a failure. Its error is in the status and the
-metrics, and keeps work from both workers. `doctor` checks each copy, with a timeout.
+metrics, and keeps work from both workers. `doctor` checks each copy, with a timeout. A site with too
+few notes had a like fault: each retry interrupted its alert. A trainer with an error is now never reported ready.
 
 **Cost.** A private update waits for one job on that thread before it leaves.
 

@@ -61,6 +61,7 @@ def test_site_with_one_note_and_no_privacy_leaves_the_route_for_a_while(fork_ser
                 await trainer.train(INITIAL_WEIGHTS, SETTINGS, 0, 0, TIMEOUT_S)
             assert not trainer.is_ready and trainer.contribution.step_scale == 0
             await wait_until(lambda: trainer.is_ready)
+            assert "skips its visits" in trainer.error
 
     asyncio.run(run())
 

@@ -51,6 +51,8 @@ class SiteBackend:
         status.counters.update(self._host.links.get_counters())
         return msgspec.structs.replace(
             status,
+            # A trainer that takes a visit only to retry must not interrupt its alert.
+            is_trainer_ready=status.is_trainer_ready and self._host.trainer.get_error() is None,
             training_idle_reason=self._host.trainer.consent.get_idle_reason(),
             privacy_budget=self._host.trainer.get_budget_status(),
             certificate_expiry=self._certificates.get_expiry()[0],

@@ -70,6 +70,8 @@ class TrainerClient:
         self._privacy: PrivacySettings | None = None
         self._visit_privacy: PrivacySettings | None = None
         self._refusal: str | None = None
+        # A refusal that stays the error while the site takes a visit to test its notes again.
+        self._retried_refusal: str | None = None
 
     async def start(self) -> None:
         """Start loading the worker, and return at once."""
@@ -210,7 +212,8 @@ class TrainerClient:
 
     def _handle_result(self, runner: VisitRunner, trained: Trained) -> None:
         self._restart_delay_s = MIN_RESTART_DELAY_S
-        self.contribution = trained.contribution
+        self.contribution, self._retried_refusal = trained.contribution, None
+        self._set_state(*self._worker_state)
         # The loss is from the previous visit, which may have been made without privacy.
         held_out_loss = self._held_out_loss if trained.contribution.epsilon is None else None
         visit = msgspec.structs.replace(trained.visit, held_out_loss=held_out_loss)
@@ -228,7 +231,7 @@ class TrainerClient:
         elif message.contribution is not None or message.has_untrainable_notes:
             self.contribution = message.contribution
             self._set_refusal(message.error)
-            asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._set_refusal, None)
+            asyncio.get_running_loop().call_later(NOTE_RETRY_S, self._retry_notes)
         self._finish_visit(WorkerError(message.error))
 
     def _finish_visit(self, result: TrainedUpdate | ParallaxError) -> None:
@@ -238,6 +241,10 @@ class TrainerClient:
         if callback is not None:
             callback(result)
         self._schedule_release(self._prepared_timeout_s if self._prepared else IDLE_TIMEOUT_S)
+
+    def _retry_notes(self) -> None:
+        self._retried_refusal = self._refusal
+        self._set_refusal(None)
 
     def _set_refusal(self, refusal: str | None) -> None:
         """Set why the site takes no visits although its worker runs."""
@@ -260,6 +267,7 @@ class TrainerClient:
         self._worker_state = (is_ready, error)
         if self._refusal is not None:
             is_ready, error = False, self._refusal
+        error = error or self._retried_refusal
         if (is_ready, error) != (self.is_ready, self.error):
             self.is_ready, self.error = is_ready, error
             self._on_change()
