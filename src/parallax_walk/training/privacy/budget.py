@@ -130,7 +130,7 @@ class PrivacyBudget:
             f"the spent privacy budget is unknown: {self.path} and its copies lack "
             f"{history.missing_step_count} of this site's {history.token_position} committed "
             "steps, so the site neither trains nor reports; put back a newer budget file or run "
-            "`parallax site declare-budget`, and restart the node"
+            "`parallax site declare-budget`"
         )
 
 
