@@ -10,7 +10,8 @@
 | Reads got no answer | They waited behind the hung write | They fail once an operation has run for 30 s |
 | Files stayed after a read-only spell | A failed deletion was forgotten | It is repeated |
 | A suspended process logged `storage_failed` | The suspension counted as the write's time | It no longer does |
-| A slow site that every quorum needs stopped nearly all commits | Timeouts started elections, whose writes delayed the votes further | Sites advertise a slow disk, and the timeouts allow for it |
+| A slow site that every quorum needs stopped nearly all commits | While the state kept changing, each write released only one waiting vote or save. Timeouts then started elections | One write releases them all. Sites advertise a slow disk, and the timeouts allow for it, which alone did not help |
+| An idle holder with a hung disk blocked a rollback for good | It kept sending heartbeats | It resigns 8 s after the visit deadline, if the others have a quorum |
 
 **Rejected.** Advertising a slow site as not durable. If all disks are slow, or one after a blackout,
 the walk would never resume.

@@ -139,7 +139,31 @@ def test_walk_advances_at_the_pace_of_a_slow_disk_that_every_quorum_needs(delay_
     simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
     delay_writes(simulation, 2, delay_s)
     before = simulation.checker.chosen[-1]
-    simulation.loop.run_for(30 * delay_s)
-    after = simulation.checker.chosen[-1]
-    assert after.step >= before.step + 10
-    assert after.epoch <= before.epoch + 1
+    for _ in range(6):
+        step = simulation.get_status(0).step
+        simulation.loop.run_for(6 * delay_s)
+        assert simulation.get_status(0).step > step
+    assert simulation.checker.chosen[-1].epoch == before.epoch
+
+
+def test_election_waits_for_a_slow_disk_that_every_quorum_needs():
+    simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
+    delay_writes(simulation, 2, 12)
+    simulation.loop.run_for(30)
+    simulation.stop_sites([0, 1])
+    simulation.start_sites([0, 1])
+    epoch = simulation.get_status(0).epoch
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].epoch > epoch, 400)
+    assert simulation.hosts[0].engine.replica.latest.chain.tail.epoch <= epoch + 2
+
+
+def test_idle_holder_with_a_failed_disk_gives_up_the_token():
+    simulation = ScriptedSimulation(7)
+    for site in simulation.sites:
+        simulation.hosts[site].trainer.is_ready = lambda: False
+    simulation.loop.run_for(20)
+    holder = simulation.checker.chosen[-1].next_holder
+    simulation.machines[holder.site].disk.is_full = True
+    simulation.hosts[holder.site].engine.replica.writer.set_value("key", b"value")
+    simulation.loop.run_for(90)
+    assert simulation.checker.chosen[-1].next_holder not in (holder, None)

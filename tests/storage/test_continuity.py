@@ -186,6 +186,16 @@ def test_other_mount_point_is_no_restore(state):
     [
         ("true", Continuity.CONTINUOUS),
         ("rm -r run", Continuity.REBOOTED),
+        pytest.param(
+            "rm -r run && touch state/*",
+            Continuity.REBOOTED,
+            marks=pytest.mark.xfail(strict=True, reason="cp -r in place leaves the same times"),
+        ),
+        pytest.param(
+            "rm -r run && cp -a state copy && cp -a copy/. state",
+            Continuity.RESTORED,
+            marks=pytest.mark.xfail(strict=True, reason="chown -R leaves the same times"),
+        ),
         *(
             (f"rm -r run && {command}", Continuity.REBOOTED)
             for command in ORDINARY_OPERATIONS

@@ -49,6 +49,7 @@ class HolderRole:
         self._clock = WalkClock(context)
         self._turn: Turn | None = None
         self._heartbeat_at = 0.0
+        self._writable_at = context.get_time()
         context.network.subscribe(Reject, self._receive_rejection)
 
     @property
@@ -59,6 +60,8 @@ class HolderRole:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
+        if replica.environment.can_write:
+            self._writable_at = now
         if holder.can_take_token(replica.state):
             replica.apply_input(TakeToken(expects_save=not self._receiver.is_quiet))
         if self._turn is None and holder.has_token(replica.state):
@@ -71,6 +74,9 @@ class HolderRole:
         if now - self._heartbeat_at >= timeouts.PROPOSAL_REPEAT_INTERVAL_S:
             self._heartbeat_at = now
             self._proposer.repeat_proposal(replica.latest)
+        if self._is_blocked_by_disk(turn):
+            self._resign(turn, "the disk has failed")
+            return
         if turn.is_idle:
             if self._has_orphaned_diff():
                 self._wait_for_orphaned_diff(turn)
@@ -109,6 +115,16 @@ class HolderRole:
         max_count = 1 if is_idle else max(1, settings.max_slots_in_flight)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         return chain.uncommitted_count < max_count and has_quorum(chain.anchor, voters)
+
+    def _is_blocked_by_disk(self, turn: Turn) -> bool:
+        """Return whether the token has outlasted a visit on a failed disk, and others can elect."""
+        context, anchor = self._context, self._replica.anchor
+        failed_s = context.get_time() - max(self._writable_at, turn.received_at)
+        if failed_s <= context.manifest.walk.visit_deadline_s + timeouts.COMMIT_TIMEOUT_S:
+            return False
+        durable = context.topology.get_view().durable
+        voters = filter(context.topology.is_present, anchor.child_acceptors)
+        return has_quorum(anchor, [voter for voter in voters if voter.site in durable])
 
     def _has_orphaned_diff(self) -> bool:
         """Return whether the token is ahead of a diff that a stopped author may not have sent."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.consensus.replica import Replica
+from parallax_walk.engine.consensus.vote_delay import get_vote_delay_s
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.spending_table import SpendingTable
@@ -72,11 +73,7 @@ class Proposer:
             return
         self._pending = pending = self._pending.rebase(self._replica.committed)
         now = self._context.get_time()
-        if (
-            pending is None
-            or not pending.chain.uncommitted_count
-            or self._repeat_count >= MAX_REPEAT_COUNT
-        ):
+        if pending is None or not pending.chain.uncommitted_count or self._has_expired():
             self._pending = None
             return
         reachable = self._context.topology.get_view().reachable
@@ -88,6 +85,12 @@ class Proposer:
         # A lost site may have been the relay to the acceptors, which then suspect nobody.
         self._reachable = reachable
         self.repeat_proposal(pending)
+
+    def _has_expired(self) -> bool:
+        overdue_s = (self._repeat_count - MAX_REPEAT_COUNT) * timeouts.PROPOSAL_REPEAT_INTERVAL_S
+        return overdue_s >= 0 and overdue_s >= get_vote_delay_s(
+            self._context.topology, self._replica.anchor
+        )
 
     def _create_message(self, proposal: Proposal, is_repeat: bool) -> Propose:
         if proposal.chain.tail.visit is None:

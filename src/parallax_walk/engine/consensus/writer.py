@@ -149,6 +149,10 @@ class DurableWriter:
             self._has_written = True
             for callback in callbacks:
                 callback()
+            if self._callbacks and not self.is_idle:
+                # One write serves all waiting callbacks.
+                self._start_write()
+                return
             waiting, self._callbacks = self._callbacks, {}
             for callback in waiting:
                 self.call_when_stored(callback)
