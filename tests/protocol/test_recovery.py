@@ -66,6 +66,23 @@ def test_recovery_takes_the_newest_weights_of_the_chain_or_of_any_site():
         assert point.parent == chain.entries[index == 0]
 
 
+def test_unknown_file_that_a_site_wrote_before_another_is_not_chosen():
+    older, newer = (WeightLabel(item, 0, Provenance.UNKNOWN) for item in (b"older", b"newer"))
+    inventories, sources = (
+        [Inventory((older,)), Inventory((older, newer))],
+        {b"older": 0, b"newer": 1},
+    )
+    assert select_recovery_point(COMMITTED, inventories, [], sources).weights == newer
+
+
+@pytest.mark.xfail(strict=True, reason="a snapshot does not store its step")
+def test_snapshot_that_a_backup_copied_before_its_record_was_stored_is_chosen():
+    label = WeightLabel(b"later", WEIGHTS.step, Provenance.UNKNOWN)
+    sources = {WEIGHTS.weights_hash: 0, b"later": 0}
+    point = select_recovery_point(COMMITTED, [Inventory((label,))], [], sources)
+    assert point.weights.weights_hash == b"later"
+
+
 def test_abandoned_versions_return_only_with_abandoned_weights():
     initial, kept, abandoned = (Version(step, b"%d" % step, 0) for step in (0, 4, 8))
     parent = append_record(COMMITTED, step=5, published=kept).entries[-1]

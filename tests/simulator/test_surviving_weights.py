@@ -6,8 +6,10 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.storage.layout import INVENTORY_KEY
+from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -90,6 +92,9 @@ def test_backups_that_are_found_after_a_recovery_to_step_0_are_used():
 
 def test_weight_files_without_any_database_are_used():
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    simulation.loop.run_for(3)
+    assert simulation.authority.order_rollback(0)
+    simulation.wait_for_saves(8)
     simulation.authority.pause_walk()
     simulation.loop.run_for(5)
     expected_hash = simulation.checker.chosen[-1].weights_hash
@@ -97,6 +102,34 @@ def test_weight_files_without_any_database_are_used():
     plan = simulation.run_recover()
     assert plan.entry.record.weights_hash == expected_hash
     assert "is an estimate" in plan.explanation
+    simulation.loop.run_for(10)
+    newest = simulation.checker.chosen[-1]
+    assert (newest.slot > plan.entry.record.slot, newest.weights_hash) == (True, expected_hash)
+
+
+def test_diffs_that_a_live_backup_copied_after_the_database_are_used():
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(6)
+    saved_step = get_saved_step(simulation)
+    for backup, later in zip(backups, simulation.create_backups(), strict=True):
+        backup.blobs = later.blobs
+    restore_all_sites(simulation, backups)
+    assert recover_walk(simulation).source_step >= saved_step
+
+
+def test_checker_reports_weights_that_were_deleted_before_the_recovery(monkeypatch):
+    monkeypatch.setattr(WeightCatalog, "list_pinned_hashes", lambda *args: [])
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(15)
+    backups[0] = simulation.create_backups()[0]
+    backups[0].blobs = {}
+    simulation.restore_sites(simulation.sites, backups, "file_copy")
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(10)
+    with pytest.raises(ViolationError, match="had those of the saved step"):
+        simulation.run_recover()
 
 
 def test_kept_files_are_deleted_once_the_walk_has_passed_them():

@@ -145,7 +145,10 @@ class Analysts:
                         tensors = safetensors.numpy.load_file(path / WEIGHTS_FILE_NAME)
                     finally:
                         shutil.rmtree(output_directory)
-                    read.step, read.content = int(path.name[-9:]), digest_tensors(tensors)
+                    read.step, read.content = (
+                        int(path.name.rpartition("-")[2]),
+                        digest_tensors(tensors),
+                    )
                 else:
                     answer = client.complete(read.request, **GREEDY_PARAMETERS)
                     read.step, read.weights_hash = answer.step, answer.weights_hash

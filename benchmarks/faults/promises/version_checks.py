@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.faults.promises.cluster import CheckedCluster
 from benchmarks.faults.promises.history import History
@@ -27,6 +28,13 @@ def check_publications(
     check, publication_count = history.check_condition, 0
     for parent, record in pairwise(records):
         version, review = record.published, parent.review
+        if record.kind == "recover":
+            # It can only repeat a version that it keeps, with that version's evidence.
+            kept = record.recovery.versions if record.recovery else ()
+            sources = [parent.published, *(item for item in kept if item.step < version.step)]
+            is_repeated = any(replace(item, step=version.step) == version for item in sources)
+            check(is_repeated, "publication", f"slot {record.slot} publishes {version}")
+            continue
         is_new = version.step > parent.published.step and record.kind != "rollback"
         # An earlier release recorded no evidence.
         if not is_new or record.review.loss_source is None:

@@ -31,6 +31,8 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     labels: tuple[WeightLabel, ...] = ()
     # The published versions among them, also those that the site no longer lists.
     versions: tuple[Version, ...] = ()
+    # By their base, the diffs of unknown provenance whose records a restore may have lost.
+    successors: dict[bytes, bytes] = {}
 
 
 def create_label(item: Record | Version) -> WeightLabel:
@@ -56,18 +58,25 @@ def merge_labels(known: dict[bytes, WeightLabel], labels: Iterable[WeightLabel])
             known[label.weights_hash] = label
 
 
-def estimate_newest_unknown(
-    inventory: Inventory, known: Mapping[bytes, WeightLabel]
-) -> WeightLabel | None:
-    """Return the last unknown file of `inventory`, which is no older than those found with it."""
-    labels = [
-        known[item.weights_hash]
-        for item in inventory.labels
-        if item.provenance is Provenance.UNKNOWN
+def estimate_unknown_labels(
+    inventories: Iterable[Inventory], known: Mapping[bytes, WeightLabel]
+) -> list[WeightLabel]:
+    """Return each site's last unknown file, which is no older than those found with it.
+
+    A file that some site wrote before another comes last, and otherwise the longest series first.
+    """
+    series = [
+        [
+            known[item.weights_hash]
+            for item in inventory.labels
+            if item.provenance is Provenance.UNKNOWN
+        ]
+        for inventory in inventories
     ]
-    if not labels or labels[-1].provenance is not Provenance.UNKNOWN:
-        return None
-    return labels[-1]._replace(step=max(item.step for item in labels))
+    earlier = {item for labels in series for item in labels[:-1]}
+    series = [labels for labels in series if labels and labels[-1].provenance is Provenance.UNKNOWN]
+    series.sort(key=lambda labels: (labels[-1] in earlier, -len(labels)))
+    return [labels[-1]._replace(step=max(item.step for item in labels)) for labels in series]
 
 
 def list_unknown_hashes(inventories: Collection[Inventory]) -> set[bytes]:

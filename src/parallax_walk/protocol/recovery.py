@@ -63,6 +63,7 @@ def create_recovery_entry(
     generation: int,
     manifest_serial: int,
     has_linear_hash: bool = False,
+    ordered_rollback_serial: int = 0,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -90,6 +91,8 @@ def create_recovery_entry(
         step = max(renumber_step(weights.step, generation), published.step + (not is_published))
     version = Version(step, weights.weights_hash, parent.walk_time_ms)
     is_postponed = has_linear_hash and published.weights_hash in sources
+    # Without a ledger, an order of any age would look pending, and replace the recovered weights.
+    is_ledger_lost = parent.kind is Kind.GENESIS and weights.weights_hash != parent.weights_hash
     return create_child(
         parent,
         Kind.RECOVER,
@@ -104,6 +107,7 @@ def create_recovery_entry(
         staged=version if step > published.step and not is_postponed else published,
         published=published,
         review=review,
+        rollback_serial=ordered_rollback_serial if is_ledger_lost else parent.rollback_serial,
         version_hashes=parent.version_hashes
         if weights.weights_hash == parent.weights_hash
         else None,
@@ -147,6 +151,8 @@ def explain_loss(
     if state.fork is not None:
         return "The ledger has two histories, and the updates of the other one are lost."
     if weights.weights_hash != newest.tail.weights_hash:
+        if weights.step >= newest.tail.step:
+            return f"The records after slot {newest.tail.slot} are on no reachable site."
         return f"The weights of step {newest.tail.step} are on no reachable site."
     for committee in (newest.anchor.child_acceptors, newest.tail.child_acceptors):
         groups = classify_acceptors(state.committed, committee, reports)

@@ -9,7 +9,7 @@ from parallax_walk.protocol.inventory import (
     Provenance,
     WeightLabel,
     create_label,
-    estimate_newest_unknown,
+    estimate_unknown_labels,
     list_record_labels,
     merge_labels,
 )
@@ -39,7 +39,7 @@ def select_recovery_point(
     points = [RecoveryPoint(e, known[e.record.weights_hash]) for e in reversed(chain.entries)]
     # Of equal steps the first is chosen. A proposal that `chain` leaves out was never saved.
     others = [
-        *filter(None, (estimate_newest_unknown(item, known) for item in inventories)),
+        *estimate_unknown_labels(inventories, known),
         *(item for item in known.values() if item.provenance is Provenance.COMMITTED),
         *(
             item
@@ -49,7 +49,16 @@ def select_recovery_point(
     ]
     points += [RecoveryPoint(chain.entries[0], label) for label in others]
     available = (item for item in points if item.weights.weights_hash in sources)
-    return max(available, key=lambda item: _get_rank(item.weights))
+    parent, weights = max(available, key=lambda item: _get_rank(item.weights))
+    successors = {
+        base: item
+        for inventory in inventories
+        for base, item in inventory.successors.items()
+        if item in sources and known[item].provenance is Provenance.UNKNOWN
+    }
+    while successor := successors.pop(weights.weights_hash, None):
+        weights = WeightLabel(successor, weights.step + 1, Provenance.UNKNOWN)
+    return RecoveryPoint(parent, weights)
 
 
 def _get_rank(label: WeightLabel) -> int:

@@ -46,7 +46,7 @@ class WeightCatalog:
         # The versions that the site lists, whose files may arrive later.
         self.listed_versions: Sequence[Version] = decode_versions(store.read_value(VERSIONS_KEY))
         # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
-        self._initial_hashes = sorted(weights.list_file_hashes(), key=weights.get_diff_count)
+        self._initial_hashes = sorted(weights.get_file_bases(), key=weights.get_diff_count)
         merge_labels(
             self._labels,
             (
@@ -59,14 +59,21 @@ class WeightCatalog:
     def update_inventory(self, state: ReplicaState) -> Inventory:
         """Label the files that `state` names, and queue the result for the database."""
         self._add_labels(state)
-        has_file = self._weights.has_file
-        unwritten = [item for item in self._labels if not has_file(item)]
+        bases = self._weights.get_file_bases()
+        unwritten = [item for item in self._labels if item not in bases]
         for weights_hash in unwritten[:-MAX_UNWRITTEN_COUNT]:
             del self._labels[weights_hash]
         self._versions = {key: item for key, item in self._versions.items() if key in self._labels}
         inventory = Inventory(
-            tuple(item for key, item in self._labels.items() if has_file(key)),
-            tuple(item for key, item in self._versions.items() if has_file(key)),
+            tuple(item for key, item in self._labels.items() if key in bases),
+            tuple(item for key, item in self._versions.items() if key in bases),
+            {
+                base: key
+                for key, item in self._labels.items()
+                if item.provenance is Provenance.UNKNOWN
+                and state.identity.has_lost_state
+                and (base := bases.get(key))
+            },
         )
         if inventory != self._inventory:
             self._inventory = inventory

@@ -177,6 +177,7 @@ class RecoveryPlanner:
             manifest.generation,
             manifest.serial,
             is_linear_hash(weights.weights_hash),
+            manifest.rollback.serial if manifest.rollback else 0,
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:

@@ -1,7 +1,7 @@
 """Weights on disk: snapshots, and short chains of diffs on top of them."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from parallax_walk.engine import events
@@ -88,6 +88,10 @@ class WeightFiles:
     def get_diff_count(self, weights_hash: bytes) -> int:
         """Return the number of diffs between the stored weights and their snapshot."""
         return len(self._get_lineage(weights_hash)) - 1
+
+    def get_bases(self) -> Mapping[bytes, bytes | None]:
+        """Return the base of every file, usable or not. That of a snapshot is None."""
+        return self._bases
 
     def list_hashes(self) -> list[bytes]:
         """Include the versions whose files have only recently failed to be read."""

@@ -1,6 +1,6 @@
 """The one interface to a site's weights, whether in memory, on disk, in transit or elsewhere."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Propose
@@ -110,6 +110,9 @@ class WeightStore:
 
     def get_diff_count(self, weights_hash: bytes) -> int:
         return self._files.get_diff_count(weights_hash)
+
+    def get_file_bases(self) -> Mapping[bytes, bytes | None]:
+        return self._files.get_bases()
 
     def list_file_hashes(self) -> list[bytes]:
         return self._files.list_hashes()

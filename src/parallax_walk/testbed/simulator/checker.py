@@ -1,6 +1,6 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
@@ -34,9 +34,11 @@ _VOTE_DECODER = msgspec.msgpack.Decoder(tuple[str, bytes, Ballot])
 _STATE_DECODER = msgspec.msgpack.Decoder(AcceptorState)
 
 
-def has_synced_weights(disk: SimulatedDisk, weights_hash: bytes) -> bool:
+def has_synced_weights(
+    disk: SimulatedDisk, weights_hash: bytes, removed_names: Set[str] = frozenset()
+) -> bool:
     """Return whether `disk` has a snapshot of the weights, or diffs that lead back to one."""
-    names = disk.blobs.keys() - disk.unsynced_blob_names
+    names = (disk.blobs.keys() - disk.unsynced_blob_names) | removed_names
     pending, seen = [weights_hash.hex()], set()
     while pending:
         prefix = pending.pop()
@@ -74,6 +76,8 @@ class Checker:
         self.plans: list[RecoveryPlan] = []
         self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
+        # By boot id, the synced files at the moments when a process found one of them damaged.
+        self._names_before_damage: dict[int, set[str]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
         # By site, the updates since its wait for the token began.
         self._wait_counts = [0] * site_count
@@ -97,6 +101,9 @@ class Checker:
                 self._resumptions.append(resumption)
         elif event == "rejoined" and (damage := self._simulation.machines[host.site].last_damage):
             damage.is_repaired = True
+        elif event == "weights_unreadable":
+            names = host.store.blobs.keys() - host.store.unsynced_blob_names
+            self._names_before_damage.setdefault(host.boot_id, set()).update(names)
         elif event == "fork_detected":
             raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
         elif event == "message_rejected":
@@ -266,10 +273,8 @@ class Checker:
         if state is None or (state.accepted_ballot, state.chain.tail.slot) < (ballot, record.slot):
             raise ViolationError(f"P2: site {host.site} voted for the unsynced slot {record.slot}")
         # A load that finds damage removes the files, which the vote cannot have waited for.
-        has_found_damage = host.engine.context.event_counts["weights_unreadable"] > 0
-        if not has_found_damage and not has_synced_weights(
-            host.store, state.chain.tail.weights_hash
-        ):
+        names = self._names_before_damage.get(host.boot_id, set())
+        if not has_synced_weights(host.store, state.chain.tail.weights_hash, names):
             raise ViolationError(
                 f"P2: site {host.site} voted in slot {record.slot} without synced weights"
             )

@@ -55,12 +55,13 @@ def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
 
     if (
         simulation.loop.run_until(have_all_stopped, ALARM_TIMEOUT_S)
-        or simulation.manifest.generation
+        # A recovery that began after the conflict ends the alarm.
+        or simulation.manifest.generation not in simulation.checker.history.lineages
     ):
         return
     history = simulation.checker.history
     anchors = [simulation.hosts[site].engine.replica.anchor for site in members]
-    newest = max(anchors, key=lambda record: record.slot)
+    newest = max(anchors, key=lambda record: record.position)
     held_slots = {slot for site in members for slot in simulation.machines[site].disk.rows}
     for site in members:
         rows = simulation.machines[site].disk.rows

@@ -12,7 +12,8 @@ class Restorer:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
         self._random = simulation.random
-        self._backups: dict[int, list[SimulatedDisk]] = {}
+        # The first backup of each site is from before its first start.
+        self._backups = {item.site: [item.disk.create_backup()] for item in simulation.machines}
         self._releases: list[dict[int, Callable[[], None]]] = []
         self._is_stopped = False
 

@@ -6,7 +6,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.weights.cache import decode_and_verify
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.storage.layout import parse_blob_name
+from parallax_walk.storage.layout import INVENTORY_KEY, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.history import History
@@ -27,7 +27,9 @@ class SurvivorChecker:
 
     def record_files(self, site: int, disk: SimulatedDisk) -> None:
         names = disk.blobs.keys() - disk.unsynced_blob_names
-        self._blob_sets[site].append({name: disk.blobs[name] for name in names})
+        self._blob_sets[site].append(
+            {name: disk.blobs[name] for name in names if not _is_undatable(disk, name)}
+        )
 
     def check_recovery(self, record: Record, sites: Iterable[int], saved: Iterable[Record]) -> None:
         """Raise ViolationError if one of `sites` had a newer one of `saved` than `record` has."""
@@ -51,6 +53,17 @@ class SurvivorChecker:
                             f"P2: recover resumes from the weights of step {step}, although "
                             f"site {site} had those of the saved step {item.step}"
                         )
+
+
+def _is_undatable(disk: SimulatedDisk, name: str) -> bool:
+    """Return whether `name` is a snapshot that was written after the database's last write.
+
+    Nothing tells it from an old file, so a recovery prefers the weights that the database names.
+    """
+    parsed, values = parse_blob_name(name), disk.synced_values
+    if parsed is None or parsed[1] is not None or INVENTORY_KEY not in values:
+        return False
+    return all(parsed[0] not in value for value in values.values())
 
 
 def _load_weights(blobs: Mapping[str, bytes], weights_hash: bytes) -> Weights | None:
