@@ -61,7 +61,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Writes to the state directory fail. Check the disk."
+          summary: "Writes to the state directory fail or take seconds. Check the disk."
       - alert: ParallaxTrainerNotReady
         expr: parallax_trainer_ready == 0 and parallax_training_declined == 0
         for: 30m

@@ -2,6 +2,7 @@ import os
 import sqlite3
 import stat
 from contextlib import closing
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -42,6 +43,18 @@ def test_blobs_are_listed_oldest_first(tmp_path):
             store.write_blob(name, b"weights")
             os.utime(tmp_path / "weights" / name, (modified_at, modified_at))
         assert store.list_blobs() == ["b", "c", "a"]
+
+
+def test_writes_to_a_read_only_disk_leave_no_file_behind(tmp_path, monkeypatch):
+    with closing(StateDirectory(tmp_path)) as store:
+        with monkeypatch.context() as patch:
+            for function in ("replace", "unlink"):
+                patch.setattr(os, function, Mock(side_effect=OSError("read-only file system")))
+            for name in "ab":
+                with pytest.raises(StorageError, match="read-only"):
+                    store.write_blob(name, b"longer weights")
+        store.write_blob("c", b"weights")
+        assert (store.list_blobs(), store.read_blob("c")) == (["c"], b"weights")
 
 
 def test_second_opener_is_refused(tmp_path):

@@ -232,7 +232,9 @@ class StateDirectory:
 
     def write_blob(self, name: str, data: bytes) -> None:
         with self._translate_errors():
-            descriptor, partial_path = tempfile.mkstemp(".partial", dir=self._blob_directory)
+            # The next write reuses a file that a failed one could not delete.
+            partial_path = self._get_blob_path("write.partial")
+            descriptor = os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
             try:
                 with open(descriptor, "wb") as file:
                     file.write(data)
