@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from parallax_walk.admin import changes
+from parallax_walk.admin.distribution import push_manifest
 from parallax_walk.admin.recovery import RecoveryError
 from parallax_walk.cli import recover
 from parallax_walk.cli.app import app
 from parallax_walk.config.manifest import Site
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind, RecoveryDetails
 from parallax_walk.status import PauseCause, RecoveryPlan
 from tests.admin.consortia import create_consortium, run_command
@@ -28,6 +30,7 @@ class FakeNode:
         self.install_manifest(authority.read_signed_manifest())
         self.reachable_sites = self.fenced_sites = tuple(range(7))
         self.has_trainer = True
+        self.surviving_step = 4
 
     def install_manifest(self, signed):
         self.signed, self.manifest = signed, decode_unverified_manifest(signed)
@@ -65,7 +68,8 @@ class FakeNode:
             kind=Kind.RECOVER,
             generation=self.manifest.generation,
             slot=5,
-            recovery=RecoveryDetails(4, (), LOSS),
+            weights_hash=b"%d" % self.surviving_step,
+            recovery=RecoveryDetails(self.surviving_step, (), LOSS),
         )
         return RecoveryPlan(Entry(record, b""), True, LOSS, 1, self.fenced_sites)
 
@@ -156,6 +160,27 @@ def test_unfenced_earlier_majority_needs_the_operators_statement(
         node.run_recover("--yes")
     assert (node.manifest.generation, node.manifest.started_generation) == (1, 0)
     assert node.run_recover("--yes", "--absent-sites-stopped").exit_code == 0
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_unpushed_plan_is_replaced_when_newer_weights_return(node, tmp_path, is_offline):
+    node.run_recover(answers="y\nn\n")
+    fence = node.signed
+    node.run_recover(answers="y\n")
+    node.install_manifest(fence)
+    node.surviving_step = 30
+    with pytest.raises(ConfigurationError, match="newer weights"):
+        push_manifest(node, node.authority.read_signed_manifest())
+    if is_offline:
+        options = (tmp_path / "request.json", "--yes", "--authority", node.authority.directory)
+        for _ in range(2):
+            node.run_recover("--write-request", options[0])
+            run_command("consortium", "sign-recovery", *options)
+            node.install_manifest(node.authority.read_signed_manifest())
+    else:
+        node.run_recover("--yes")
+    record = node.manifest.recovery.record
+    assert (record.generation, record.weights_hash) == (2, b"30")
 
 
 def test_later_manifests_keep_the_settings_of_step_0(node):

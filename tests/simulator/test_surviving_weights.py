@@ -132,6 +132,34 @@ def test_checker_reports_weights_that_were_deleted_before_the_recovery(monkeypat
         simulation.run_recover()
 
 
+def test_saved_weights_outlast_a_plan_whose_weights_are_lost_before_the_push():
+    simulation = ScriptedSimulation(7, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(1)
+    holder = simulation.checker.chosen[-1].next_holder.site
+    saved_step, (gone, *others) = get_saved_step(simulation), simulation.list_others([holder])
+    simulation.cut_power([gone, *others])
+    simulation.loop.run_for(2)
+
+    def lose_planned_weights(now, site, event, fields):
+        if event == "recovery_signed" and simulation.manifest.generation == 1:
+            prefix = simulation.checker.plans[0].entry.record.weights_hash.hex()
+            simulation.stop_sites(simulation.sites)
+            for disk in (machine.disk for machine in simulation.machines):
+                disk.delete_blobs([name for name in disk.blobs if name.startswith(prefix)])
+
+    simulation.listeners.append(lose_planned_weights)
+    simulation.start_sites(others)
+    record = simulation.run_recover().entry.record
+    assert record.recovery.source_step == saved_step + 1
+    simulation.start_sites(others)
+    simulation.install_newest_manifest(others[0])
+    assert simulation.loop.run_until(
+        lambda: simulation.get_status(others[0]).pause_cause == "no_weights", 60
+    )
+    assert simulation.run_recover().entry.record.recovery.source_step == saved_step
+    simulation.wait_for_saves(3)
+
+
 def test_kept_files_are_deleted_once_the_walk_has_passed_them():
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     backups = simulation.create_backups()

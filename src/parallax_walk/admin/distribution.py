@@ -8,7 +8,7 @@ from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import get_quorum_size
 from parallax_walk.serving.client import Client
-from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
+from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 from parallax_walk.waiting import poll_condition
 
 POLL_INTERVAL_S = 0.25
@@ -33,12 +33,37 @@ def is_recovery_pending(manifest: Manifest) -> bool:
     return manifest.generation > manifest.started_generation
 
 
+def has_newer_weights(plan: RecoveryPlan, manifest: Manifest) -> bool:
+    """Return whether `plan` keeps more than the plan that `manifest` signs for its generation."""
+    record = plan.entry.record
+    if manifest.recovery is None or is_recovery_pending(manifest):
+        return False
+    signed = manifest.recovery.record
+    if record.generation != signed.generation or not (record.recovery and signed.recovery):
+        return False
+    is_newer = record.recovery.source_step >= signed.recovery.source_step
+    return bool(signed.recovery.loss) and is_newer and record.weights_hash != signed.weights_hash
+
+
+def is_plan_outdated(client: Client, current: Manifest, manifest: Manifest) -> bool:
+    """Return whether the node awaits the plan in `manifest`, and now finds newer weights."""
+    is_awaited = is_recovery_pending(current) and current.generation == manifest.started_generation
+    is_started = is_awaited and not is_recovery_pending(manifest)
+    return is_started and has_newer_weights(client.plan_recovery(), manifest)
+
+
 def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifest:
     """Install `signed` on the node, unless the node has it. `force` skips the safety checks."""
     manifest, current = decode_unverified_manifest(signed), fetch_manifest(client)
     if manifest != current:
         check_successor(current, manifest)
         if not force:
+            if is_plan_outdated(client, current, manifest):
+                raise ConfigurationError(
+                    f"sites now have newer weights than the recovery plan in manifest "
+                    f"{manifest.serial}; run `parallax recover` again to replace it, or pass "
+                    "--force to abandon them"
+                )
             check_rollback_target(current, manifest, client.list_versions())
             check_push_safety(current, manifest, client.get_status(), client.list_sites())
         client.install_manifest(signed)

@@ -16,6 +16,8 @@ from parallax_walk.admin.changes import start_generation
 from parallax_walk.admin.distribution import (
     POLL_INTERVAL_S,
     fetch_manifest,
+    has_newer_weights,
+    is_plan_outdated,
     is_recovery_pending,
     wait_for_coverage,
 )
@@ -90,7 +92,8 @@ def is_recovery_unfinished(client: Client, manifest: Manifest, was_interrupted: 
         return False
     current, status = fetch_manifest(client), client.get_status()
     if current.recovery != manifest.recovery:
-        return current.generation == manifest.generation
+        is_awaited = current.generation == manifest.generation
+        return is_awaited and not is_plan_outdated(client, current, manifest)
     has_resumed = (status.generation, status.slot) > manifest.recovery.record.position
     return status.pause_cause in (None, *IDLE_CAUSES) and (was_interrupted or not has_resumed)
 
@@ -159,6 +162,21 @@ def create_request(client: Client, timeout_s: float) -> RecoveryRequest:
             "`parallax recover` again"
         )
     return RecoveryRequest(manifest.genesis.hash, manifest.generation, client.plan_recovery())
+
+
+def replace_outdated_plan(request: RecoveryRequest, manifest: Manifest) -> RecoveryRequest:
+    """Return `request`, or the next fence if `manifest` has signed a plan that keeps less.
+
+    Some site may already have the signed plan, so only another generation can replace it.
+    """
+    if (plan := request.plan) is None or not has_newer_weights(plan, manifest):
+        return request
+    return RecoveryRequest(
+        request.genesis_hash,
+        request.generation + 1,
+        reachable_sites=plan.fenced_sites,
+        committed_manifest_serial=plan.committed_manifest_serial,
+    )
 
 
 def sign_request(authority: Authority, request: RecoveryRequest) -> Manifest:

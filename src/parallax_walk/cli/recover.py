@@ -142,17 +142,24 @@ def sign_recovery(
     as_json: JsonOption = False,
 ) -> None:
     """Sign one phase of a recovery on an offline machine."""
-    from parallax_walk.admin.recovery import RecoveryRequest, check_memberships_fenced, sign_request
+    from parallax_walk.admin.recovery import (
+        RecoveryRequest,
+        check_memberships_fenced,
+        replace_outdated_plan,
+        sign_request,
+    )
     from parallax_walk.config.loading import read_text_file
 
     try:
         request = msgspec.json.decode(read_text_file(request_file), type=RecoveryRequest)
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"{request_file} is not a recovery request: {error}") from None
-    authority = open_authority(authority_directory)
+    authority, notice = open_authority(authority_directory), ""
+    if (replacement := replace_outdated_plan(request, authority.load_manifest())) != request:
+        request, notice = replacement, "This replaces the signed plan, which has older weights."
     if not are_absent_sites_stopped:
         check_memberships_fenced(authority, request)
-    _confirm_request(request, is_confirmed)
+    _confirm_request(request, is_confirmed, notice)
     manifest = sign_request(authority, request)
     next_step = "`parallax status`" if request.plan else "`parallax recover --write-request` again"
     print_result(

@@ -84,9 +84,12 @@ class WeightCatalog:
         """Queue the labels of `old` for the write that replaces it by `state`."""
         self._add_labels(old)
         anchor = state.anchor
-        if old.fork is not None and anchor.generation != old.anchor.generation:
-            # The operator has chosen a history, and the recovery record names its weights.
-            self._labels, self._versions = {}, {}
+        if anchor.generation != old.anchor.generation:
+            # Another recovery may replace this one before it has saved anything.
+            self._initial_hashes = list(self._weights.get_file_bases())
+            if old.fork is not None:
+                # The operator has chosen a history, and the recovery record names its weights.
+                self._labels, self._versions = {}, {}
         for record_hash, entry in old.uncommitted.items():
             record, label = entry.record, self._labels.get(entry.record.weights_hash)
             is_discarded = record_hash not in state.uncommitted and (
@@ -104,7 +107,7 @@ class WeightCatalog:
             item not in self._initial_hashes and self._is_confirmed(self._labels[item])
             for item in newest
         )
-        if state.has_rejoined and has_progress:
+        if state.has_rejoined and has_progress and not state.is_fenced:
             self._initial_hashes = []
         versions = self._select_newest(map(create_label, inventory.versions), state.anchor)
         return [*self._initial_hashes, *newest, *versions]
