@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.versions.planning import plan_evaluation
-from parallax_walk.engine.versions.review import is_damage_lasting
+from parallax_walk.engine.versions.review import get_review, is_damage_lasting
 from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.evaluation.private_release import release_comparison, select_release
 from parallax_walk.protocol.versions import (
@@ -28,7 +28,13 @@ class ConsortiumModel:
     """`losses[step]` has each site's true loss. A change of d is at a distance of d squared."""
 
     def __init__(
-        self, site_count=7, unit_count=200, is_private=False, has_examples=False, base_loss=5.0
+        self,
+        site_count=7,
+        unit_count=200,
+        is_private=False,
+        has_examples=False,
+        base_loss=5.0,
+        seed=0,
     ):
         manifest = Simulation(draw_schedule(0, 7)).manifest
         self.manifest = replace(
@@ -44,7 +50,7 @@ class ConsortiumModel:
         # The share of a site's units that bear all of its change.
         self.changed_share = 1.0
         self.published = []
-        self.random = np.random.default_rng(0)
+        self.random = np.random.default_rng(seed)
 
     @property
     def review(self):
@@ -60,7 +66,8 @@ class ConsortiumModel:
         self.losses[step] = np.broadcast_to(losses, site_count)
         record = self.record.replace_fields(step=step, staged=Version(step, b"%d" % step, 0))
         plan = plan_evaluation(self.manifest, record)
-        baseline, verified = self.review.baseline, self.review.verified or self.review.baseline
+        review = get_review(self.manifest, record)
+        baseline, verified = review.baseline, review.verified or review.baseline
         baseline_step, distance = baseline.step if baseline else 0, None
         if plan.measures_distance:
             changes = self.losses[step] - self.losses[verified.step if verified else 0]
@@ -98,6 +105,9 @@ class ConsortiumModel:
             "example_share": (float(self.has_examples), 0.0),
             "scored_share": (1.0, 0.0),
         }
+        if plan.measures_best_change:
+            best_loss = self.losses[get_review(self.manifest, self.record).best.step][site]
+            distributions["best_change"] = (loss - best_loss, CHANGE_DEVIATION)
         columns = {k: self.random.normal(*v, unit_count) for k, v in distributions.items()}
         if self.changed_share < 1:
             is_changed = self.random.random(unit_count) < self.changed_share
@@ -105,13 +115,13 @@ class ConsortiumModel:
         if release is not None:
             noise = self.random.normal(size=len(release.statistics)).tolist()
             return release_comparison(release, columns, noise)
-        loss, change, base_loss, *_ = (
-            Estimate(float(item.mean()), float(item.std(ddof=1) / unit_count**0.5))
-            for item in columns.values()
-        )
+        estimates = {
+            name: Estimate(float(item.mean()), float(item.std(ddof=1) / unit_count**0.5))
+            for name, item in columns.items()
+            if not name.endswith("share") and (name != "base_loss" or plan.measures_base_loss)
+        }
         accuracy = Estimate(0.9, 0.02) if self.has_examples else None
-        base_loss = base_loss if plan.measures_base_loss else None
-        return Comparison(loss, change, base_loss, accuracy, unit_count=unit_count)
+        return Comparison(**estimates, accuracy=accuracy, unit_count=unit_count)
 
     def compute_max_excess(self):
         """Return the most by which a published version was above the best one before it."""

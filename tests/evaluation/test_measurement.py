@@ -215,3 +215,11 @@ def test_header_is_found_in_long_notes(model, tmp_path, pinned_texts, held_out_f
         assert measure_share("DISCHARGE SUMMAR", settings=PRIVATE) is None
         cause = AbstentionCause.NO_CONSENT
         assert measure_share("DISCHARGE SUMMAR", abstention_cause=cause) is None
+
+
+@pytest.mark.parametrize("settings", [PLAIN, PRIVATE])
+def test_change_from_the_best_version_is_measured_on_request(measure, settings):
+    expected = measure(PLAIN, baseline_hash=b"noise").comparison.change.value
+    plan = replace(PLAN, measures_best_change=True)
+    value, error = measure(settings, plan=plan, best_hash=b"noise").comparison.best_change
+    assert value == pytest.approx(expected, abs=6 * error if settings.privacy.enabled else 0)

@@ -10,6 +10,7 @@ from parallax_walk.evaluation.private_release import (
     select_release,
 )
 from parallax_walk.evaluation.types import EvaluationPlan
+from parallax_walk.protocol.versions import EvaluationReport, Measurement
 from tests.evaluation.consortium_model import ACCOUNTANT
 
 PLAN = EvaluationPlan(
@@ -92,3 +93,14 @@ def test_sample_is_larger_only_if_that_saves_budget(unit_count, is_plain_text, e
     unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
     plan = replace(PLAN, is_plain_text=is_plain_text, target_noise=0.15 if is_plain_text else 0.1)
     assert select_release(plan, ACCOUNTANT, spent_costs, unit_counts, 32).sample_size == expected
+
+
+def test_report_of_the_smallest_site_is_valid_under_any_noise():
+    releases = (
+        plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, n, 64) for n in range(20)
+    )
+    release, generator = next(filter(None, releases)), np.random.default_rng(0)
+    columns = dict.fromkeys(release.statistics, np.zeros(release.sample_size))
+    for noise in generator.normal(0, 3, (200, len(columns))).tolist():
+        comparison = release_comparison(release, columns, noise)
+        assert EvaluationReport(0, 0, Measurement(comparison)).is_valid

@@ -234,8 +234,11 @@ def test_oscillating_labelling_run_never_pauses():
     ("shares", "expected"),
     [([0] * 7, HoldCause.REPETITION), ([1] + [0] * 6, HoldCause.REPETITION), ([1] * 7, None)],
 )
-def test_repetition_is_normal_if_several_sites_have_such_notes(shares, expected):
-    assert ConsortiumModel().judge(4.0, repetition=0.9, repetitive_shares=shares) == expected
+@pytest.mark.parametrize("pinned_texts", [(), ("Text.",)])
+def test_repetition_is_normal_if_several_sites_have_such_notes(shares, expected, pinned_texts):
+    model = ConsortiumModel()
+    model.manifest = replace(model.manifest, evaluation_texts=pinned_texts)
+    assert model.judge(4.0, repetition=0.9, repetitive_shares=shares) == expected
 
 
 def test_advice_after_a_damaged_import_names_the_best_version():

@@ -269,3 +269,16 @@ def test_recovery_without_the_best_version_compares_with_the_published_one(monke
     )
     assert simulation.head.published == published
     assert simulation.head.review.held[-1].cause == "worse_than_best"
+
+
+def test_reports_do_not_decide_after_their_loss_source_has_changed(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    engine = simulation.hosts[0].engine
+
+    def get_reports():
+        return engine.publisher.evaluations.get_decisive_reports(engine.replica.anchor, 0.0)
+
+    simulation.wait_until(get_reports)
+    manifest = replace(simulation.manifest, evaluation_texts=("Text.",))
+    monkeypatch.setattr(type(engine.context), "manifest", property(lambda _: manifest), False)
+    assert get_reports() is None

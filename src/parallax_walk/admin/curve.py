@@ -7,6 +7,8 @@ from tensorboardX.proto.event_pb2 import Event
 from tensorboardX.record_writer import RecordWriter
 from tensorboardX.summary import scalar
 
+from parallax_walk.config.signed_manifest import decode_unverified_manifest
+from parallax_walk.engine.versions.review import get_loss_source, is_same_source
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
 
@@ -21,7 +23,11 @@ class CurvePoint(NamedTuple):
 
 
 def list_curve_points(client: Client) -> list[CurvePoint]:
-    """Return each value once, from the first record that has it."""
+    """Return each value once, from the first record that has it.
+
+    Losses and accuracies of versions come only from the current loss source.
+    """
+    source = get_loss_source(decode_unverified_manifest(client.get_signed_manifest()))
     points: dict[tuple[str, int], CurvePoint] = {}
     first_slot, last_slot = 0, client.get_status().slot
     while first_slot <= last_slot and (
@@ -31,11 +37,11 @@ def list_curve_points(client: Client) -> list[CurvePoint]:
         for record in records:
             review, visit = record.review, record.visit
             values = [
-                ("version/loss", item.step, item.held_out_loss)
+                (f"version/{name}", item.step, value)
                 for item in (review.initial, record.published)
-                if item and item.loss_source
+                if item and is_same_source(item.loss_source, source)
+                for name, value in (("loss", item.held_out_loss), ("accuracy", item.accuracy))
             ]
-            values.append(("version/accuracy", record.published.step, record.published.accuracy))
             values += [(f"held/{item.cause}", item.step, item.value) for item in review.held]
             if visit is not None:
                 values.append(("visit/training_loss", record.step, visit.loss))

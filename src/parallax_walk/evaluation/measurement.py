@@ -124,16 +124,22 @@ class VersionMeasurer:
         key = hash(tuple(tuple(row.tokens + row.labels) for row in sample.rows))
         known = self._scores if key == self._sample_key else {}
         scores: dict[bytes | None, Scores] = {}
-        hashes = [request.version_hash, request.baseline_hash]
-        for item in dict.fromkeys(hashes + [None] * request.plan.measures_base_loss):
+        for item in request.list_scored_hashes():
             scores[item] = known.get(item) or (yield from self._scorer.score_sample(item, sample))
         self._sample_key, self._scores = key, scores
         losses, matches = scores[request.version_hash]
-        changes = losses - scores[request.baseline_hash].losses
-        missed_change = min(MISSED_ANSWER_LOSS, MISSED_CHANGE_FACTOR * float(changes.std()))
+
+        def estimate_change(reference_hash: bytes | None) -> Estimate:
+            changes = losses - scores[reference_hash].losses
+            missed_change = min(MISSED_ANSWER_LOSS, MISSED_CHANGE_FACTOR * float(changes.std()))
+            return _estimate_with_miss(sample, changes, missed_change)
+
         return Comparison(
             loss=_estimate_with_miss(sample, losses, MISSED_ANSWER_LOSS),
-            change=_estimate_with_miss(sample, changes, missed_change),
+            change=estimate_change(request.baseline_hash),
+            best_change=estimate_change(request.best_hash)
+            if request.plan.measures_best_change
+            else None,
             base_loss=sample.estimate_loss(scores[None].losses)
             if request.plan.measures_base_loss
             else None,

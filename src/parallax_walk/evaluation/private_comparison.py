@@ -74,8 +74,7 @@ def compare_privately(
 
         batches, is_example = sampler.read_sample(draw_sample, 2 * release.sample_size)
     losses = {}
-    hashes = [request.version_hash, request.baseline_hash]
-    for weights_hash in dict.fromkeys(hashes + [None] * request.plan.measures_base_loss):
+    for weights_hash in request.list_scored_hashes():
         steps = scorer.score_batches(weights_hash, batches)
         if is_routed:
             padding = sampler.create_padded_batch([], Shape(1, length))
@@ -89,6 +88,8 @@ def compare_privately(
     }
     if request.plan.measures_base_loss:
         columns["base_loss"] = losses[None]
+    if request.plan.measures_best_change:
+        columns["best_change"] = losses[request.version_hash] - losses[request.best_hash]
     budget.charge_release(release.mechanism, privacy)
     noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
     return release_comparison(release, columns, noise)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS, EvaluationPlan
 from parallax_walk.notes.corpus import Split
-from parallax_walk.protocol.versions import Comparison, Estimate
+from parallax_walk.protocol.versions import MAX_LOSS, Comparison, Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
 from parallax_walk.training.privacy.budget import Mechanism
 
@@ -161,7 +161,9 @@ def release_comparison(
     for name, (mean, error) in estimates.items():
         center = release.statistics[name].center
         offset = (mean - center) / divisor
-        error = math.hypot(error, offset * share.error) / divisor
+        # A small divisor can give numbers that `EvaluationReport.is_valid` rejects.
+        error = min(MAX_LOSS, math.hypot(error, offset * share.error) / divisor)
+        offset = float(np.clip(offset, -MAX_LOSS, MAX_LOSS))
         # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
         estimates[name] = Estimate(round(center + offset, 4), round(error, 4))
     return Comparison(budget_share=release.budget_share, unit_count=None, **estimates)
@@ -191,6 +193,8 @@ def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statist
         statistics["scored_share"] = Statistic(0.0, 1.0, 0.8, 0.0)
     if plan.measures_base_loss:
         statistics["base_loss"] = statistics["loss"]
+    if plan.measures_best_change:
+        statistics["best_change"] = statistics["change"]
     return statistics
 
 

@@ -26,6 +26,8 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     measures_base_loss: bool = False
     # Whether only some sites evaluate, so that their choice limits the precision.
     is_site_sample: bool = False
+    # Whether the version is also compared with the best version.
+    measures_best_change: bool = False
     # The following fields apply only to private notes.
     measures_distance: bool = False
     # Up to this distance no budget is spent.
@@ -49,6 +51,7 @@ class EvaluationTask(NamedTuple):
     verified: Weights | None
     # The site's position in the committed walk, which exposes a budget file that was restored.
     data_position: int
+    best: Weights | None = None
 
 
 class MeasurementRequest(msgspec.Struct, frozen=True):
@@ -69,3 +72,10 @@ class MeasurementRequest(msgspec.Struct, frozen=True):
     generated_texts: tuple[str, ...] = ()
     repetition: float = 0.0
     repeated_string: str | None = None
+    best_hash: bytes | None = None
+
+    def list_scored_hashes(self) -> list[bytes | None]:
+        hashes = [self.version_hash, self.baseline_hash]
+        hashes += [None] * self.plan.measures_base_loss
+        hashes += [self.best_hash] * self.plan.measures_best_change
+        return list(dict.fromkeys(hashes))

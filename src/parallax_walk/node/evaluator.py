@@ -71,7 +71,7 @@ class WorkerEvaluator:
                 request = replace(request, repetition=repetition, repeated_string=string)
             except WorkerError as error:
                 sampling_error = error
-        weights = [task.version, *filter(None, [task.baseline, task.verified])]
+        weights = [task.version, *filter(None, [task.baseline, task.verified, task.best])]
         privacy = manifest.training.privacy
         if privacy.enabled and not request.pinned_texts and request.abstention_cause is None:
             # The worker also serves analysts, so it must not meet a budget file that hangs.
@@ -107,6 +107,7 @@ class WorkerEvaluator:
             version_hash=task.version.weights_hash,
             baseline_hash=task.baseline.weights_hash if task.baseline else None,
             verified_hash=task.verified.weights_hash if task.verified else None,
+            best_hash=task.best.weights_hash if task.best else None,
             data_position=task.data_position,
             settings=manifest.training,
             target_duration_s=max(

@@ -41,6 +41,8 @@ class Version(Extensible, frozen=True):
     compared_step: int | None = None
     change: Estimate | None = None
     distance: float | None = None
+    # The value of `Review.outlier_site` while this version is the baseline.
+    outlier_site: int | None = None
 
     def get_identity(self) -> Hashable:
         return Version, self.step, self.weights_hash
@@ -85,6 +87,13 @@ class Abstention(Extensible, frozen=True):
     cause: str
 
 
+class FormerBest(Extensible, frozen=True):
+    """The best version when `loss_source` was last in use."""
+
+    loss_source: str
+    version: Version
+
+
 class Review(Extensible, frozen=True):
     """The results of all evaluations so far."""
 
@@ -121,6 +130,17 @@ class Review(Extensible, frozen=True):
     budget_share: float | None = None
     # Some of the sites that were asked for the last measurement and did not contribute.
     abstentions: tuple[Abstention, ...] = ()
+    # Each is `best` again when its loss source returns.
+    former_bests: tuple[FormerBest, ...] = ()
+    # Whether `best` was selected before the last change of the loss source.
+    is_best_unranked: bool = False
+    # The step of the last rollback or import.
+    rollback_step: int = 0
+
+    def list_versions(self) -> list[Version]:
+        """Return the versions whose weights a later verdict may need."""
+        versions = filter(None, [self.baseline, self.verified, self.best, self.initial])
+        return [*(item.version for item in self.former_bests), *versions]
 
     def get_identity(self) -> Hashable:
         return Review
@@ -145,6 +165,8 @@ class Comparison(Extensible, frozen=True):
     unit_count: int | None = None
     # As `repetitive_share`, for the pinned texts.
     pinned_repetitive_share: Estimate | None = None
+    # As `change`, from the best version. Given if the plan has `measures_best_change`.
+    best_change: Estimate | None = None
 
 
 class Measurement(Extensible, frozen=True):

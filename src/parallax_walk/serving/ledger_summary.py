@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from parallax_walk.engine.versions.review import get_loss_source
+from parallax_walk.engine.versions.review import get_loss_source, is_same_source
 from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
@@ -124,7 +124,7 @@ class LedgerSummarizer:
                 version.step: (version.held_out_loss, version.loss_error)
                 for sample in self._samples.values()
                 for version in sample.versions
-                if version.loss_source == source
+                if is_same_source(version.loss_source, source)
             },
             last_visits=self._find_last_visits(),
             events=self._list_events(),

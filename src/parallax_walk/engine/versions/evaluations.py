@@ -21,7 +21,11 @@ from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.versions.broadcast import NeighborBroadcast
 from parallax_walk.engine.versions.explanations import explain_abstention
 from parallax_walk.engine.versions.planning import plan_evaluation, rank_evaluators
-from parallax_walk.engine.versions.review import get_loss_source, get_review, is_verdict_pending
+from parallax_walk.engine.versions.review import (
+    get_loss_source,
+    get_review,
+    is_verdict_pending,
+)
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import InvalidMessageError, ParallaxError
@@ -79,8 +83,9 @@ class Evaluations:
         self, record: Record, spread_s: float
     ) -> list[EvaluationReport] | None:
         """Return the reports on `record.staged`, or None if it is worth waiting for more."""
-        current = self._current
-        if current is None or current.version != record.staged:
+        # A record can be built between the arrival of a manifest and the next poll.
+        current, key = self._current, (record.staged, self._get_loss_source())
+        if current is None or (current.version, current.loss_source) != key:
             return None
         reports, times_s = list(current.reports.values()), current.arrival_times_s
         answer_count = sum(item.measurement is not None for item in reports)
@@ -107,10 +112,8 @@ class Evaluations:
 
     def poll(self) -> None:
         context, anchor, current = self._context, self._replica.anchor, self._current
-        if context.manifest is not self._manifest:
-            self._manifest, self._loss_source = context.manifest, get_loss_source(context.manifest)
         is_pending = is_verdict_pending(anchor) and self._replica.is_caught_up
-        key = (anchor.staged, self._loss_source) if is_pending else None
+        key = (anchor.staged, self._get_loss_source()) if is_pending else None
         if current is not None and key != (current.version, current.loss_source):
             if current.is_running:
                 context.host.evaluator.cancel_evaluation()
@@ -126,6 +129,11 @@ class Evaluations:
         if self._should_evaluate(current):
             self._start_evaluation(current, anchor)
         self.broadcast.poll()
+
+    def _get_loss_source(self) -> str:
+        if (manifest := self._context.manifest) is not self._manifest:
+            self._manifest, self._loss_source = manifest, get_loss_source(manifest)
+        return self._loss_source
 
     def _get_timeout_s(self) -> float:
         interval_s = self._context.manifest.walk.publish_interval_s
@@ -156,10 +164,13 @@ class Evaluations:
         review = get_review(context.manifest, anchor)
         baseline = review.baseline
         verified = (review.verified or baseline) if plan.measures_distance else None
-        if not self._has_weights(baseline) or not self._has_weights(verified):
+        best = review.best if plan.measures_best_change else None
+        if not all(map(self._has_weights, (baseline, verified, best))):
             if started_at - current.started_at < self._get_timeout_s():
                 return
             plan, verified = replace(plan, measures_distance=False), None
+            if not self._has_weights(best):
+                plan, best = replace(plan, measures_best_change=False), None
             if not self._has_weights(baseline):
                 baseline = anchor.published if self._has_weights(anchor.published) else None
         walk = decode_walk_state(self._replica.committed.entries[0].walk_state)
@@ -167,7 +178,7 @@ class Evaluations:
 
         def start_task(weights: list[Weights | None]) -> None:
             assert weights[0] is not None
-            task = EvaluationTask(plan, weights[0], weights[1], weights[2], position)
+            task = EvaluationTask(plan, weights[0], weights[1], weights[2], position, weights[3])
             context.host.evaluator.start_evaluation(context.manifest, task, finish_task)
 
         def finish_task(result: Measurement | ParallaxError) -> None:
@@ -189,7 +200,7 @@ class Evaluations:
             )
 
         current.is_running = True
-        self._load_versions(current, [current.version, baseline, verified], [], start_task)
+        self._load_versions(current, [current.version, baseline, verified, best], [], start_task)
 
     def _has_weights(self, version: Version | None) -> bool:
         """Step 0 needs none."""

@@ -1,5 +1,6 @@
 """What the reports on one version say about the whole consortium."""
 
+import math
 import statistics
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -36,6 +37,8 @@ class Evidence(NamedTuple):
     is_repetition_normal: bool
     # It counts once this version is the baseline, so damage cannot make its victim an outlier.
     outlier_site: int | None = None
+    # The change from the best version, if that was measured.
+    best_change: Estimate | None = None
 
 
 def pool_reports(
@@ -89,6 +92,11 @@ def compute_lower_bound(estimate: Estimate) -> float:
 
 def compute_upper_bound(estimate: Estimate) -> float:
     return estimate.value + ERROR_MARGIN * estimate.error
+
+
+def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
+    error = math.hypot(first.error, second.error)
+    return Estimate(round(first.value - second.value, 4), round(error, 4))
 
 
 def _pool_comparisons(

@@ -4,10 +4,10 @@ from msgspec.structs import asdict
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.review import (
-    PRIVATE_SOURCE,
     get_current_hold,
     get_review,
     is_evidence_missing,
+    is_private_source,
     is_verdict_pending,
 )
 from parallax_walk.protocol.records import Record
@@ -59,7 +59,7 @@ def explain_abstention(subject: str, cause: str) -> str:
 
 
 def explain_damage_pause(manifest: Manifest, record: Record) -> str:
-    review = record.review
+    review = get_review(manifest, record)
     # After a rollback the baseline is the newer one.
     candidates = filter(None, [review.baseline, review.best, manifest.genesis.published])
     held, target = review.held[-1], max(candidates, key=lambda item: item.step)
@@ -77,7 +77,7 @@ def explain_publication(manifest: Manifest, record: Record) -> str | None:
     if held is not None:
         parts.append(f"step {held.step} is not published: {explain_hold(manifest, held)}")
     is_waiting = (
-        review.loss_source == PRIVATE_SOURCE
+        is_private_source(review.loss_source)
         and (held is not None or not review.is_plain_text)
         and record.step < review.next_measurement_step
         and record.step > record.staged.step

@@ -10,11 +10,12 @@ from random import Random
 from parallax_walk.config.evaluation import MIN_SITE_COUNT
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.review import (
-    PRIVATE_SOURCE,
     count_members,
     get_current_hold,
     get_review,
+    get_unranked_best,
     is_evidence_missing,
+    is_private_source,
 )
 from parallax_walk.evaluation.types import EvaluationPlan
 from parallax_walk.protocol.records import Record
@@ -45,15 +46,16 @@ LOSS_CAP_MARGIN, MAX_LOSS_CAP = 5.0, 12.0
 def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
     review, member_count = get_review(manifest, record), count_members(manifest)
     is_first = review.initial is None or review.initial.loss_source != review.loss_source
+    has_best = get_unranked_best(manifest, review) is not None
     if manifest.evaluation_texts:
-        return EvaluationPlan(MIN_SITE_COUNT, measures_base_loss=is_first)
+        return EvaluationPlan(MIN_SITE_COUNT, True, is_first, measures_best_change=has_best)
     narrow_count = min(manifest.evaluation.site_count, member_count)
     wide_count = min(WIDE_SAMPLE_FACTOR * narrow_count, member_count)
     site_count = wide_count if not is_first and _may_have_examples(review) else narrow_count
     evaluator_count = wide_count if get_current_hold(record) else site_count
     is_site_sample = evaluator_count < member_count
-    if review.loss_source != PRIVATE_SOURCE:
-        return EvaluationPlan(evaluator_count, True, is_first, is_site_sample)
+    if not is_private_source(review.loss_source):
+        return EvaluationPlan(evaluator_count, True, is_first, is_site_sample, has_best)
     if record.staged.step < review.next_measurement_step:
         return EvaluationPlan(MIN_SITE_COUNT, measures_loss=False, measures_distance=True)
     noise = min(MAX_POOLED_NOISE, NOISE_LIMIT_SHARE * manifest.evaluation.max_loss_increase)
@@ -68,6 +70,7 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
         evaluator_count,
         measures_base_loss=is_first,
         is_site_sample=is_site_sample,
+        measures_best_change=has_best,
         measures_distance=saves_budget or is_first,
         max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
         is_plain_text=review.is_plain_text,
@@ -113,7 +116,7 @@ def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:
 
 
 def _may_have_examples(review: Review) -> bool:
-    if review.loss_source == PRIVATE_SOURCE:
+    if is_private_source(review.loss_source):
         return not review.is_plain_text
     return review.baseline is not None and review.baseline.accuracy is not None
 

@@ -17,14 +17,13 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.versions.evaluations import Evaluations
 from parallax_walk.engine.versions.explanations import explain_damage_pause, explain_hold
 from parallax_walk.engine.versions.review import (
-    forget_damage,
-    forget_measurements,
     get_current_hold,
     get_review,
     is_damage_lasting,
     is_evidence_missing,
     is_verdict_pending,
     is_walk_paused,
+    record_rollback,
 )
 from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
@@ -130,7 +129,7 @@ class Publisher:
 
     def choose_rollback_versions(self, parent: Record, current: Version) -> VersionFields:
         """Later versions are compared with the restored one, not with those that it replaces."""
-        review = replace(forget_damage(forget_measurements(parent.review)), baseline=None)
+        review = get_review(self._context.manifest, parent)
         if current.weights_hash == self._context.manifest.genesis.weights_hash:
             source = review.initial or self._context.manifest.genesis.published
         else:
@@ -138,11 +137,11 @@ class Publisher:
             versions = (item for item in self.archive.versions if item.loss_source)
             known = next((v for v in versions if v.weights_hash == current.weights_hash), None)
             if known is None:
+                review = record_rollback(review, current.step, None)
                 return VersionFields(current, parent.published, review)
             source = known
         published = replace(source, step=current.step, walk_time_ms=current.walk_time_ms)
-        if source.step:
-            review = replace(review, baseline=published)
+        review = record_rollback(review, current.step, published if source.step else None)
         return VersionFields(current, published, review)
 
     def send_state_to_neighbor(self, neighbor: int) -> None:

@@ -7,17 +7,29 @@ from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.versions import HeldVersion, HoldCause, Review
+from parallax_walk.protocol.versions import FormerBest, HeldVersion, HoldCause, Review, Version
 
-PLAIN_SOURCE, PRIVATE_SOURCE = "notes", "private notes"
+PLAIN_SOURCE, PRIVATE_SOURCE, PINNED_SOURCE = "notes", "private notes", "pinned texts"
+MAX_FORMER_BEST_COUNT = 2
 # Mild damage takes this many times as many versions as severe damage to pause the walk.
 MILD_DAMAGE_COUNT_FACTOR = 10
 
 
 def get_loss_source(manifest: Manifest) -> str:
+    """Return the name of what is scored, a slash, and the length of the scored windows."""
+    name = PRIVATE_SOURCE if manifest.training.privacy.enabled else PLAIN_SOURCE
     if manifest.evaluation_texts:
-        return _get_pinned_source(manifest.evaluation_texts)
-    return PRIVATE_SOURCE if manifest.training.privacy.enabled else PLAIN_SOURCE
+        name = _get_pinned_source(manifest.evaluation_texts)
+    return f"{name}/{manifest.training.sequence_length}"
+
+
+def is_same_source(recorded_source: str | None, current_source: str) -> bool:
+    """Release 0.4.0 recorded no window length."""
+    return recorded_source in (current_source, current_source.partition("/")[0])
+
+
+def is_private_source(source: str | None) -> bool:
+    return source is not None and source.partition("/")[0] == PRIVATE_SOURCE
 
 
 def get_review(manifest: Manifest, record: Record) -> Review:
@@ -25,13 +37,55 @@ def get_review(manifest: Manifest, record: Record) -> Review:
     review, source = record.review, get_loss_source(manifest)
     if review.loss_source == source:
         return review
+    if is_same_source(review.loss_source, source):
+        return _rename_source(review, source)
+    bests = {b.loss_source: b.version for b in review.former_bests if b.loss_source != source}
+    best = get_best_version(review, source)
+    if review.loss_source and review.best:
+        bests[review.loss_source] = review.best
+    # The oldest pinned source is dropped first.
+    names = sorted(bests, key=lambda name: not name.startswith(PINNED_SOURCE))
+    baseline, published = review.baseline, record.published
+    if baseline is None and is_same_source(published.loss_source, source):
+        # The other source may have dropped a baseline that was worse than the base model.
+        baseline = published if published.step >= review.rollback_step else None
     return replace(
         forget_measurements(review),
+        baseline=baseline,
+        best=best,
+        former_bests=tuple(FormerBest(n, bests[n]) for n in names[-MAX_FORMER_BEST_COUNT:]),
+        is_best_unranked=best is not None,
         loss_source=source,
         outlier_site=None,
         is_plain_text=False,
         abstentions=(),
     )
+
+
+def get_best_version(review: Review, source: str) -> Version | None:
+    versions = (item.version for item in review.former_bests if item.loss_source == source)
+    return next(versions, review.best)
+
+
+def get_unranked_best(manifest: Manifest, review: Review) -> Version | None:
+    """Return `best` if nothing from the current loss source relates it to the baseline."""
+    best, baseline = review.best, review.baseline or manifest.genesis.published
+    if best is None or best.weights_hash == baseline.weights_hash:
+        return None
+    return best if review.is_best_unranked or best.loss_source != review.loss_source else None
+
+
+def set_baseline(review: Review, version: Version | None) -> Review:
+    """None is the base model. The outlier is always the one that was found under the baseline."""
+    site = version.outlier_site if version and version.loss_source == review.loss_source else None
+    if version and review.baseline and version.weights_hash == review.baseline.weights_hash:
+        site = review.outlier_site
+    return replace(review, baseline=version, verified=None, outlier_site=site)
+
+
+def record_rollback(review: Review, step: int, baseline: Version | None) -> Review:
+    review = forget_damage(forget_measurements(set_baseline(review, baseline)))
+    return replace(review, rollback_step=step)
 
 
 def forget_measurements(review: Review) -> Review:
@@ -78,7 +132,16 @@ def count_members(manifest: Manifest) -> int:
     return sum(not site.removed for site in manifest.sites)
 
 
+def _rename_source(review: Review, source: str) -> Review:
+    versions = {
+        name: replace(version, loss_source=source)
+        for name in ("initial", "baseline", "best", "verified")
+        if (version := getattr(review, name)) and version.loss_source == review.loss_source
+    }
+    return replace(review, loss_source=source, **versions)
+
+
 @lru_cache(maxsize=2)
 def _get_pinned_source(texts: tuple[str, ...]) -> str:
     digest = blake3("\0".join(texts).encode())
-    return f"pinned {digest.hexdigest(length=4)}"
+    return f"{PINNED_SOURCE} {digest.hexdigest(length=4)}"

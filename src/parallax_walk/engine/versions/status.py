@@ -2,7 +2,7 @@
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.explanations import explain_hold
-from parallax_walk.engine.versions.review import get_loss_source
+from parallax_walk.engine.versions.review import get_best_version, get_loss_source, is_same_source
 from parallax_walk.protocol.versions import Review, Version
 from parallax_walk.status import HeldVersionStatus, VersionStatus
 
@@ -12,17 +12,18 @@ def describe_versions(
 ) -> list[VersionStatus]:
     """Figures that were measured on other text are left out, because they are not comparable."""
     source = get_loss_source(manifest)
+    best = get_best_version(review, source)
 
     def describe_version(version: Version) -> VersionStatus:
         # Step 0 is measured after its publication.
         item = version if version.step else review.initial or version
-        if item.loss_source != source:
+        if not is_same_source(item.loss_source, source):
             item = Version(item.step, item.weights_hash, item.walk_time_ms)
         return VersionStatus(
             step=item.step,
             weights_hash=item.weights_hash.hex(),
             held_out_loss=item.held_out_loss,
-            is_best=review.best is not None and item.step == review.best.step,
+            is_best=best is not None and item.step == best.step,
             loss_error=item.loss_error,
             accuracy=item.accuracy,
             compared_step=item.compared_step,

@@ -16,14 +16,17 @@ from parallax_walk.engine.versions.evidence import (
     Evidence,
     compute_lower_bound,
     compute_upper_bound,
-    pool_reports,
+    subtract_estimates,
 )
 from parallax_walk.engine.versions.planning import compute_next_measurement_step, get_max_distance
+from parallax_walk.engine.versions.references import select_reference
 from parallax_walk.engine.versions.review import (
-    PRIVATE_SOURCE,
     count_members,
     forget_damage,
     get_review,
+    get_unranked_best,
+    is_private_source,
+    set_baseline,
 )
 from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS
 from parallax_walk.protocol.records import Record
@@ -68,12 +71,14 @@ def judge_version(
     The evaluators were drawn from `trainable_count` sites, or from all members if that is 0.
     """
     review = _record_costs(manifest, record, reports, trainable_count or count_members(manifest))
-    review, reports = _select_baseline(review, record.published, reports)
+    review, reports, evidence = select_reference(manifest, review, record.published, reports)
     measurements = [item.measurement for item in reports if item.measurement]
-    version = replace(record.staged, loss_source=review.loss_source)
+    version = replace(
+        record.staged, loss_source=review.loss_source, outlier_site=review.outlier_site
+    )
     baseline_step = review.baseline.step if review.baseline else 0
     held = HeldVersion(version.step, HoldCause.UNVERIFIED, 0.0, baseline_step)
-    if evidence := pool_reports(manifest, reports, review.outlier_site):
+    if evidence:
         review = _record_first_evidence(manifest, review, evidence)
         version = _set_loss(version, evidence.loss, evidence.accuracy)
         held = replace(held, value=evidence.change.value, error=evidence.change.error)
@@ -82,7 +87,12 @@ def judge_version(
             return _hold_damaged_version(manifest, review, evidence, damage, record.published.step)
         limit = manifest.evaluation.max_loss_increase - review.baseline_regret
         if max(compute_upper_bound(evidence.change), evidence.change_without_best.value) <= limit:
-            version = replace(version, compared_step=baseline_step, change=evidence.change)
+            version = replace(
+                version,
+                compared_step=baseline_step,
+                change=evidence.change,
+                outlier_site=evidence.outlier_site,
+            )
             return _publish_version(_select_best(manifest, review, version, evidence), version)
     distances = [item.distance for item in measurements if item.distance is not None]
     if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
@@ -128,22 +138,6 @@ def _record_costs(
     return replace(review, next_measurement_step=next_step, budget_share=share)
 
 
-def _select_baseline(
-    review: Review, published: Version, reports: Sequence[EvaluationReport]
-) -> tuple[Review, list[EvaluationReport]]:
-    """A site that lacks the baseline's weights uses the published version, or else step 0.
-
-    Its report counts only if no site had anything better.
-    """
-    steps = {item.baseline_step for item in reports if item.measurement}
-    candidates = (review.baseline, published) if review.baseline else ()
-    baseline = next((item for item in candidates if item.step in steps), None)
-    if baseline != review.baseline:
-        review = replace(review, baseline=baseline, verified=None)
-    step = baseline.step if baseline else 0
-    return review, [item for item in reports if item.baseline_step == step]
-
-
 def _record_first_evidence(manifest: Manifest, review: Review, evidence: Evidence) -> Review:
     if evidence.base_loss is not None:
         initial = replace(manifest.genesis.published, loss_source=review.loss_source)
@@ -161,9 +155,10 @@ def _find_damage(
     limit, change = manifest.evaluation.max_loss_increase, evidence.change
     if review.baseline is None and compute_lower_bound(change) > NARROW_LIMIT_FACTOR * limit:
         return replace(held, cause=HoldCause.WORSE_THAN_BASE)
-    if review.baseline and evidence.base_loss:
+    base_loss = _get_loss(review, review.initial)
+    if review.baseline and base_loss and _get_loss(review, review.baseline) is None:
         # The baseline was chosen on other text, or by an earlier release.
-        excess = _subtract_estimates(evidence.loss, evidence.base_loss)
+        excess = subtract_estimates(evidence.loss, base_loss)
         if compute_lower_bound(excess) > NARROW_LIMIT_FACTOR * limit:
             return HeldVersion(held.step, HoldCause.WORSE_THAN_BASE, excess.value, 0, excess.error)
     if compute_lower_bound(change) > limit:
@@ -196,10 +191,11 @@ def _hold_damaged_version(
     if is_severe and review.consecutive_held_count < MAX_UNPACED_COUNT:
         # An early pause saves more budget than the pacing would.
         review = replace(review, next_measurement_step=0)
-    if held.cause == HoldCause.WORSE_THAN_BASE and review.baseline and decline <= limit:
-        # The baseline is no better than this version.
-        best = review.initial if review.best == review.baseline else review.best
-        review = replace(review, baseline=None, verified=None, best=best)
+    is_near_baseline = evidence.change.value <= min(limit, held.value)
+    if held.cause == HoldCause.WORSE_THAN_BASE and review.baseline and is_near_baseline:
+        # The baseline is worse than the base model too.
+        is_best = review.best and review.best.weights_hash == review.baseline.weights_hash
+        review = set_baseline(replace(review, best=review.initial) if is_best else review, None)
     review = replace(
         review,
         consecutive_held_count=review.consecutive_held_count + 1,
@@ -211,7 +207,7 @@ def _hold_damaged_version(
 
 def _get_severe_decline(review: Review, limit: float) -> float:
     decline = limit + _get_baseline_gain(review) / 2
-    if review.loss_source != PRIVATE_SOURCE:
+    if not is_private_source(review.loss_source):
         return decline
     radius = MIN_TEXT_RADIUS if review.is_plain_text else MIN_EXAMPLE_RADIUS
     return min(decline, SATURATED_RADIUS_SHARE * radius)
@@ -238,18 +234,12 @@ def _select_best(
         gain = min(gain, narrow_limit)
     elif gain > 0:
         if _is_better_than_best(manifest, review, evidence):
-            review = replace(review, best=version)
+            review = replace(review, best=version, is_best_unranked=False)
         if _is_improvement(evidence.change) and gain > review.baseline_regret:
-            return replace(
-                review,
-                baseline=version,
-                verified=None,
-                baseline_regret=0.0,
-                outlier_site=evidence.outlier_site,
-            )
+            return replace(set_baseline(review, version), baseline_regret=0.0)
     return replace(
         review,
-        verified=version if review.loss_source == PRIVATE_SOURCE else None,
+        verified=version if is_private_source(review.loss_source) else None,
         baseline_regret=max(review.baseline_regret, gain),
     )
 
@@ -257,12 +247,16 @@ def _select_best(
 def _is_better_than_best(manifest: Manifest, review: Review, evidence: Evidence) -> bool:
     """`evidence` shows a gain over the baseline, which after a rollback is unrelated to `best`."""
     best, baseline = review.best, review.baseline or manifest.genesis.published
-    best_loss = _get_loss(review, best)
-    if best is None or best_loss is None or best.weights_hash == baseline.weights_hash:
+    if best is None or best.weights_hash == baseline.weights_hash:
         return True
-    if best.change and best.compared_step == baseline.step:
+    if get_unranked_best(manifest, review):
+        return evidence.best_change is not None and _is_improvement(evidence.best_change)
+    # After a rollback both are compared with the base model, and both gains may be clipped.
+    may_be_clipped = is_private_source(review.loss_source) and best.step < review.rollback_step
+    if best.change and best.compared_step == baseline.step and not may_be_clipped:
         return _compute_gain(evidence.change) > _compute_gain(best.change)
-    return _is_improvement(_subtract_estimates(evidence.loss, best_loss))
+    best_loss = _get_loss(review, best)
+    return best_loss is not None and _is_improvement(subtract_estimates(evidence.loss, best_loss))
 
 
 def _compute_gain(change: Estimate) -> float:
@@ -300,8 +294,3 @@ def _set_loss(version: Version, loss: Estimate, accuracy: Estimate | None) -> Ve
         loss_error=loss.error,
         accuracy=accuracy.value if accuracy else None,
     )
-
-
-def _subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
-    error = math.hypot(first.error, second.error)
-    return Estimate(round(first.value - second.value, 4), round(error, 4))

@@ -49,9 +49,13 @@ class SimulatedEvaluator:
     def measure_version(self, task: EvaluationTask) -> Measurement | ParallaxError:
         loss = compute_loss(task.version, self._host.site)
         baseline_loss = compute_loss(task.baseline, self._host.site) if task.baseline else BASE_LOSS
+        best_loss = compute_loss(task.best, self._host.site) if task.best else BASE_LOSS
         comparison = Comparison(
             Estimate(loss, 0.01),
             Estimate(loss - baseline_loss, 0.01),
             Estimate(BASE_LOSS, 0.01) if task.plan.measures_base_loss else None,
+            best_change=Estimate(loss - best_loss, 0.01)
+            if task.plan.measures_best_change
+            else None,
         )
         return Measurement(comparison)
