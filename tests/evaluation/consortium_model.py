@@ -90,7 +90,7 @@ class ConsortiumModel:
 
     def compare_at_site(self, plan, site, step, baseline_step):
         unit_count, release = self.unit_counts[site], None
-        if self.manifest.training.privacy.enabled:
+        if self.manifest.training.privacy.enabled and not self.manifest.evaluation_texts:
             unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
             release = select_release(plan, ACCOUNTANT, self.spent_costs[site], unit_counts, 128)
             if release is None:

@@ -4,11 +4,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from parallax_walk.admin.curve import list_curve_points
-from parallax_walk.config.signed_manifest import sign_manifest
 from parallax_walk.engine.versions.review import get_review, record_rollback
 from parallax_walk.engine.versions.status import describe_versions
 from parallax_walk.protocol.versions import HoldCause
@@ -121,14 +119,15 @@ def test_review_of_release_0_4_0_stays_valid():
     assert describe_versions(model.manifest, old, [old.best])[0].held_out_loss is not None
 
 
-def test_curve_has_only_losses_of_the_current_source():
+def test_curve_has_only_losses_of_the_current_source(monkeypatch):
+    monkeypatch.setattr("parallax_walk.admin.curve.decode_unverified_manifest", lambda item: item)
     model = ConsortiumModel()
     model.judge(2.0, 10)
     records = [model.record]
     pin_texts(model, ("Text.",), {0: 9.0, 10: 7.0})
     model.judge(6.0, 20)
     client = SimpleNamespace(
-        get_signed_manifest=lambda: sign_manifest(model.manifest, Ed25519PrivateKey.generate()),
+        get_signed_manifest=lambda: model.manifest,
         get_status=lambda: model.record,
         read_ledger=lambda *_: [*records, model.record],
     )

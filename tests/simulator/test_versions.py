@@ -282,3 +282,18 @@ def test_reports_do_not_decide_after_their_loss_source_has_changed(monkeypatch):
     manifest = replace(simulation.manifest, evaluation_texts=("Text.",))
     monkeypatch.setattr(type(engine.context), "manifest", property(lambda _: manifest), False)
     assert get_reports() is None
+
+
+def test_rollback_to_a_version_that_one_site_retains_is_published_at_once(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    archive = simulation.hosts[0].engine.publisher.archive
+    archive._newest_count = 100
+    simulation.wait_until(lambda: len(archive.versions) > 20)
+    versions = [item for item in archive.versions if item.step not in simulation.list_steps(1)]
+    for version in versions[:5]:
+        simulation.order_rollback(Version(*astuple(version)[:3]))
+        simulation.wait_until(lambda: simulation.head.rollback_serial == simulation.manifest.serial)
+    records = [item for item in simulation.checker.chosen if item.kind is Kind.ROLLBACK]
+    assert len(records) == 5
+    assert all(item.published.step == item.step for item in records)
+    assert all(item.review.baseline == item.published for item in records)

@@ -131,6 +131,8 @@ def _drop_lost_versions(review: Review, published: Version, sources: Mapping[byt
     """
     if review.best is not None and review.best.weights_hash not in sources:
         review = replace(review, best=None)
+    stored = tuple(item for item in review.former_bests if item.version.weights_hash in sources)
+    review = replace(review, former_bests=stored)
     versions = filter(None, (review.baseline, review.verified, published))
     if all(item.weights_hash in sources for item in versions):
         return review

@@ -76,6 +76,10 @@ class Archive:
         """Return the published versions that are on this site's disk, oldest first."""
         return [item for item in self.versions if self._weights.has_snapshot(item.weights_hash)]
 
+    def list_known(self) -> list[Version]:
+        """Return the versions that this site or a neighbor retains, with duplicates."""
+        return [*self.versions, *self._list_neighbor_versions()]
+
     def get_pinned_hashes(self) -> list[bytes]:
         return [item.weights_hash for item in self._list_required()]
 
@@ -152,16 +156,17 @@ class Archive:
         references = filter(None, [anchor.review.baseline, anchor.review.verified])
         return [*versions, *references, *reversed(self.versions)]
 
+    def _list_neighbor_versions(self) -> list[Version]:
+        return [
+            version
+            for message in self._neighbor_lists.values()
+            if is_same_history(message.anchor, self._replica.anchor) and self._replica.fork is None
+            for version in message.published
+        ]
+
     def _update_versions(self) -> None:
         anchor, weights = self._replica.anchor, self._weights
-        self._merge_versions(
-            [
-                version
-                for message in self._neighbor_lists.values()
-                if is_same_history(message.anchor, anchor) and self._replica.fork is None
-                for version in message.published
-            ]
-        )
+        self._merge_versions(self._list_neighbor_versions())
         required = {item.weights_hash: item for item in reversed(self._list_required())}
         stored_hashes = sorted(item for item in required if weights.has_snapshot(item))
         self._log_stored_versions(stored_hashes)
@@ -179,8 +184,7 @@ class Archive:
 
     def _merge_versions(self, versions: list[Version]) -> None:
         anchor, manifest = self._replica.anchor, self._context.manifest
-        review = anchor.review
-        reviewed = [*filter(None, [review.baseline, review.verified, review.best, review.initial])]
+        reviewed = anchor.review.list_versions()
         known = (*reviewed, manifest.genesis.published, *versions, *self.versions, anchor.published)
         by_step = {item.step: item for item in known if item.step <= anchor.published.step}
         pinned_steps = {item.step for item in reviewed}

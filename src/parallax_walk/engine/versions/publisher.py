@@ -134,7 +134,7 @@ class Publisher:
             source = review.initial or self._context.manifest.genesis.published
         else:
             # A version that was never evaluated, imported or from 0.2.0, is evaluated first.
-            versions = (item for item in self.archive.versions if item.loss_source)
+            versions = (item for item in self.archive.list_known() if item.loss_source)
             known = next((v for v in versions if v.weights_hash == current.weights_hash), None)
             if known is None:
                 review = record_rollback(review, current.step, None)

@@ -251,10 +251,11 @@ def _is_better_than_best(manifest: Manifest, review: Review, evidence: Evidence)
         return True
     if get_unranked_best(manifest, review):
         return evidence.best_change is not None and _is_improvement(evidence.best_change)
-    # After a rollback both are compared with the base model, and both gains may be clipped.
-    may_be_clipped = is_private_source(review.loss_source) and best.step < review.rollback_step
-    if best.change and best.compared_step == baseline.step and not may_be_clipped:
-        return _compute_gain(evidence.change) > _compute_gain(best.change)
+    if best.change and best.compared_step == baseline.step:
+        best_gain = _compute_gain(best.change)
+        # A gain above `baseline_regret` is from before a rollback, and privacy may have clipped it.
+        if best_gain <= review.baseline_regret or not is_private_source(review.loss_source):
+            return _compute_gain(evidence.change) > best_gain
     best_loss = _get_loss(review, best)
     return best_loss is not None and _is_improvement(subtract_estimates(evidence.loss, best_loss))
 
