@@ -21,3 +21,5 @@ The next new note under that number asks, and can undo the merge. A removal befo
 The first fix recorded only the number from which a note had moved. Five of 300 random histories
 (`tests/notes/test_random_histories.py`) then lost the note or asked needlessly, because the backup had it
 under an earlier number of that patient. The list now records every number.
+One of the next 300 lost a note that had moved twice; repeating such moves now skips the withdrawn
+patient.

@@ -94,7 +94,8 @@ def test_list_beside_the_notes_holds_after_a_restore(tmp_path, reader):
         run_data_command("erase", volume / "out", "--config", site / "node.toml")
     else:
         open_site_notes(site, volume / "out" if reader == "node" else "link")
-    assert read_all_notes(volume) == ["<kept>"]
+    # `read_all_notes` would itself apply the list beside the notes.
+    assert run_data_command("status", volume / "out")["training_note_count"] == 1
 
 
 def test_concurrent_removals_wait_for_each_other_and_for_a_visit(tmp_path, running_node):

@@ -93,6 +93,16 @@ def test_removal_after_refiling_an_only_note_keeps_the_other_patient(tmp_path):
     assert "c" in read_all_notes(tmp_path)
 
 
+def test_backup_keeps_a_note_that_was_misfiled_repeatedly(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "e"), (4, 6, "f"), options=NO_HELD_OUT)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup/out")
+    for directory in (tmp_path, tmp_path / "backup"):
+        for patient_id in (2, 3, 4):
+            assert prepare_rows(directory, (patient_id, 1, "a"))["error"] is None
+        run_remove(directory, "--patient=3")
+        assert read_all_notes(directory) == ["a", "b", "c", "d", "f"]
+
+
 def test_templates_under_other_identifiers_merge_no_patients_unasked(tmp_path):
     prepare_rows(tmp_path, *TWO_PATIENTS)
     rows = [(2, 5, "a"), (2, 6, "b")]

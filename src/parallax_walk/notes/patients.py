@@ -303,7 +303,9 @@ class PatientTracker:
             "SELECT * FROM moved_notes ORDER BY rowid"
         ):
             source, target = map(self._tables.get_unit, unit_ids)
-            withdrawals.clear_entries([(Kind.MISFILED_NOTE, id_digest + target.digest)])
+            # A restored store repeats a move, and the list may already know the next one.
+            if not withdrawals.is_misfiled(id_digest, source.digest):
+                withdrawals.clear_entries([(Kind.MISFILED_NOTE, id_digest + target.digest)])
             if len(set(map(self._get_survivor_id, unit_ids))) > 1:
                 numbers = withdrawals.list_unit_entries(self._get_survivor_id(source.unit_id))
                 withdrawals.record_entries(

@@ -46,9 +46,11 @@ class WithdrawalFilter:
             # The note has survived these entries, so they are from the removal of a double entry.
             withdrawals.clear_entries(entries if patient else ())
             return False
-        if kinds == {Kind.PATIENT} and stored is None and record.note_id is not None:
-            [(_, patient_digest)] = entries
-            if withdrawals.is_misfiled(key.digest_note_id(record.note_id), patient_digest):
+        if kinds == {Kind.PATIENT} and record.note_id is not None:
+            # A restored store may still have the note under another of its former patients.
+            numbers = [entries[0][1], *([tables.get_unit(stored.unit_id).digest] if stored else ())]
+            id_digest = key.digest_note_id(record.note_id)
+            if all(withdrawals.is_misfiled(id_digest, digest) for digest in numbers):
                 # An old export. The note belongs to another patient, so it is not withdrawn.
                 return True
         if Kind.PATIENT in kinds:
