@@ -1,5 +1,7 @@
 """A committee keeps the size that the membership requires, and a record names only known sites."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +12,7 @@ from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
+from parallax_walk.walk import placement
 from parallax_walk.walk.state import decode_walk_state
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -146,3 +149,45 @@ def test_site_that_is_added_during_a_visit_is_not_on_the_route_of_that_update(sp
     for network, handler in zip(networks, handlers, strict=True):
         network.subscribe(ManifestUpdate, handler)
     assert simulation.loop.run_until(lambda: simulation.checker.last_update_positions[5][1], 60)
+
+
+def test_site_that_is_added_to_an_idle_walk_becomes_a_voter(spare_site):
+    simulation = ScriptedSimulation(4)
+    simulation.authority.pause_walk()
+    simulation.authority.add_site()
+    simulation.stop_sites([3])
+    simulation.loop.run_for(15)
+    simulation.start_site(3)
+    simulation.loop.run_for(10)
+    assert simulation.hosts[3].engine.context.voter in simulation.checker.chosen[-1].child_acceptors
+
+
+def get_region_pair_load(record):
+    loads = Counter(voter.site % 6 for voter in record.child_acceptors)
+    return sum(sorted(loads.values())[-2:])
+
+
+def test_idle_walk_rebalances_the_regions_and_then_writes_no_record():
+    simulation = ScriptedSimulation(12, region_count=6)
+    simulation.stop_sites([0, 1, 6, 7])
+    simulation.wait_for_saves(5)
+    simulation.authority.pause_walk()
+    simulation.install_newest_manifest(2)
+    simulation.loop.run_for(15)
+    assert get_region_pair_load(simulation.checker.chosen[-1]) == 4
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(15)
+    record = simulation.checker.chosen[-1]
+    simulation.loop.run_for(15)
+    assert (simulation.checker.chosen[-1], get_region_pair_load(record)) == (record, 3)
+
+
+def test_rotation_leaves_at_most_three_acceptors_in_two_of_six_regions(monkeypatch):
+    monkeypatch.setattr(placement, "SPREAD_ROTATION_SLOTS", 3)
+    simulation = ScriptedSimulation(9, region_count=6)
+    simulation.wait_for_saves(20)
+    slot = simulation.checker.chosen[-1].slot
+    simulation.wait_for_saves(30)
+    records = simulation.checker.chosen[slot:]
+    assert sum(record.closes_term for record in records) >= 7
+    assert max(map(get_region_pair_load, records)) == 3

@@ -9,7 +9,7 @@ from parallax_walk.config.manifest import Placement
 from parallax_walk.protocol.committees import get_committee_size
 from parallax_walk.walk.view import NetworkView
 
-MAX_ACCEPTORS_PER_REGION = 2
+MAX_ACCEPTORS_PER_REGION, MAX_ACCEPTORS_PER_REGION_PAIR = 2, 3
 SPREAD_ROTATION_SLOTS = 64
 SPREAD_REBALANCE_SLOTS = 8
 ROUTE_ROTATION_SLOTS = 4
@@ -42,8 +42,7 @@ def choose_next_acceptors(
     elif not is_complete:
         committee = complete_committee(view, current, seed)
     elif slots_in_term >= SPREAD_ROTATION_SLOTS:
-        max_load = max(MAX_ACCEPTORS_PER_REGION, _get_max_region_load(view, kept))
-        committee = _replace_oldest(view, kept, max_load, Random(seed))
+        committee = _replace_oldest(view, kept, Random(seed))
     elif slots_in_term > 0 and slots_in_term % SPREAD_REBALANCE_SLOTS == 0:
         committee = _rebalance_regions(view, kept, seed)
     else:
@@ -61,8 +60,10 @@ def _get_committee_size(view: NetworkView) -> int:
     return get_committee_size(len(view.members))
 
 
-def _get_max_region_load(view: NetworkView, committee: Iterable[int]) -> int:
-    return max(Counter(view.regions[site] for site in committee).values())
+def _get_max_region_load(view: NetworkView, committee: Iterable[int], region_count: int) -> int:
+    """Return the largest number of acceptors that `region_count` regions hold."""
+    loads = Counter(view.regions[site] for site in committee)
+    return sum(load for _, load in loads.most_common(region_count))
 
 
 def _rebalance_regions(view: NetworkView, committee: list[int], seed: bytes) -> list[int]:
@@ -86,17 +87,22 @@ def _rebalance_regions(view: NetworkView, committee: list[int], seed: bytes) -> 
     return [*kept, _choose_acceptor(view, kept, candidates, Random(seed))]
 
 
-def _replace_oldest(
-    view: NetworkView, committee: list[int], max_load: int, random: Random
-) -> list[int]:
-    """Replace the oldest acceptor whose replacement leaves at most `max_load` in each region."""
+def _replace_oldest(view: NetworkView, committee: list[int], random: Random) -> list[int]:
+    """Replace the oldest acceptor whose replacement overloads no region, and no pair of them."""
+    max_loads = {
+        count: max(limit, _get_max_region_load(view, committee, count))
+        for count, limit in ((1, MAX_ACCEPTORS_PER_REGION), (2, MAX_ACCEPTORS_PER_REGION_PAIR))
+    }
     candidates = view.durable.difference(committee)
     if not candidates:
         return committee
     for outgoing in committee:
         kept = [site for site in committee if site != outgoing]
         replaced = [*kept, _choose_acceptor(view, kept, candidates, random)]
-        if _get_max_region_load(view, replaced) <= max_load:
+        if all(
+            _get_max_region_load(view, replaced, count) <= max_load
+            for count, max_load in max_loads.items()
+        ):
             return replaced
     return committee
 

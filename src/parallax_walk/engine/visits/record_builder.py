@@ -26,7 +26,7 @@ from parallax_walk.protocol.records import (
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.mean_age import sum_excess_age
-from parallax_walk.walk.placement import choose_next_acceptors
+from parallax_walk.walk.placement import SPREAD_REBALANCE_SLOTS, choose_next_acceptors
 from parallax_walk.walk.state import (
     WalkState,
     decode_walk_state,
@@ -123,15 +123,10 @@ class RecordBuilder:
         )
 
     def has_pending_change(self, chain: Chain) -> bool:
-        """Return whether an idle walk needs a record to publish or to replace an acceptor."""
+        """Return whether an idle walk needs a record to publish or to change the committee."""
         parent = chain.tail
         if self._choose_versions(parent, self._get_version(parent)) != get_version_fields(parent):
             return True
-        durable, topology = self._context.topology.get_view().durable, self._context.topology
-        if all(
-            topology.is_present(voter) and voter.site in durable for voter in parent.child_acceptors
-        ):
-            return False
         walk = decode_walk_state(chain.entries[-1].walk_state)
         return self._choose_acceptors(chain, walk) is not None
 
@@ -160,7 +155,10 @@ class RecordBuilder:
         ]
         placement = context.manifest.walk.placement
         slot_count = 1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot
-        if placement == "spread":
+        if self._publisher.is_walk_idle(parent):
+            # No slots pass, so the regions are rebalanced at once. Rotation would never end.
+            slot_count = SPREAD_REBALANCE_SLOTS if placement == "spread" else 0
+        elif placement == "spread":
             # A new acceptor fetches complete weights, so a faster walk has longer terms.
             slot_count //= 1 + context.manifest.training.get_lookahead_depth(parent.step) // 2
         sites = choose_next_acceptors(
