@@ -16,6 +16,6 @@ read-only connection, because closing a writable one merged the mismatched log i
 counts only if it shows twice and the files can be read, since SQLite reports some read errors as damage.
 
 **Cost.** One small file per publication. The state format goes from 2 to 7, which no flipped bit
-makes of an earlier number. A site rebuilt from `values-copy` fetches its ledger from its neighbors.
+makes of an earlier number. A site with no readable database fetches its ledger from its neighbors.
 
 **Tests.** `tests/storage/test_database_damage.py`.

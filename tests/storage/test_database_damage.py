@@ -76,10 +76,11 @@ def write_state(store, rows):
         store.write_batch({"acceptor": row.record.hash, "versions": row.record.hash}, [row])
 
 
+@pytest.mark.parametrize("omitted_names", [[], ["values-copy"]])
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 @pytest.mark.parametrize("early_names", [DATABASE_FILES, DATABASE_FILES[:1], DATABASE_FILES[1:]])
 def test_files_copied_at_different_times_open_with_their_state(
-    tmp_path, early_names, has_checkpoint
+    tmp_path, early_names, has_checkpoint, omitted_names
 ):
     live = tmp_path / "live"
     with closing(StateDirectory(live)) as store:
@@ -93,7 +94,7 @@ def test_files_copied_at_different_times_open_with_their_state(
                 database.execute("PRAGMA wal_checkpoint(RESTART)")
         write_state(store, ROWS[-2:])
         # Release 0.4.0 wrote no copy of the values.
-        backup = shutil.copytree(live, tmp_path / "backup", ignore=lambda *_: ["values-copy"])
+        backup = shutil.copytree(live, tmp_path / "backup", ignore=lambda *_: omitted_names)
     for name, data in early_files.items():
         (backup / name).write_bytes(data)
     for _ in range(2):

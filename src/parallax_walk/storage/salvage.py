@@ -22,7 +22,7 @@ VALUES_COPY_NAME = "values-copy"
 class SalvagedState(NamedTuple):
     write_count: int
     values: dict[str, bytes]
-    # The database that `values` came from, or None for the copy of the values.
+    # A database whose ledger is no newer than `values`, if one can be read.
     database_uri: str | None
 
 
@@ -38,12 +38,15 @@ def salvage_state(directory: Path, damaged_path: Path | None) -> SalvagedState |
         # `immutable` ignores the write-ahead log, which may be from another time.
         uri = damaged_path.resolve().as_uri()
         states += [_read_database(f"{uri}?{option}") for option in ("mode=ro", "immutable=1")]
-    states.append(_read_values_copy(directory))
-    return max(filter(None, states), key=lambda state: state.write_count, default=None)
+    newest = max(filter(None, states), key=lambda state: state.write_count, default=None)
+    copy = _read_values_copy(directory)
+    if copy and newest and copy.write_count > newest.write_count:
+        return copy._replace(database_uri=newest.database_uri)
+    return newest or copy
 
 
 def salvage_ledger_rows(state: SalvagedState) -> Iterator[tuple[object, ...]]:
-    """Yield the intact rows of the ledger that was stored with `state`, up to a damaged page."""
+    """Yield the intact rows of the ledger of `state`, up to a damaged page."""
     if state.database_uri is not None:
         with (
             suppress(sqlite3.DatabaseError, UnicodeDecodeError),

@@ -57,7 +57,9 @@ class ForkChecks:
                 self._context.network.send(origin, reply)
 
         def read_rows() -> None:
-            disk.run_io(lambda: disk.store.read_rows(slot, ANCESTRY_ROW_COUNT), send_rows)
+            self._context.disk.run_read(
+                lambda: disk.store.read_rows(slot, ANCESTRY_ROW_COUNT), send_rows
+            )
 
         if writer.is_hung or not 0 < slot <= self._replica.anchor.slot:
             send_rows([])

@@ -89,7 +89,9 @@ class RecoveryPlanner:
                 finish = partial(self._finish_request, request, reports, inventories)
                 if hashes := list_unknown_hashes(inventories):
                     disk, slot = self._context.host.disk, self._replica.anchor.slot
-                    disk.run_io(partial(_find_ledger_labels, disk.store, hashes, slot), finish)
+                    self._context.disk.run_read(
+                        partial(_find_ledger_labels, disk.store, hashes, slot), finish
+                    )
                 else:
                     finish([])
 
