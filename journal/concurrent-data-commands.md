@@ -12,4 +12,4 @@ import.
 
 **Cost.** Commands queue for up to an hour instead of failing after 60 s.
 
-**Test.** The last two tests of `tests/notes/test_backups.py`.
+**Test.** The tests of concurrent removals and of a long import in `tests/notes/test_backups.py`.

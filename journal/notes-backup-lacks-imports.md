@@ -13,3 +13,6 @@ exits 3, so that 1 still means that nothing was stored.
 **Cost.** An import that only adds notes now also waits for a running visit.
 
 **Test.** `tests/notes/test_backups.py`, the first three tests.
+
+**Open.** A command that is killed while the node stops can still leave a log. SQLite does not tie a log to
+its database, so a restore must go into an empty directory.

@@ -110,3 +110,10 @@ def test_history_is_read_with_its_newest_change_first(tmp_path):
     entries = [{"resource": build_version("b", 3)}, DELETION, {"resource": build_version("a", 1)}]
     prepare_resources(tmp_path, wrap_entries(*entries, type="history"))
     assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, reason="a deletion without any time cannot be ordered")
+def test_late_export_from_before_a_deletion_without_a_time_is_skipped(tmp_path):
+    for resource in (build_version("a", 1), wrap_entries(DELETION), build_version("b", 2)):
+        prepare_resources(tmp_path, resource)
+    assert read_all_notes(tmp_path) == []

@@ -102,3 +102,9 @@ def test_plain_numbers_match_identifiers_in_their_earlier_forms(sites, name, sou
     assert run_unanswered(site, "b.csv", content, option)["error"] is None
     assert run_remove(site, "--patient=48214", "--note-id=70005", option)["error"] is None
     assert read_all_notes(site) == ["<note 6>", "<note 7>", "new"]
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored the binary identifier 12 as 3132")
+def test_removal_of_a_short_binary_identifier_keeps_out_no_other_patient(sites):
+    report = run_unanswered(sites["short_binary"], "b.csv", b"mrn,text\n3132,b\n")
+    assert report["added_count"] == 1

@@ -79,6 +79,10 @@ SITES = {
         ],
     ),
     "defaults": ({"a.csv": ["mrn,note_id,text", "1,1,<note>"]}, ["prepare a.csv -o out"]),
+    "short_binary": (
+        {"a.parquet": ["mrn,text", "12,<removed>"]},
+        ["prepare a.parquet -o out", "remove out --patient=3132"],
+    ),
     "decimal": build_spelling_site("a.csv", "{}.00", "{}.00"),
     "binary": build_spelling_site("a.parquet", "{}", "{}"),
     "prefix": build_spelling_site("a.csv", "{}", "00{}", "--note-id-prefix=lab"),
