@@ -18,7 +18,7 @@ The simulator now judges each plan by the bytes that were on the disks. That fou
 newest file had been written just before its record, and a wrong choice among sites that had all lost their databases.
 
 **Open.** A backup of a running site can hold a snapshot that no surviving record names. If the weights that its
-database names survive too, `recover` takes those, and loses the updates made while the backup ran. Preferring the
+database names, or a chain of diffs, survive too, `recover` takes those, and loses the updates made while the backup ran. Preferring the
 snapshot was rejected: it can also be an old checkpoint that was about to be deleted. The simulator's check leaves
 out such snapshots, and `test_snapshot_that_a_backup_copied_before_its_record_was_stored_is_chosen` is expected to fail.
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus.catalog import WeightCatalog
+from parallax_walk.engine.weights.files import MAX_DIFF_CHAIN_LENGTH
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
 from parallax_walk.storage.layout import INVENTORY_KEY
 from parallax_walk.testbed.simulator.event_loop import ViolationError
@@ -105,6 +106,16 @@ def test_weight_files_without_any_database_are_used():
     simulation.loop.run_for(10)
     newest = simulation.checker.chosen[-1]
     assert (newest.slot > plan.entry.record.slot, newest.weights_hash) == (True, expected_hash)
+
+
+def test_newest_chain_of_diffs_is_used_without_a_database_although_it_is_shorter():
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH - 1)
+    saved_step = get_saved_step(simulation)
+    wipe_all_sites(simulation, keeps_weights=True)
+    weights_hash = simulation.run_recover().entry.record.weights_hash
+    records = simulation.checker.proposed.values()
+    assert next(item.step for item in records if item.weights_hash == weights_hash) >= saved_step
 
 
 def test_diffs_that_a_live_backup_copied_after_the_database_are_used():

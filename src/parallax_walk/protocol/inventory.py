@@ -59,7 +59,9 @@ def merge_labels(known: dict[bytes, WeightLabel], labels: Iterable[WeightLabel])
 
 
 def estimate_unknown_labels(
-    inventories: Iterable[Inventory], known: Mapping[bytes, WeightLabel]
+    inventories: Iterable[Inventory],
+    known: Mapping[bytes, WeightLabel],
+    available: Collection[bytes],
 ) -> list[WeightLabel]:
     """Return each site's last unknown file, which is no older than those found with it.
 
@@ -69,7 +71,7 @@ def estimate_unknown_labels(
         [
             known[item.weights_hash]
             for item in inventory.labels
-            if item.provenance is Provenance.UNKNOWN
+            if item.provenance is Provenance.UNKNOWN and item.weights_hash in available
         ]
         for inventory in inventories
     ]

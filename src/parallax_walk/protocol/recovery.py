@@ -25,7 +25,7 @@ from parallax_walk.protocol.resumption import (
     list_obtainable_proposals,
 )
 from parallax_walk.protocol.state import ReplicaState
-from parallax_walk.protocol.steps import renumber_step
+from parallax_walk.protocol.steps import get_update_count, renumber_step
 from parallax_walk.protocol.surviving_weights import RecoveryPoint
 from parallax_walk.protocol.versions import Review, Version
 
@@ -153,7 +153,7 @@ def explain_loss(
     if state.fork is not None:
         return "The ledger has two histories, and the updates of the other one are lost."
     if weights.weights_hash != newest.tail.weights_hash:
-        if weights.step >= newest.tail.step:
+        if get_update_count(weights.step) >= get_update_count(newest.tail.step):
             return f"The records after slot {newest.tail.slot} are on no reachable site."
         return f"The weights of step {newest.tail.step} are on no reachable site."
     for committee in (newest.anchor.child_acceptors, newest.tail.child_acceptors):

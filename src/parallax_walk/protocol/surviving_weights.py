@@ -39,7 +39,7 @@ def select_recovery_point(
     points = [RecoveryPoint(e, known[e.record.weights_hash]) for e in reversed(chain.entries)]
     # Of equal steps the first is chosen. A proposal that `chain` leaves out was never saved.
     others = [
-        *estimate_unknown_labels(inventories, known),
+        *estimate_unknown_labels(inventories, known, sources),
         *(item for item in known.values() if item.provenance is Provenance.COMMITTED),
         *(
             item

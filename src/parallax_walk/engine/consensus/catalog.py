@@ -4,7 +4,7 @@ A certificate can name weights that no disk has any more. So a site keeps its ow
 and its newest version until it has verified newer ones on its disk.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -46,7 +46,7 @@ class WeightCatalog:
         # The versions that the site lists, whose files may arrive later.
         self.listed_versions: Sequence[Version] = decode_versions(store.read_value(VERSIONS_KEY))
         # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
-        self._initial_hashes = sorted(weights.get_file_bases(), key=weights.get_diff_count)
+        self._initial_hashes = _sort_by_age(weights.get_file_bases())
         merge_labels(
             self._labels,
             (
@@ -138,3 +138,13 @@ class WeightCatalog:
         merge_labels(self._labels, labels)
         for version in (state.anchor.published, *self.listed_versions):
             self._versions[version.weights_hash] = version
+
+
+def _sort_by_age(bases: Mapping[bytes, bytes | None]) -> list[bytes]:
+    """Return the files of `bases`, which are in order of writing, with the likely newest last.
+
+    That is the end of a chain of diffs if there is one, since only recent weights are stored as
+    diffs, while an old version can be fetched or copied at any time.
+    """
+    base_hashes = set(bases.values())
+    return sorted(bases, key=lambda item: (bases[item] is not None, item not in base_hashes))

@@ -85,10 +85,6 @@ class WeightFiles:
     def has_snapshot(self, weights_hash: bytes) -> bool:
         return weights_hash in self and self._bases[weights_hash] is None
 
-    def get_diff_count(self, weights_hash: bytes) -> int:
-        """Return the number of diffs between the stored weights and their snapshot."""
-        return len(self._get_lineage(weights_hash)) - 1
-
     def get_bases(self) -> Mapping[bytes, bytes | None]:
         """Return the base of every file, usable or not. That of a snapshot is None."""
         return self._bases

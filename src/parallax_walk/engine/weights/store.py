@@ -108,9 +108,6 @@ class WeightStore:
     def has_snapshot(self, weights_hash: bytes) -> bool:
         return self._files.has_snapshot(weights_hash)
 
-    def get_diff_count(self, weights_hash: bytes) -> int:
-        return self._files.get_diff_count(weights_hash)
-
     def get_file_bases(self) -> Mapping[bytes, bytes | None]:
         return self._files.get_bases()
 

@@ -6,7 +6,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.engine.weights.cache import decode_and_verify
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.storage.layout import INVENTORY_KEY, parse_blob_name
+from parallax_walk.storage.layout import parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.history import History
@@ -17,8 +17,9 @@ class SurvivorChecker:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        # By site, its files at the start of its process and of each recovery since.
-        self._blob_sets: dict[int, list[dict[str, bytes]]] = {}
+        # By site, its files at the start of its process and of each recovery since, each time with
+        # the weights among them whose age can be known.
+        self._blob_sets: dict[int, list[tuple[dict[str, bytes], set[bytes]]]] = {}
 
     def reset_site(self, site: int, disk: SimulatedDisk) -> None:
         """Forget the earlier files of `site`, which a fault may have changed."""
@@ -27,9 +28,13 @@ class SurvivorChecker:
 
     def record_files(self, site: int, disk: SimulatedDisk) -> None:
         names = disk.blobs.keys() - disk.unsynced_blob_names
-        self._blob_sets[site].append(
-            {name: disk.blobs[name] for name in names if not _is_undatable(disk, name)}
-        )
+        # A snapshot that no stored value names cannot be told from an old version.
+        datable_hashes = {
+            weights_hash
+            for weights_hash, base_hash in filter(None, map(parse_blob_name, names))
+            if base_hash or any(weights_hash in value for value in disk.synced_values.values())
+        }
+        self._blob_sets[site].append(({name: disk.blobs[name] for name in names}, datable_hashes))
 
     def check_recovery(self, record: Record, sites: Iterable[int], saved: Iterable[Record]) -> None:
         """Raise ViolationError if one of `sites` had a newer one of `saved` than `record` has."""
@@ -46,24 +51,16 @@ class SurvivorChecker:
         )
         newer = [item for item in saved if item.step > step]
         for site in sites:
-            for blobs in self._blob_sets[site]:
+            for blobs, hashes in self._blob_sets[site]:
                 for item in reversed(newer):
-                    if _load_weights(blobs, item.weights_hash) is not None:
+                    if (
+                        item.weights_hash in hashes
+                        and _load_weights(blobs, item.weights_hash) is not None
+                    ):
                         raise ViolationError(
                             f"P2: recover resumes from the weights of step {step}, although "
                             f"site {site} had those of the saved step {item.step}"
                         )
-
-
-def _is_undatable(disk: SimulatedDisk, name: str) -> bool:
-    """Return whether `name` is a snapshot that was written after the database's last write.
-
-    Nothing tells it from an old file, so a recovery prefers the weights that the database names.
-    """
-    parsed, values = parse_blob_name(name), disk.synced_values
-    if parsed is None or parsed[1] is not None or INVENTORY_KEY not in values:
-        return False
-    return all(parsed[0] not in value for value in values.values())
 
 
 def _load_weights(blobs: Mapping[str, bytes], weights_hash: bytes) -> Weights | None:
