@@ -8,6 +8,7 @@ with Client(["https://a.example:8400", "https://b.example:8400"], api_key=key) a
 import filecmp
 import shutil
 import tempfile
+import time
 import zipfile
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -36,6 +37,9 @@ from parallax_walk.serving.wire import (
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 
 Result = TypeVar("Result")
+
+# The reads from one site, if other readers raise the stored step during each of them.
+MAX_READ_ATTEMPTS = 3
 
 
 @dataclass(frozen=True)
@@ -91,6 +95,7 @@ class Client:
         self._transport = Transport(urls, api_key, ca_file, timeout_s, retry_timeout_s)
         self._state_directory = Path(state_directory or get_default_state_directory())
         self._genesis_hash: str | None = None
+        self._timeout_s = timeout_s
 
     def __enter__(self) -> Self:
         return self
@@ -119,8 +124,14 @@ class Client:
         route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip"
         with tempfile.TemporaryDirectory(dir=parent, prefix=".parallax-export-") as staging:
 
-            def download_adapter(url: str, headers: Mapping[str, str]) -> tuple[int, str]:
-                response = self._transport.send_request(url + route, None, headers, False)
+            def download_adapter(
+                url: str, headers: Mapping[str, str], timeout_s: float
+            ) -> tuple[int, str]:
+                for earlier_download in Path(staging).iterdir():
+                    shutil.rmtree(earlier_download)
+                response = self._transport.send_request(
+                    url + route, None, headers, False, timeout_s
+                )
                 with response, tempfile.TemporaryFile(dir=staging) as archive:
                     shutil.copyfileobj(response, archive)
                     try:
@@ -202,9 +213,11 @@ class Client:
         except UnicodeEncodeError:
             raise ConfigurationError("the prompt is not valid UTF-8 text") from None
 
-        def post_prompt(url: str, headers: Mapping[str, str]) -> tuple[int, Answer]:
+        def post_prompt(
+            url: str, headers: Mapping[str, str], timeout_s: float
+        ) -> tuple[int, Answer]:
             headers = {**headers, "Content-Type": "application/json"}
-            response = self._transport.send_request(url + route, body, headers)
+            response = self._transport.send_request(url + route, body, headers, timeout_s=timeout_s)
             parsed = decode_json(response.data, AnswerBody)
             (choice,) = parsed.choices
             text = choice.message.content if choice.message else choice.text
@@ -214,7 +227,7 @@ class Client:
         return self._read_version(post_prompt, is_pinned=step is not None)
 
     def _read_version(
-        self, read: Callable[[str, Mapping[str, str]], tuple[int, Result]], is_pinned: bool
+        self, read: Callable[[str, Mapping[str, str], float], tuple[int, Result]], is_pinned: bool
     ) -> Result:
         """Call `read`, which returns a step and a result, and store the step before returning."""
         if self._genesis_hash is None:
@@ -223,16 +236,22 @@ class Client:
         store = StepStore(self._state_directory, genesis_hash)
 
         def read_from_site(url: str) -> Result:
-            while True:
+            deadline, remaining_s = time.monotonic() + self._timeout_s, self._timeout_s
+            for _ in range(MAX_READ_ATTEMPTS):
                 min_step = 0 if is_pinned else store.read_step()
-                step, result = read(
-                    url, {GENESIS_HEADER: genesis_hash, MIN_STEP_HEADER: str(min_step)}
-                )
+                headers = {GENESIS_HEADER: genesis_hash, MIN_STEP_HEADER: str(min_step)}
+                step, result = read(url, headers, remaining_s)
                 if step < min_step:
                     raise SiteError(f"the site returned step {step} for min_step {min_step}")
                 # Another thread or process may have seen a newer version during the request.
                 if store.record_step(step) == step or is_pinned:
                     return result
+                if (remaining_s := deadline - time.monotonic()) <= 0:
+                    break
+            raise SiteError(
+                f"step {step} arrived after another of your processes or threads had read step "
+                f"{store.read_step()}; pin a version with --step, or step= in Python"
+            )
 
         return self._transport.call_with_failover(read_from_site)
 

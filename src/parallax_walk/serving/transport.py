@@ -77,7 +77,6 @@ class Transport:
             num_pools=len(urls),
             maxsize=8,
             retries=False,
-            timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=timeout_s),
             ca_certs=ca_file and str(ca_file),
         )
 
@@ -90,6 +89,7 @@ class Transport:
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
         preload_content: bool = True,
+        timeout_s: float | None = None,
     ) -> urllib3.BaseHTTPResponse:
         """POST `body`, or GET if it is None. Raise SiteError unless the status is 200."""
         response = self._pool.request(
@@ -98,6 +98,7 @@ class Transport:
             body=body,
             headers={**self._headers, **(headers or {})},
             preload_content=preload_content,
+            timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=timeout_s or self._timeout_s),
         )
         if response.status == 200:
             return response
