@@ -1,5 +1,6 @@
 """The Python client and the commands built on it."""
 
+import asyncio
 import json
 import re
 import socket
@@ -7,6 +8,7 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -236,3 +238,64 @@ def test_unusable_state_directory_names_the_variable(start_server, tmp_path, mon
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "file"))
     with pytest.raises(StorageError, match="XDG_STATE_HOME"):
         Client(start_server().url).complete("a")
+
+
+@pytest.mark.parametrize("is_export", [False, True])
+def test_read_that_is_always_overtaken_ends_with_an_error(start_server, tmp_path, is_export):
+    backend, copy_counts = FakeBackend([10]), []
+    resolve_version = backend.resolve_version
+
+    async def publish_during_read(min_step):
+        version = await resolve_version(min_step)
+        copy_counts.append(len(list(tmp_path.rglob("adapter_model.safetensors"))))
+        step = min(version.step + 1, 20)
+        backend.weights[step] = create_weights(step)
+        StepStore(tmp_path, backend.manifest.genesis.hash.hex()).record_step(step)
+        return version
+
+    backend.resolve_version = publish_during_read
+    client = Client(start_server(backend).url, state_directory=tmp_path)
+    with pytest.raises(ParallaxError, match="pin a version with --step"):
+        client.export_version(tmp_path / "adapters") if is_export else client.complete("a")
+    assert copy_counts == [0, 0, 0]
+    assert not list(tmp_path.glob("adapters/*"))
+
+
+def test_repeated_read_shares_the_timeout_of_the_first(start_server, tmp_path, monkeypatch):
+    backend = FakeBackend([10])
+    resolve_version, clock = backend.resolve_version, SimpleNamespace(monotonic=lambda: 0.0)
+
+    async def publish_during_read(min_step):
+        if min_step:
+            await asyncio.sleep(30)
+        clock.monotonic = lambda: 119.9
+        StepStore(tmp_path, backend.manifest.genesis.hash.hex()).record_step(20)
+        return await resolve_version(min_step)
+
+    backend.resolve_version = publish_during_read
+    monkeypatch.setattr("parallax_walk.serving.client.time", clock)
+    with pytest.raises(ParallaxError, match="timeout of 120 s"):
+        Client(start_server(backend).url, state_directory=tmp_path).complete("a")
+
+
+@pytest.mark.parametrize(("min_step", "expected_status"), [("10", 200), ("11", 400)])
+def test_pinned_download_respects_min_step(start_server, min_step, expected_status):
+    server, headers = start_server(FakeBackend([10, 20])), {"X-Parallax-Min-Step": min_step}
+    response = server.send_request("GET", "/v1/versions/10/adapter.zip", headers=headers)
+    assert response.status == expected_status
+
+
+@pytest.mark.parametrize("alarm", ["has_fork", "has_manifest_conflict"])
+def test_site_that_cannot_catch_up_exports_only_a_pinned_step(start_server, tmp_path, alarm):
+    async def refuse_read(min_step):
+        raise ReadRefusedError("not caught up")
+
+    backend = FakeBackend([10])
+    backend.resolve_version, backend.status_changes = refuse_read, {"is_caught_up": False}
+    client = Client(start_server(backend).url, retry_timeout_s=0)
+    assert (client.export_version(tmp_path, 10) / "adapter_model.safetensors").exists()
+    with pytest.raises(ReadRefusedError, match="export --step"):
+        client.export_version(tmp_path)
+    backend.status_changes[alarm] = True
+    with pytest.raises(ReadRefusedError):
+        client.export_version(tmp_path, 10)

@@ -207,3 +207,19 @@ def test_disconnect_cancels_generation_and_frees_its_slot(start_server):
             client.completions.create(model="parallax", prompt="a")
     wait_until(lambda: server.inference.running_count == 0)
     assert server.post_completion().status == 200
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("name", "nurse"), ("function_call", {"name": "f"}), ("tool_calls", [{}]), ("refusal", "no")],
+)
+def test_unsupported_message_field_is_refused_unless_empty(start_server, name, value):
+    server = start_server()
+
+    def post_message(field_value):
+        messages = [*MESSAGES, {"role": "assistant", "content": "a", name: field_value}]
+        return server.send_request("POST", "/v1/chat/completions", json={"messages": messages})
+
+    error = post_message(value).json()["error"]
+    assert (error["code"], error["param"]) == ("unsupported_parameter", f"messages[1].{name}")
+    assert [post_message(empty).status for empty in (None, type(value)())] == [200, 200]

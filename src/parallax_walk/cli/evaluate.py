@@ -13,6 +13,7 @@ from parallax_walk.evaluation.local_types import (
     LocalMetric,
     LocalScores,
 )
+from parallax_walk.serving.wire import DEFAULT_URL
 
 POLL_INTERVAL_S = 0.5
 
@@ -28,7 +29,15 @@ def evaluate_version(
             help="More notes give smaller errors, and take longer.",
         ),
     ] = DEFAULT_NOTE_COUNT,
-    urls: options.UrlOption = None,
+    urls: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--url",
+            envvar="PARALLAX_URL",
+            show_default=DEFAULT_URL,
+            help="This site's API. Of several URLs, only the first is asked.",
+        ),
+    ] = None,
     api_key: options.ApiKeyOption = None,
     ca_file: options.CaFileOption = None,
     as_json: options.JsonOption = False,

@@ -27,7 +27,7 @@ def export_version(
     ca_file: options.CaFileOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Write the newest version to a directory, named by step, that PEFT and vLLM load."""
+    """Write the newest version to a directory, named by step, in PEFT's adapter format."""
     if selects_best and step is not None:
         raise ConfigurationError("--best and --step exclude each other")
     with options.create_client(urls, api_key, ca_file) as client:

@@ -1,8 +1,28 @@
 """The two formats in which the OpenAI API reports log-probabilities."""
 
+from collections.abc import Awaitable, Callable
 from typing import Any
 
+import msgspec
+
 from parallax_walk.inference.types import TokenLogprob
+
+# With 20 alternatives each, this many entries take about one time slice to encode.
+ENTRIES_PER_PART = 16
+
+
+async def encode_logprobs(
+    entries: list[TokenLogprob], is_chat: bool, wait_for_slice: Callable[[], Awaitable[None]]
+) -> dict[str, Any]:
+    """Return a choice's `logprobs`. Each list holds runs of items that are encoded as JSON."""
+    format_logprobs = format_chat_logprobs if is_chat else format_text_logprobs
+    fields = format_logprobs([])
+    for start in range(0, len(entries), ENTRIES_PER_PART):
+        await wait_for_slice()
+        for name, items in format_logprobs(entries[start : start + ENTRIES_PER_PART]).items():
+            if items:
+                fields[name].append(msgspec.Raw(msgspec.json.encode(items)[1:-1]))
+    return fields
 
 
 def format_text_logprobs(entries: list[TokenLogprob]) -> dict[str, Any]:

@@ -1,7 +1,7 @@
 """Validates the bodies of `/v1/completions` and `/v1/chat/completions`."""
 
 from dataclasses import dataclass
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NoReturn
 
 import msgspec
 from msgspec import Meta
@@ -84,7 +84,6 @@ class TextPart(msgspec.Struct):
 class MessageBody(msgspec.Struct):
     role: Literal["system", "developer", "user", "assistant"]
     content: str | list[TextPart]
-    tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
 
 
 class ChatBody(CommonBody):
@@ -119,15 +118,19 @@ def parse_model_name(model: str) -> int | None:
     return parse_natural_number(step, "the step in model") if separator else None
 
 
+def check_pinned_step(pinned_step: int | None, min_step: int | None) -> None:
+    if pinned_step is not None and pinned_step < (min_step or 0):
+        message = f"the request pins step {pinned_step}, which is below min_step {min_step}"
+        raise ApiError(400, "invalid_request", message, "min_step")
+
+
 def parse_completion_request(
     body: bytes, is_chat: bool, header_min_step: int | None, token_limit: int, client_id: int
 ) -> CompletionRequest:
     parsed = _decode_body(body, ChatBody if is_chat else CompletionBody)
     min_step = max((s for s in (parsed.min_step, header_min_step) if s is not None), default=None)
     pinned_step = parse_model_name(parsed.model)
-    if pinned_step is not None and pinned_step < (min_step or 0):
-        message = f"model pins step {pinned_step}, which is below min_step {min_step}"
-        raise ApiError(400, "invalid_request", message, "min_step")
+    check_pinned_step(pinned_step, min_step)
     return CompletionRequest(
         generations=_build_generations(parsed, token_limit, client_id),
         choices_per_prompt=parsed.n,
@@ -151,12 +154,26 @@ def _decode_body(
     for name, value in fields.items():
         is_neutral = value in NEUTRAL_VALUES.get(name, ())
         if not (is_neutral or name in body_type.__struct_fields__ or name in IGNORED_PARAMETERS):
-            message = f"parameter {name[:80]!r} is not supported; remove it"
-            raise ApiError(400, "unsupported_parameter", message, name[:80])
+            _refuse_parameter(name)
+    if isinstance(messages := fields.get("messages"), list):
+        _check_message_fields(messages)
     try:
         return msgspec.convert(fields, body_type)
     except msgspec.ValidationError as error:
         raise ApiError(400, "invalid_request", str(error)[:300]) from None
+
+
+def _refuse_parameter(name: str) -> NoReturn:
+    message = f"parameter {name[:80]!r} is not supported; remove it"
+    raise ApiError(400, "unsupported_parameter", message, name[:80])
+
+
+def _check_message_fields(messages: list[Any]) -> None:
+    """Accept empty fields, which OpenAI clients send back with an earlier answer."""
+    for index, message in enumerate(messages):
+        for name, value in message.items() if isinstance(message, dict) else ():
+            if name not in MessageBody.__struct_fields__ and value not in (None, "", [], {}):
+                _refuse_parameter(f"messages[{index}].{name}")
 
 
 def _convert_message(message: MessageBody) -> ChatMessage:

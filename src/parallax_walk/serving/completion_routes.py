@@ -1,6 +1,5 @@
 """The OpenAI-compatible endpoints."""
 
-import asyncio
 import time
 import uuid
 from typing import Any
@@ -12,14 +11,16 @@ from parallax_walk.config.api_config import ApiConfig
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.access import PRINCIPAL_KEY
+from parallax_walk.serving.answer_memory import AnswerMemory
 from parallax_walk.serving.backend import NodeBackend
-from parallax_walk.serving.completion_logprobs import format_chat_logprobs, format_text_logprobs
+from parallax_walk.serving.body_writer import WRITE_SIZE, send_body, write_data
+from parallax_walk.serving.completion_logprobs import encode_logprobs
 from parallax_walk.serving.completion_request import (
     CompletionRequest,
     parse_completion_request,
     parse_model_name,
 )
-from parallax_walk.serving.connections import get_connection
+from parallax_walk.serving.connections import Connection, get_connection
 from parallax_walk.serving.reads import Reader, RunningAnswer
 from parallax_walk.serving.responses import (
     build_json_response,
@@ -35,7 +36,10 @@ JsonObject = dict[str, Any]
 class AnswerFormatter:
     """Builds the response body, or the stream events, of one answer."""
 
-    def __init__(self, request: CompletionRequest, version: Version, is_chat: bool) -> None:
+    def __init__(
+        self, request: CompletionRequest, version: Version, is_chat: bool, connection: Connection
+    ) -> None:
+        self._connection = connection
         self._request = request
         self._is_chat = is_chat
         self._last_chunks: dict[int, GenerationChunk] = {}
@@ -49,7 +53,7 @@ class AnswerFormatter:
             "weights_hash": version.weights_hash.hex(),
         }
 
-    def format_choice(self, index: int, chunks: list[GenerationChunk]) -> JsonObject:
+    async def format_choice(self, index: int, chunks: list[GenerationChunk]) -> JsonObject:
         text, last_chunk = "".join(chunk.text for chunk in chunks), chunks[-1]
         choice: JsonObject = {
             "index": index,
@@ -58,8 +62,8 @@ class AnswerFormatter:
         }
         if last_chunk.logprobs is not None:
             entries = [entry for chunk in chunks for entry in chunk.logprobs or ()]
-            format_logprobs = format_chat_logprobs if self._is_chat else format_text_logprobs
-            choice["logprobs"] = format_logprobs(entries)
+            wait_for_slice = self._connection.wait_for_slice
+            choice["logprobs"] = await encode_logprobs(entries, self._is_chat, wait_for_slice)
         # Clients concatenate the string fields of deltas, so only the first has a role.
         role = {} if index in self._last_chunks else {"role": "assistant"}
         self._last_chunks[index] = last_chunk
@@ -68,14 +72,15 @@ class AnswerFormatter:
         field = "delta" if self._request.is_stream else "message"
         return {**choice, field: {**role, "content": text}}
 
-    def format_opening(self, index: int, chunk: GenerationChunk) -> JsonObject | None:
+    async def format_opening(self, index: int, chunk: GenerationChunk) -> JsonObject | None:
         """Return an empty delta if `chunk` starts a chat choice that has log-probabilities.
 
         OpenAI's stream helper counts those of a choice's first delta twice.
         """
         if not self._is_chat or chunk.logprobs is None or index in self._last_chunks:
             return None
-        return self.format_choice(index, [GenerationChunk("", None, chunk.prompt_token_count, 0)])
+        empty_chunk = GenerationChunk("", None, chunk.prompt_token_count, 0)
+        return await self.format_choice(index, [empty_chunk])
 
     def format_body(self, choices: list[JsonObject], includes_usage: bool) -> JsonObject:
         usage = self._count_usage() if includes_usage else None
@@ -105,6 +110,7 @@ class CompletionRoutes:
         self._config = config
         self._backend = backend
         self._reader = reader
+        self._memory = AnswerMemory()
 
     async def list_models(self, request: web.Request) -> web.Response:
         """List only the unpinned name, because clients send back whatever is listed here."""
@@ -141,28 +147,35 @@ class CompletionRoutes:
         parsed = parse_completion_request(
             body, is_chat, read_min_step_header(request), token_limit, client_id=id(principal)
         )
-        with principal.reserve_completions(len(parsed.generations)):
+        with (
+            principal.reserve_completions(len(parsed.generations)),
+            self._memory.reserve_memory(parsed.generations),
+        ):
             async with self._reader.start_answer(parsed) as answer:
-                formatter = AnswerFormatter(parsed, answer.version, is_chat)
+                formatter = AnswerFormatter(
+                    parsed, answer.version, is_chat, get_connection(request)
+                )
                 if parsed.is_stream:
                     return await stream_answer(request, answer, formatter, parsed.includes_usage)
-                return await collect_answer(answer, formatter)
+                return await collect_answer(request, answer, formatter)
 
 
-async def collect_answer(answer: RunningAnswer, formatter: AnswerFormatter) -> web.Response:
+async def collect_answer(
+    request: web.Request, answer: RunningAnswer, formatter: AnswerFormatter
+) -> web.StreamResponse:
     chunks_by_choice: dict[int, list[GenerationChunk]] = {}
     async for index, chunk in answer.iterate_chunks():
         chunks_by_choice.setdefault(index, []).append(chunk)
-
-    def build_response() -> web.Response:
-        choices = [formatter.format_choice(*item) for item in sorted(chunks_by_choice.items())]
-        return build_json_response(formatter.format_body(choices, includes_usage=True))
-
-    # The logprobs of long prompts take up to seconds to format, which would delay the walk.
-    has_logprobs = chunks_by_choice[0][0].logprobs is not None
-    response = await asyncio.to_thread(build_response) if has_logprobs else build_response()
-    response.headers[STEP_HEADER] = str(answer.version.step)
-    return response
+    parts: list[bytes] = []
+    for index in sorted(chunks_by_choice):
+        await get_connection(request).wait_for_slice()
+        choice = await formatter.format_choice(index, chunks_by_choice.pop(index))
+        parts.append((b"," if parts else b"") + msgspec.json.encode(choice))
+    # Joining the choices into one body of up to 100 MB would block the event loop.
+    envelope = msgspec.json.encode(formatter.format_body([], includes_usage=True))
+    prefix, opening, suffix = envelope.partition(b'"choices":[')
+    headers = {"Content-Type": "application/json", STEP_HEADER: str(answer.version.step)}
+    return await send_body(request, [prefix + opening, *parts, suffix], headers)
 
 
 async def stream_answer(
@@ -173,32 +186,32 @@ async def stream_answer(
         headers={"Content-Type": "text/event-stream", STEP_HEADER: str(answer.version.step)}
     )
 
-    events: list[bytes] = []
+    events = bytearray()
+
+    def append_event(body: JsonObject) -> None:
+        events.extend(b"data: %b\n\n" % msgspec.json.encode(body))
 
     async def send_events() -> None:
         await response.prepare(request)
-        await response.write(b"".join(b"data: %b\n\n" % event for event in events))
+        await write_data(request, response, bytes(events))
         events.clear()
 
     try:
         async for index, chunk in answer.iterate_chunks():
             await get_connection(request).wait_for_slice()
-            if opening := formatter.format_opening(index, chunk):
-                events.append(msgspec.json.encode(formatter.format_body([opening], False)))
-            if len(chunk.logprobs or ()) > 1:
-                choice = await asyncio.to_thread(formatter.format_choice, index, [chunk])
-            else:
-                choice = formatter.format_choice(index, [chunk])
-            events.append(msgspec.json.encode(formatter.format_body([choice], False)))
+            if opening := await formatter.format_opening(index, chunk):
+                append_event(formatter.format_body([opening], False))
+            choice = await formatter.format_choice(index, [chunk])
+            append_event(formatter.format_body([choice], False))
             # The chunks that arrived during the wait for a slice share one write.
-            if not answer.has_queued_chunks:
+            if not answer.has_queued_chunks or len(events) >= WRITE_SIZE:
                 await send_events()
         if includes_usage:
-            events.append(msgspec.json.encode(formatter.format_body([], includes_usage=True)))
-        events.append(b"[DONE]")
+            append_event(formatter.format_body([], includes_usage=True))
+        events.extend(b"data: [DONE]\n\n")
     except Exception as error:
         if not (response.prepared or events) or isinstance(error, ConnectionError):
             raise
-        events.append(msgspec.json.encode(convert_exception(error).build_body()))
+        append_event(convert_exception(error).build_body())
     await send_events()
     return response

@@ -4,6 +4,7 @@ import asyncio
 import resource
 import socket
 import ssl
+from collections import Counter
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 from typing import Any, cast
@@ -19,6 +20,8 @@ READ_SIZE = 16 * 1024
 TLS_HANDSHAKE_CPU_S = 0.0005
 TLS_HANDSHAKE_TIMEOUT_S = 10.0
 ACCEPT_RETRY_INTERVAL_S = 0.5
+# A connection is aborted if its client leaves the write buffer undrained for this long.
+WRITE_TIMEOUT_S = 60.0
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -36,6 +39,7 @@ class Connection(asyncio.BufferedProtocol):
         self._buffer = memoryview(bytearray(READ_SIZE))
         self._unread = bytearray()
         self._is_paused_by_handler = False
+        self._write_timer: asyncio.TimerHandle | None = None
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.__dict__.get("_transport"), name)
@@ -49,6 +53,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self.closed.set()
+        self._cancel_write_timer()
         self._handler.connection_lost(error)
 
     def get_buffer(self, size_hint: int) -> memoryview:
@@ -61,10 +66,18 @@ class Connection(asyncio.BufferedProtocol):
         self._transport.pause_reading()
 
     def pause_writing(self) -> None:
+        self._start_write_timer()
         self._handler.pause_writing()
 
     def resume_writing(self) -> None:
+        if not self._transport.is_closing():
+            self._cancel_write_timer()
         self._handler.resume_writing()
+
+    def close(self) -> None:
+        """The transport stays open until its write buffer has drained."""
+        self._start_write_timer()
+        self._transport.close()
 
     def pause_reading(self) -> None:
         self._is_paused_by_handler = True
@@ -75,6 +88,16 @@ class Connection(asyncio.BufferedProtocol):
         self._is_paused_by_handler = False
         if not self._unread and not self._transport.is_closing():
             self._transport.resume_reading()
+
+    def _start_write_timer(self) -> None:
+        if self._write_timer is None and not self.closed.is_set():
+            loop = asyncio.get_running_loop()
+            self._write_timer = loop.call_later(WRITE_TIMEOUT_S, self._transport.abort)
+
+    def _cancel_write_timer(self) -> None:
+        if self._write_timer is not None:
+            self._write_timer.cancel()
+            self._write_timer = None
 
     def _deliver_data(self, _: object) -> None:
         data, self._unread = bytes(self._unread), bytearray()
@@ -151,12 +174,18 @@ class ConnectionAcceptor:
                 task.add_done_callback(lambda task: self._connections.pop(task, None))
 
     def _evict_connection(self) -> bool:
-        """Close the oldest connection that has not authenticated, if there is one."""
-        for task, connection in self._connections.items():
-            if not connection.is_authenticated:
-                del self._connections[task]
-                return task.cancel()
-        return False
+        """Close the oldest unauthenticated connection, or the newest of a key with over half."""
+        connections = self._connections
+        task = next((task for task, item in connections.items() if not item.is_authenticated), None)
+        if task is None:
+            [(client, count)] = Counter(item.client for item in connections.values()).most_common(1)
+            if count <= self._max_count // 2:
+                return False
+            task = next(
+                task for task in reversed(connections) if connections[task].client is client
+            )
+        del connections[task]
+        return task.cancel()
 
     async def _serve_connection(self, accepted: socket.socket, connection: Connection) -> None:
         if self._tls_context is not None:

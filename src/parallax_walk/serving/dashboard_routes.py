@@ -27,10 +27,12 @@ class DashboardRoutes:
         self._authenticator = authenticator
         self._summarizer = summarizer
         self._ages = ages
+        # Read once, because a request must not make the event loop wait for a disk.
+        self._assets = {asset.name: asset.read_bytes() for asset in STATIC_DIRECTORY.iterdir()}
 
     async def get_page(self, request: web.Request) -> web.Response:
         """The page holds no data. It is also the body of the 401 response, and asks for a key."""
-        page = (STATIC_DIRECTORY / "index.html").read_bytes()
+        page = self._assets["index.html"]
         response = web.Response(body=page, content_type="text/html", charset="utf-8")
         try:
             self._authenticator.authenticate_request(request)
@@ -43,10 +45,10 @@ class DashboardRoutes:
 
     async def get_asset(self, request: web.Request) -> web.Response:
         name, suffix = request.match_info["name"], request.match_info["suffix"]
-        asset = STATIC_DIRECTORY / f"{name}.{suffix}"
-        if not asset.is_file():
+        asset = self._assets.get(f"{name}.{suffix}")
+        if asset is None:
             raise web.HTTPNotFound
-        return web.Response(body=asset.read_bytes(), content_type=CONTENT_TYPES[suffix])
+        return web.Response(body=asset, content_type=CONTENT_TYPES[suffix])
 
     async def get_topology(self, request: web.Request) -> web.Response:
         manifest = self._backend.get_manifest()

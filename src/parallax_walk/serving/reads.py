@@ -57,6 +57,14 @@ class RunningAnswer:
     def cancel_tasks(self) -> None:
         for task in self._tasks:
             task.cancel()
+        # A cancelled task refers to this object until the next garbage collection.
+        while self.has_queued_chunks:
+            self._queue.get_nowait()
+
+    def abort_generation(self, error: Exception) -> None:
+        """Make `iterate_chunks` raise `error` in place of its remaining chunks."""
+        self.cancel_tasks()
+        self._queue.put_nowait(error)
 
     def _start_choice(self, index: int, generation: GenerationRequest) -> asyncio.Task[None]:
         admission = self._reader.admission
@@ -87,6 +95,8 @@ class Reader:
         # Minus infinity if the worker has generated no token since it started or failed.
         self.last_token_time = -math.inf
         self._backend = backend
+        self._answers: set[RunningAnswer] = set()
+        self._abort_error: Exception | None = None
         self._load_lock = asyncio.Lock()
         self._weights = SharedLoads(self._read_weights, WEIGHTS_CACHE_S)
 
@@ -123,10 +133,20 @@ class Reader:
                 else:
                     answer.cancel_tasks()
                 answer = RunningAnswer(self, version, request.generations)
+            if self._abort_error is not None:
+                raise self._abort_error
+            self._answers.add(answer)
             yield answer
         finally:
             if answer is not None:
+                self._answers.discard(answer)
                 answer.cancel_tasks()
+
+    def abort_answers(self, error: Exception) -> None:
+        """Fail the running answers and all later ones with `error`."""
+        self._abort_error = error
+        for answer in self._answers:
+            answer.abort_generation(error)
 
     async def load_weights(self, version: Version) -> Weights:
         """Share one load among concurrent reads. An idle node keeps no copy."""

@@ -13,6 +13,7 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.serving.access import PRINCIPAL_KEY, Authenticator, is_loopback_host
 from parallax_walk.serving.admin_routes import AdminRoutes
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.body_writer import MAX_INLINE_BODY_BYTES, send_body
 from parallax_walk.serving.completion_routes import CompletionRoutes
 from parallax_walk.serving.connections import ConnectionAcceptor, get_connection
 from parallax_walk.serving.dashboard_routes import DashboardRoutes
@@ -56,6 +57,7 @@ class ApiServer:
         self._host, self.port = parse_listen_address(config.api)
         self._authenticator = Authenticator(config.api)
         self.inference = InferenceClient(config, backend.get_manifest().model)
+        self._reader = Reader(backend, self.inference, config.api)
         self._metrics = Metrics(backend)
         self._throttle = Throttle(config.api.max_cpu_share)
         self._ledger = LedgerReader(backend, self._throttle)
@@ -97,11 +99,18 @@ class ApiServer:
             self._age_sampler.cancel()
         if self._acceptor is not None:
             await self._acceptor.stop_listening()
+        # aiohttp cancels a handler after twice this timeout, which leaves time to send the error.
+        error = ApiError(
+            503, "node_unavailable", "the node is stopping; retry, or use another site"
+        )
+        loop = asyncio.get_running_loop()
+        abort_timer = loop.call_later(SHUTDOWN_TIMEOUT_S, self._reader.abort_answers, error)
         await self._runner.cleanup()
+        abort_timer.cancel()
         await self.inference.close()
 
     def _build_application(self) -> web.Application:
-        reader = Reader(self._backend, self.inference, self._config)
+        reader = self._reader
         completions = CompletionRoutes(self._config, self._backend, reader)
         versions = VersionRoutes(self._backend, reader, self._throttle)
         admin = AdminRoutes(self._backend, self._ledger)
@@ -158,6 +167,9 @@ class ApiServer:
                 # Also for a refusal, because one read can hold many pipelined requests.
                 await get_connection(request).wait_for_slice()
             response = await handler(request)
+            body = response.body if isinstance(response, web.Response) else None
+            if isinstance(body, bytes) and len(body) > MAX_INLINE_BODY_BYTES:
+                response = await send_body(request, [body], response.headers, response.status)
             status = response.status
             return response
         except Exception as error:

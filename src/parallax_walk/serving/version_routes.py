@@ -16,11 +16,17 @@ from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
-from parallax_walk.errors import ConfigurationError, CorruptDataError, StorageError
+from parallax_walk.errors import (
+    ConfigurationError,
+    CorruptDataError,
+    ReadRefusedError,
+    StorageError,
+)
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.backend import NodeBackend
+from parallax_walk.serving.body_writer import WRITE_SIZE, write_data
+from parallax_walk.serving.completion_request import check_pinned_step
 from parallax_walk.serving.completion_routes import read_min_step_header
-from parallax_walk.serving.connections import get_connection
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import (
     ApiError,
@@ -33,8 +39,6 @@ from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.wire import STEP_HEADER, format_adapter_name
 
 MAX_DOWNLOAD_COUNT = 4
-DOWNLOAD_CHUNK_BYTES = 256 * 1024
-WRITE_TIMEOUT_S = 60.0
 ARCHIVE_CACHE_S = 10.0
 # A snapshot has at most 4 bytes per weight, and a header.
 MAX_SNAPSHOT_HEADER_BYTES = 1 << 20
@@ -64,7 +68,7 @@ class VersionRoutes:
     async def download_adapter(self, request: web.Request) -> web.StreamResponse:
         selector = request.match_info["step"]
         pinned_step = None if selector == "latest" else parse_natural_number(selector, "step")
-        version = await self._reader.resolve_version(read_min_step_header(request), pinned_step)
+        version = await self._resolve_version(read_min_step_header(request), pinned_step)
         if self._download_slots.locked():
             message = f"this site is already sending {MAX_DOWNLOAD_COUNT} downloads"
             raise ApiError(429, "rate_limit_exceeded", message)
@@ -80,13 +84,11 @@ class VersionRoutes:
                 }
             )
             await response.prepare(request)
-            for offset in range(0, archive.size, DOWNLOAD_CHUNK_BYTES):
-                chunk = await asyncio.to_thread(
-                    os.pread, archive.descriptor, DOWNLOAD_CHUNK_BYTES, offset
-                )
-                await get_connection(request).wait_for_slice()
-                async with asyncio.timeout(WRITE_TIMEOUT_S):
-                    await response.write(chunk)
+            if request.method == "HEAD":
+                return response
+            for offset in range(0, archive.size, WRITE_SIZE):
+                chunk = await asyncio.to_thread(os.pread, archive.descriptor, WRITE_SIZE, offset)
+                await write_data(request, response, chunk)
         return response
 
     async def upload_weights(self, request: web.Request) -> web.Response:
@@ -110,6 +112,21 @@ class VersionRoutes:
             raise ConfigurationError("the upload does not match its hash")
         await self._backend.store_weights(weights)
         return build_json_response({"weights_hash": weights_hash})
+
+    async def _resolve_version(self, min_step: int | None, pinned_step: int | None) -> Version:
+        """A site that cannot catch up, as after its certificate expired, exports a pinned step."""
+        check_pinned_step(pinned_step, min_step)
+        try:
+            return await self._reader.resolve_version(min_step, pinned_step)
+        except ReadRefusedError as error:
+            status, sites = self._backend.get_status(), self._backend.get_manifest().sites
+            is_removed = any(site.removed and site.site_id == status.site_id for site in sites)
+            if status.is_caught_up or status.has_fork or status.has_manifest_conflict or is_removed:
+                raise
+            if pinned_step is not None and (version := self._backend.get_version(pinned_step)):
+                return version
+            message = f"{error}; `export --step` works with a step from `parallax versions`"
+            raise ReadRefusedError(message) from None
 
     async def _create_archive(self, version: Version) -> Archive:
         name, model = format_adapter_name(version.step), self._backend.get_manifest().model
