@@ -108,7 +108,8 @@ def test_weight_files_without_any_database_are_used():
     assert (newest.slot > plan.entry.record.slot, newest.weights_hash) == (True, expected_hash)
 
 
-def test_newest_chain_of_diffs_is_used_without_a_database_although_it_is_shorter():
+def test_newest_chain_of_diffs_is_used_without_a_database_although_it_is_shorter(monkeypatch):
+    monkeypatch.setattr("parallax_walk.engine.weights.files.COLLECTION_INTERVAL_S", 1000)
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH - 1)
     saved_step = get_saved_step(simulation)
