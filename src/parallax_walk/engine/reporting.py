@@ -16,13 +16,14 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
     configured = [edge.neighbor for edge in context.topology.static_view.edges[context.site]]
     pause = get_pause(site)
     route = decode_walk_state(replica.committed.entries[0].walk_state).route
+    exclusion = context.visit_backoff.describe_suspension()
     return NodeStatus(
         site_id=context.get_site_id(context.site),
         store_id=context.host.disk.store.store_id,
         manifest_serial=context.manifest.serial,
         is_caught_up=replica.is_caught_up,
-        is_trainer_ready=context.host.trainer.is_ready(),
-        trainer_error=context.host.trainer.get_error() or _get_link_error(site),
+        is_trainer_ready=context.host.trainer.is_ready() and exclusion is None,
+        trainer_error=context.host.trainer.get_error() or exclusion or _get_link_error(site),
         contribution=context.host.trainer.get_contribution(),
         storage_error=site.storage_error,
         generation=anchor.generation,

@@ -36,6 +36,7 @@ from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.inputs import AcceptLatest, ReceiveProposal
+from parallax_walk.walk.state import decode_walk_state
 
 
 class SiteEngine:
@@ -195,6 +196,7 @@ class SiteEngine:
         voter_id = self.replica.advertised_voter_id
         is_durable = is_available and self.replica.environment.can_write and voter_id != 0
         has_slow_disk = self.weights.is_disk_slow
+        self._update_visit_backoff()
         self._link_state.advertise(
             is_trainable=is_durable
             # Each token brings weights to store, so the disk must have stored those of the last.
@@ -206,6 +208,15 @@ class SiteEngine:
             voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )
+
+    def _update_visit_backoff(self) -> None:
+        context = self.context
+        if context.visit_backoff.is_suspended:
+            context.visit_backoff.observe_round(
+                decode_walk_state(self.replica.latest.chain.entries[-1].walk_state).round,
+                context.manifest.walk.policy,
+                len(context.topology.static_view.members),
+            )
 
     def _get_pinned_hashes(self) -> list[bytes]:
         return [

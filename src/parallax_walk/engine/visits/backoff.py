@@ -2,27 +2,59 @@
 
 from collections.abc import Callable
 
-MAX_SUSPENSION_S = 600.0
-# Several hung sites could otherwise pass the token among themselves until each had failed twice.
+from parallax_walk.config.manifest import Policy
+
+# The rounds that a site stays off the route after its first, second, ... consecutive failure.
+SUSPENSION_ROUND_COUNTS = (0, 8, 64, 512)
+# Without a sweep, neighboring hung sites would pass the token among themselves.
+MIN_BASELINE_ROUND_COUNT = 1
+# A suspension also ends after the duration of the consecutive failures plus this multiple of the
+# last, because rounds may be long or may not advance at all.
 LAST_FAILURE_FACTOR = 4
+MAX_SUSPENSION_S = 600.0
 
 
 class VisitBackoff:
-    """A site is suspended for as long as its consecutive failures took, and more for the last."""
-
     def __init__(self, get_time: Callable[[], float]) -> None:
         self._get_time = get_time
+        self._failure_count = 0
         self._lost_s = 0.0
         self._suspended_until = float("-inf")
+        self._first_round: int | None = None
+        self._remaining_round_count = 0
 
     @property
     def is_suspended(self) -> bool:
         return self._get_time() < self._suspended_until
 
+    def describe_suspension(self) -> str | None:
+        if not self.is_suspended:
+            return None
+        return (
+            f"the site is off the route after consecutive failed visits ({self._failure_count}), "
+            f"for at most {self._remaining_round_count} more rounds or "
+            f"{self._suspended_until - self._get_time():.0f} s; see the visit_failed log event"
+        )
+
     def record_failure(self, duration_s: float) -> None:
+        self._failure_count += 1
         self._lost_s += duration_s
         suspension_s = min(self._lost_s + LAST_FAILURE_FACTOR * duration_s, MAX_SUSPENSION_S)
-        self._suspended_until = self._get_time() + suspension_s
+        self._suspended_until, self._first_round = self._get_time() + suspension_s, None
 
     def record_success(self) -> None:
-        self._lost_s = 0.0
+        self._failure_count, self._lost_s, self._suspended_until = 0, 0.0, float("-inf")
+
+    def observe_round(self, walk_round: int, policy: Policy, member_count: int) -> None:
+        """End the suspension once its rounds have passed. Call it while `is_suspended`."""
+        if self._first_round is None:
+            self._first_round = walk_round
+        elapsed_count = walk_round - self._first_round
+        round_count = SUSPENSION_ROUND_COUNTS[: self._failure_count][-1]
+        if policy != "sweep":
+            # These policies number every visit as a round.
+            elapsed_count //= member_count
+            round_count = max(round_count, MIN_BASELINE_ROUND_COUNT)
+        self._remaining_round_count = round_count - elapsed_count
+        if self._remaining_round_count <= 0:
+            self._suspended_until = float("-inf")

@@ -16,6 +16,7 @@ from parallax_walk.status import RecoveryPlan
 from parallax_walk.storage.layout import ACCEPTOR_KEY, parse_blob_name
 from parallax_walk.testbed.checks.checker import check_age_limits
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
+from parallax_walk.testbed.simulator.eligibility import Eligibility
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.exemption import (
     Resumption,
@@ -59,6 +60,7 @@ class Checker:
         manifest, site_count = simulation.manifest, len(simulation.all_sites)
         self._simulation = simulation
         self.history = History(manifest, simulation.initial_weights)
+        self.eligibility = Eligibility(simulation)
         self.survivors = SurvivorChecker(self.history)
         # Set by a conflict that no protocol could have prevented. It ends all further checks.
         self.is_exempt = False
@@ -88,6 +90,7 @@ class Checker:
         return self.history.newest.records
 
     def check_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
+        self.eligibility.observe_event(host, event, fields)
         # A process can stop between creating a record and logging it.
         if event in ("proposed", "node_stopped"):
             self._note_records(host)
@@ -265,7 +268,8 @@ class Checker:
                 self.history.add_proposal(entry.record, self._simulation.loop.now)
                 if entry.record.author == host.site:
                     view = host.engine.context.topology.get_view()
-                    self._trainable_by_record[record_hash] = view.trainable
+                    waiting = self.eligibility.list_waiting_sites(view)
+                    self._trainable_by_record[record_hash] = waiting
 
     def _check_vote_is_durable(self, host: SimulatedHost, record: Record, ballot: Ballot) -> None:
         stored = host.store.synced_values.get(ACCEPTOR_KEY)
@@ -295,7 +299,7 @@ class Checker:
             self._check_loss_was_announced(record, later)
 
     def _check_waits(self, record: Record) -> None:
-        """Check the bound for every site that each author in turn has seen as trainable."""
+        """Check the bound for every site that could train, and that each author could reach."""
         trainable = self._trainable_by_record.get(record.hash, frozenset())
         waits = [count + (record.kind is Kind.UPDATE) for count in self._wait_counts]
         wait = max(waits)

@@ -28,7 +28,7 @@ def check_liveness(simulation: Simulation, failed_sites: set[int]) -> bool:
 
 def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause | None:
     """Wait until every healthy site has trained, or until all report a true pause: return one."""
-    checker, loop, hosts = simulation.checker, simulation.loop, simulation.hosts
+    checker, loop = simulation.checker, simulation.loop
     start = checker.chosen[-1]
     connected = find_largest_component(simulation, failed_sites)
     healthy = sorted(connected - failed_sites)
@@ -48,7 +48,7 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
             simulation.install_newest_manifest()
         loop.run_for(0.2)
         step = checker.chosen[-1].step
-        if any(hosts[site].engine.context.visit_backoff.is_suspended for site in unvisited):
+        if any(map(checker.eligibility.has_penalty, unvisited)):
             settled_at = loop.now + SETTLING_S
         if loop.now < settled_at:
             settled_step = step

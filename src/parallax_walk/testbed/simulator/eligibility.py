@@ -1,0 +1,78 @@
+"""Which sites are owed the token, judged from their machines and not from their advertisements."""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from parallax_walk.testbed.simulator.host import SimulatedHost
+from parallax_walk.walk.state import decode_walk_state
+from parallax_walk.walk.view import NetworkView
+
+if TYPE_CHECKING:
+    from parallax_walk.testbed.simulator.simulation import Simulation
+
+# The limits of docs/walk.md. They are not imported, so that a change of the engine's is noticed.
+PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
+MAX_PENALTY_S = 600.0
+# An idle engine notices a change of its trainer or of the round within this time.
+REACTION_S = 2.0
+
+
+class Failures(NamedTuple):
+    """A process's consecutive failed visits, with the round and the local time of the last."""
+
+    failure_count: int = 0
+    walk_round: int = 0
+    failed_at: float = 0.0
+
+
+class Eligibility:
+    def __init__(self, simulation: "Simulation") -> None:
+        self._simulation = simulation
+        # By boot id.
+        self._failures: dict[int, Failures] = {}
+        self._withheld_since: dict[int, float] = {}
+
+    def observe_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
+        if event == "visit_failed":
+            count = self._failures.get(host.boot_id, Failures()).failure_count + 1
+            now = host.engine.context.get_time()
+            self._failures[host.boot_id] = Failures(count, _get_round(host), now)
+        elif event == "proposed" and fields["kind"] == "update":
+            self._failures.pop(host.boot_id, None)
+
+    def has_penalty(self, site: int) -> bool:
+        """Return whether repeated failures entitle the walk to leave `site` out."""
+        host = self._simulation.hosts[site]
+        count, walk_round, failed_at = self._failures.get(host.boot_id, Failures())
+        return (
+            count > 1
+            and _get_round(host) <= walk_round + PENALTY_ROUND_COUNTS[:count][-1]
+            and host.engine.context.get_time() <= failed_at + MAX_PENALTY_S
+        )
+
+    def list_waiting_sites(self, view: NetworkView) -> frozenset[int]:
+        """Return the sites in an author's `view` that could train, whatever they advertise."""
+        now = self._simulation.loop.now
+        self._withheld_since = {
+            site: self._withheld_since.get(site, now)
+            for site in view.durable - view.trainable
+            if self._is_withheld(site)
+        }
+        return view.trainable.union(
+            site for site, since in self._withheld_since.items() if now - since > REACTION_S
+        )
+
+    def _is_withheld(self, site: int) -> bool:
+        host = self._simulation.hosts[site]
+        return (
+            host.is_running
+            and host.trainer.is_ready()
+            and host.engine.storage_error is None
+            and (own := host.engine.context.topology.advertisements[site]).is_durable
+            and not own.is_trainable
+            and not self.has_penalty(site)
+        )
+
+
+def _get_round(host: SimulatedHost) -> int:
+    return decode_walk_state(host.engine.replica.latest.chain.entries[-1].walk_state).round
