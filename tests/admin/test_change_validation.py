@@ -1,11 +1,13 @@
 """The authority signs nothing that a node cannot run, and a repeated command completes its work."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import authority as authority_module
 from parallax_walk.admin import changes
-from parallax_walk.admin.distribution import check_push_safety
+from parallax_walk.admin.distribution import check_push_safety, push_manifest
 from parallax_walk.config.manifest import Site
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
@@ -82,3 +84,30 @@ def test_push_keeps_a_majority_of_members_connected(authority):
     for manifest in (second, changes.remove_site(changed, "s0")):
         with pytest.raises(ConfigurationError, match="the walk needs a majority"):
             check_push_safety(current, manifest, RUNNING, sites)
+
+
+def test_revoked_site_counts_as_no_path_and_no_vote(authority):
+    neighbor_ids = run_command("consortium", "show")["members"][0]["neighbors"]
+    run_command("consortium", "revoke", neighbor_ids[0])
+    for site_id in neighbor_ids[2:]:
+        run_command("consortium", "unlink", "s0", site_id)
+    with pytest.raises(ConfigurationError, match="paths from s0 lead through revoked"):
+        run_command("consortium", "unlink", "s0", neighbor_ids[1])
+    assert "paths from s0" in str(run_command("consortium", "revoke", neighbor_ids[1])["warnings"])
+    results = [run_command("consortium", "revoke", f"s{index}") for index in (0, 5, 6, 7, 8)]
+    assert ["walk pauses" in str(result) for result in results[::4]] == [False, True]
+
+
+def test_push_at_the_node_of_a_revoked_site_is_refused(authority):
+    run_command("consortium", "revoke", "s1")
+    installed = authority.read_signed_manifest()
+    client = SimpleNamespace(
+        get_signed_manifest=lambda: installed,
+        get_status=lambda: SimpleNamespace(site_id="s1", **vars(RUNNING)),
+        list_sites=list_sites,
+        list_versions=list,
+        install_manifest=lambda _: None,
+    )
+    run_command("consortium", "revoke", "s2")
+    with pytest.raises(ConfigurationError, match="s1 is revoked"):
+        push_manifest(client, authority.read_signed_manifest())

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import doctor
+from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.members import get_newest_key
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.model import ModelSpec
@@ -93,3 +94,14 @@ def test_certificate_of_another_site_does_not_postpone_the_expiry(authority, con
     for site, expected_days in ((1, 4), (0, 699)):
         shutil.copy(create_certificate(authority, site, 700), config.certificate_file)
         assert (monitor.get_expiry()[0] - datetime.now(UTC)).days == expected_days
+
+
+def test_manifest_file_that_conflicts_with_the_stored_one_fails(
+    authority, config, run_check, tmp_path, monkeypatch
+):
+    copy = Authority(shutil.copytree(authority.directory, tmp_path / "copy"))
+    for item in (authority, copy):
+        item.sign_successor(replace(item.load_manifest(), name=item.directory.name))
+    monkeypatch.setattr(doctor, "read_manifests", lambda _: [authority.read_signed_manifest()])
+    check = run_check(replace(config, manifest_file=str(copy.manifest_file)), "manifest")
+    assert check.status == "failed" and "conflict" in check.detail

@@ -12,6 +12,7 @@ from parallax_walk.admin.topology import check_topology
 from parallax_walk.config.manifest import Link, Site
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.protocol.versions import Version
 from tests.admin.consortia import run_command
 from tests.admin.test_manifest_conflicts import sign_new_site, sign_setting
@@ -97,6 +98,21 @@ def test_canceled_order_is_not_revived(authorities):
     sign_setting(authority, "walk.publish_interval_s=5")
     canceled = sign_edit(copy, changes.order_rollback, None)
     assert sign_reconciliation(authority, [canceled], True)[0].rollback is None
+
+
+def test_two_recoveries_of_one_generation_are_fenced(authorities):
+    parents = []
+    for slot, authority in enumerate(authorities, 5):
+        manifest = replace(authority.load_manifest(), generation=1)
+        record = manifest.genesis.replace_fields(kind=Kind.RECOVER, generation=1, slot=slot)
+        parents.append(
+            authority.sign_successor(changes.start_generation(manifest, Entry(record, b"")))
+        )
+    merged, warnings = sign_reconciliation(authorities[0], parents)
+    assert (merged.generation, merged.recovery) == (2, parents[0].recovery)
+    assert any("parallax recover" in warning for warning in warnings)
+    with pytest.raises(ConfigurationError, match="replaces the recovery record"):
+        check_successor(parents[1], replace(merged, generation=1))
 
 
 def sign_random_edit(authority, generator):

@@ -7,12 +7,15 @@ from collections.abc import Iterator
 from operator import attrgetter
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from parallax_walk.admin.changes import Settings, describe_weakened_privacy, get_settings
-from parallax_walk.admin.topology import check_topology
+from parallax_walk.admin.topology import check_topology, list_disconnected_sites
 from parallax_walk.admin.training_plan import check_training
-from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest import Manifest, Site
 from parallax_walk.config.manifest_validation import validate_manifest
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import get_quorum_size
 
 _SETTING_RANGES = {
     "training.steps_per_visit": (1, 100_000),
@@ -59,7 +62,35 @@ def check_manifest(
         report = check_topology(changed.sites, changed.links)
         report.raise_for_errors()
         warnings += report.warnings
+    return warnings + _check_revoked_sites(current, changed)
+
+
+def _check_revoked_sites(current: Manifest, changed: Manifest) -> list[str]:
+    """A revoked site neither relays nor votes. The revocation itself is never refused."""
+    before, after = _mark_revoked_sites(current), _mark_revoked_sites(changed)
+    indexes = list_disconnected_sites(after, changed.links)
+    indexes -= list_disconnected_sites(before, current.links)
+    names = ", ".join(after[index].site_id for index in sorted(indexes))
+    warnings = (
+        [f"the only paths from {names} lead through revoked sites; add links"] if names else []
+    )
+    if changed.revoked_public_keys == current.revoked_public_keys:
+        if warnings and changed.links != current.links:
+            raise ConfigurationError(warnings[0])
+        return warnings
+    member_count, count = (
+        sum(not site.removed for site in item) for item in (changed.sites, after)
+    )
+    if count < get_quorum_size(member_count):
+        warnings.append(
+            f"only {count} of {member_count} members are not revoked, so the walk pauses until "
+            "a revoked site returns with a new key"
+        )
     return warnings
+
+
+def _mark_revoked_sites(manifest: Manifest) -> list[Site]:
+    return [replace(site, removed=not manifest.is_admitted(site)) for site in manifest.sites]
 
 
 def check_settings(current: Settings | None, changed: Settings) -> None:

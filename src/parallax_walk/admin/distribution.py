@@ -64,10 +64,21 @@ def push_manifest(client: Client, signed: bytes, force: bool = False) -> Manifes
                     f"{manifest.serial}; run `parallax recover` again to replace it, or pass "
                     "--force to abandon them"
                 )
+            check_node_admitted(current, manifest, client.get_status().site_id)
             check_rollback_target(current, manifest, client.list_versions())
             check_push_safety(current, manifest, client.get_status(), client.list_sites())
         client.install_manifest(signed)
     return manifest
+
+
+def check_node_admitted(current: Manifest, manifest: Manifest, site_id: str) -> None:
+    """Raise ConfigurationError if the other sites refuse the node, so that it spreads nothing."""
+    if not any(
+        site.site_id == site_id and item.is_admitted(site)
+        for item in (current, manifest)
+        for site in item.sites
+    ):
+        raise ConfigurationError(f"{site_id} is revoked or removed; push at another site's node")
 
 
 def check_rollback_target(

@@ -29,6 +29,7 @@ from parallax_walk.config.keys import (
 )
 from parallax_walk.config.loading import load_node_config, read_text_file
 from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest_lineage import select_start_manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
@@ -139,7 +140,7 @@ def load_site_manifest(config: NodeConfig) -> Manifest:
             f"{config.manifest_file} and {config.state_directory} have different genesis records",
             "use this consortium's manifest, or a new state_directory for another consortium",
         )
-    return max(manifests, key=lambda manifest: manifest.serial)
+    return select_start_manifest(manifests[-1], manifests[0])
 
 
 def _run_check(

@@ -53,6 +53,11 @@ def sign_reconciliation(
             order = _merge_orders(kept, incoming, base, serial if is_unpushed else None)
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
+            if merged.generation > max(kept.generation, incoming.generation):
+                warnings.append(
+                    "each copy signed its own recovery, so the walk stays stopped after the push; "
+                    "then run `parallax recover` with the --url of a site that has this copy's"
+                )
             for parent in (kept, incoming):
                 warnings += _describe_moved_sites(merged, parent)
         for site_id in sorted(revoked_ids):
@@ -147,13 +152,19 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
     sites = merge_sites(kept, incoming, base)
     links = merge_links(kept, incoming, sites)
     recovered = max(kept, incoming, key=lambda manifest: manifest.started_generation)
+    generation = max(kept.generation, incoming.generation)
+    if (
+        kept.started_generation == incoming.started_generation
+        and kept.recovery != incoming.recovery
+    ):
+        generation = max(generation, kept.started_generation + 1)
     return replace(
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
         ),
         sites=sites,
         links=links,
-        generation=max(kept.generation, incoming.generation),
+        generation=generation,
         recovery=recovered.recovery,
         earlier_recovery_positions=recovered.earlier_recovery_positions,
     )

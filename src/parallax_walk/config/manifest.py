@@ -130,6 +130,9 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             return ()
         return *self.earlier_recovery_positions, self.recovery.record.position
 
+    def is_admitted(self, site: Site) -> bool:
+        return not site.removed and site.public_keys[-1] not in self.revoked_public_keys
+
     def is_revoked(self, certificate_serial: str, public_key: bytes) -> bool:
         return (
             certificate_serial in self.revoked_certificate_serials

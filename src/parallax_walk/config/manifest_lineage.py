@@ -34,6 +34,19 @@ def describe_conflict(first: Manifest, second: Manifest) -> str:
     )
 
 
+def select_start_manifest(stored: Manifest, configured: Manifest) -> Manifest:
+    """Return the newer one, or raise ConfigurationError if a node cannot start with both."""
+    if configured.identifier == stored.identifier or is_descendant(stored, configured):
+        return stored
+    try:
+        check_successor(stored, configured)
+    except ConfigurationError as error:
+        raise ConfigurationError(
+            f"manifest_file cannot replace the stored manifest {stored.serial}: {error}"
+        ) from None
+    return configured
+
+
 def check_successor(old: Manifest, new: Manifest) -> None:
     """Raise ConfigurationError unless `new` may replace `old`. Serials may be skipped."""
     if new.genesis != old.genesis:
@@ -71,9 +84,8 @@ def check_successor(old: Manifest, new: Manifest) -> None:
     if (
         old.recovery is not None
         and new.recovery != old.recovery
-        and (
-            new.recovery is None or new.recovery.record.generation <= old.recovery.record.generation
-        )
+        # A reconciliation fences a generation that each history started with another record.
+        and (new.started_generation, new.generation) <= (old.started_generation,) * 2
     ):
         raise ConfigurationError(
             f"the manifest replaces the recovery record of generation "

@@ -8,6 +8,7 @@ from parallax_walk.config.manifest_lineage import (
     describe_conflict,
     has_diverged,
     is_descendant,
+    select_start_manifest,
 )
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
@@ -166,14 +167,6 @@ def load_newest_manifest(host: Host, configured: bytes) -> tuple[Manifest, bytes
         raise ConfigurationError(
             f"the state directory belongs to another consortium, {stored_manifest.name!r}"
         )
-    if manifest.identifier == stored_manifest.identifier or is_descendant(
-        stored_manifest, manifest
-    ):
+    if select_start_manifest(stored_manifest, manifest) is stored_manifest:
         return stored_manifest, stored
-    try:
-        check_successor(stored_manifest, manifest)
-    except ConfigurationError as error:
-        raise ConfigurationError(
-            f"manifest_file cannot replace the stored manifest {stored_manifest.serial}: {error}"
-        ) from None
     return manifest, configured
