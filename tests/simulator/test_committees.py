@@ -5,9 +5,12 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.admin.changes import order_rollback
 from parallax_walk.engine.messages import ManifestUpdate
 from parallax_walk.engine.visits import record_builder
 from parallax_walk.protocol import voting
+from parallax_walk.protocol.versions import Version
+from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -191,3 +194,20 @@ def test_rotation_leaves_at_most_three_acceptors_in_two_of_six_regions(monkeypat
     records = simulation.checker.chosen[slot:]
     assert sum(record.closes_term for record in records) >= 7
     assert max(map(get_region_pair_load, records)) == 3
+
+
+def test_stopped_acceptors_are_replaced_while_an_import_is_awaited():
+    simulation = ScriptedSimulation(12)
+    ordered = order_rollback(simulation.manifest, Version(0, b"import", 0))
+    simulation.sign_manifest(
+        replace(ordered, serial=2, rollback=replace(ordered.rollback, is_import=True))
+    )
+    simulation.install_newest_manifest()
+    simulation.loop.run_for(5)
+    holder = simulation.checker.chosen[-1].next_holder.site
+    stopped = [site for site in simulation.list_acceptors() if site != holder][:4]
+    for site in stopped:
+        simulation.stop_sites([site])
+        simulation.loop.run_for(5)
+    assert set(stopped).isdisjoint(simulation.list_acceptors())
+    assert simulation.get_pause(holder).cause is PauseCause.AWAITS_IMPORT

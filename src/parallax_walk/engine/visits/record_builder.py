@@ -127,6 +127,9 @@ class RecordBuilder:
         parent = chain.tail
         if self._choose_versions(parent, self._get_version(parent)) != get_version_fields(parent):
             return True
+        return self.needs_other_acceptors(chain)
+
+    def needs_other_acceptors(self, chain: Chain) -> bool:
         walk = decode_walk_state(chain.entries[-1].walk_state)
         return self._choose_acceptors(chain, walk) is not None
 
@@ -155,7 +158,7 @@ class RecordBuilder:
         ]
         placement = context.manifest.walk.placement
         slot_count = 1 if parent.closes_term else parent.slot + 1 - parent.term_start_slot
-        if self._publisher.is_walk_idle(parent):
+        if self._publisher.is_walk_idle(parent) or self._publisher.get_pending_rollback(parent):
             # No slots pass, so the regions are rebalanced at once. Rotation would never end.
             slot_count = SPREAD_REBALANCE_SLOTS if placement == "spread" else 0
         elif placement == "spread":

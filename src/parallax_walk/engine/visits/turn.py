@@ -114,6 +114,8 @@ class Turn:
             self._outcome = Outcome(Kind.SKIP)
         elif rollback := self._publisher.get_pending_rollback(parent):
             self._start_rollback(rollback)
+            if self.is_idle and self._builder.needs_other_acceptors(chain):
+                self._outcome = Outcome(Kind.MEMBERSHIP)
         elif self._publisher.is_walk_idle(parent):
             if self._builder.needs_renaming(parent) and (
                 base := self._weights.get(parent.weights_hash)
