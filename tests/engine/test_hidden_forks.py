@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.engine.messages import VersionList
+from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
 from parallax_walk.status import PauseCause
 from tests.simulator.forked import ForkedSimulation, disable_checker
 
@@ -28,6 +29,8 @@ def create_fork(monkeypatch, election_count, is_suspended=False, **options):
 
 
 def delete_all_rows(simulation, sites):
+    """First let `sites` store a recent anchor, without which they would need the rows too."""
+    simulation.loop.run_for(2 * LAZY_WRITE_INTERVAL_S)
     simulation.stop_sites(sites)
     for site in sites:
         disk = simulation.machines[site].disk
