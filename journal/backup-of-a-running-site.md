@@ -9,7 +9,8 @@ header could instead stop the node with "upgrade parallax-walk".
 **Cause.** `tar` reads the database, its write-ahead log and the count of writes at different times.
 A count ahead of the database was taken for damage, and the empty replacement named no version.
 
-**Fix.** An intact database that lacks writes is a restore, and keeps its state. A damaged one is
+**Fix.** An intact database that lacks writes is a restore, and keeps its state under a new store id.
+A damaged one is
 rebuilt from the newest source whose values all pass their checksums: itself with or without its log,
 or `values-copy`, which is replaced whenever the list of versions changes. It is verified through a
 read-only connection, because closing a writable one merged the mismatched log into the file. Damage

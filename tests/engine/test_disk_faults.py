@@ -1,11 +1,15 @@
 """Disks that are slow, hang, or fail reads, deletions or large writes."""
 
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.errors import StorageError
+from parallax_walk.node import backend
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -53,6 +57,26 @@ def test_read_errors_at_a_restart_delete_no_weights(duration_s):
     for site in simulation.sites:
         set_failure(simulation, site, "read_blob", False)
     simulation.expect_resumption()
+
+
+def test_read_of_a_damaged_version_gets_a_neighbors_copy(monkeypatch):
+    simulation = ScriptedSimulation(5, walk=WalkSettings(publish_interval_s=120.0))
+    simulation.loop.run_for(10)
+    host = simulation.hosts[1]
+    version = host.engine.publisher.list_published()[-1]
+    assert host.engine.weights.get(version.weights_hash) is None
+    host.store.blobs[f"{version.weights_hash.hex()}.full"] = b"damaged"
+    monkeypatch.setattr(backend, "CertificateMonitor", Mock())
+
+    async def load_weights():
+        site_backend = backend.SiteBackend(host.engine, host, Mock())
+        task = asyncio.create_task(site_backend.load_weights(version))
+        while not task.done():
+            await asyncio.sleep(0.1)
+            simulation.loop.run_for(0.1)
+        return await task
+
+    assert asyncio.run(load_weights()).weights_hash == version.weights_hash
 
 
 def test_failed_deletions_are_repeated():

@@ -42,7 +42,7 @@ def truncate_file(data, random):
 
 @pytest.mark.parametrize("damage", [flip_bit, overwrite_block, truncate_file])
 @pytest.mark.parametrize("name", ["state.db", "state.db-wal"])
-def test_site_keeps_its_votes_only_with_all_of_its_state(tmp_path, name, damage):
+def test_site_keeps_its_store_id_only_with_all_of_its_state(tmp_path, name, damage):
     with closing(StateDirectory(tmp_path / "live")) as store:
         store.write_batch({"acceptor": b"first"}, ROWS[:-3])
     stored_values = [None, b"first", *(row.record.hash for row in ROWS[-3:])]
@@ -62,12 +62,13 @@ def test_site_keeps_its_votes_only_with_all_of_its_state(tmp_path, name, damage)
             (directory / item).write_bytes(data)
         with closing(StateDirectory(directory)) as store:
             value, _, rows = contents = read_contents(store)
-            if store.continuity is Continuity.RESTORED:
+            if store.store_id == old_store_id:
+                assert contents == expected, seed
+            elif store.continuity is Continuity.RESTORED:
                 assert value in stored_values, seed
                 assert all(row in ROWS for row in rows), seed
             else:
-                is_same_store = store.store_id == old_store_id
-                assert contents == (expected if is_same_store else (None, 0, [])), seed
+                assert contents == (None, 0, []), seed
             assert store.write_batch({"acceptor": b"next"}, ROWS) == len(ROWS)
 
 

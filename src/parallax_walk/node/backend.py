@@ -9,7 +9,8 @@ import msgspec
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.engine import reporting
+from parallax_walk.engine import reporting, timeouts
+from parallax_walk.engine.disk_queue import DiskBusyError
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.weights.cache import CachedWeights
 from parallax_walk.errors import ParallaxError, ReadRefusedError, StorageError
@@ -89,9 +90,21 @@ class SiteBackend:
                 lambda callback: weights.load(version.weights_hash, callback)
             )
         except ParallaxError as error:
-            self._site.request_poll()
+            if not isinstance(error, DiskBusyError) and (entry := await self._fetch_copy(version)):
+                return entry.weights
             raise ReadRefusedError(f"cannot read step {version.step}: {error}") from error
         return loaded.weights
+
+    async def _fetch_copy(self, version: Version) -> CachedWeights | None:
+        """Return another site's copy of `version`, if it arrives within the timeout of a read."""
+        site = self._site
+        deadline = site.context.get_time() + timeouts.READ_TIMEOUT_S
+        while site.context.get_time() < deadline:
+            site.request_poll()
+            if entry := site.publisher.archive.require_weights(version):
+                return entry
+            await asyncio.sleep(timeouts.BUSY_TICK_S)
+        return None
 
     async def store_weights(self, weights: Weights) -> None:
         site = self._site

@@ -45,9 +45,8 @@ class MarkerFiles:
         self._write_count: int | None = None
 
     def is_ahead_of(self, write_count: int) -> bool:
-        """The count file and the marker's name change after a commit, so they never lead it."""
-        counts = [int.from_bytes(self._count_path.read_bytes()[:8]), *self._list_counts()]
-        return max(counts) > write_count
+        """The rename follows a commit, so the name may lag but never lead."""
+        return any(count > write_count for count in self._list_counts())
 
     def check_fingerprint(self, fingerprint: list[int] | None) -> bool:
         """Return whether the directory has the files of `fingerprint`, and no copies of them."""

@@ -288,7 +288,11 @@ class StateDirectory:
         cause = _find_damage(path) and _find_damage(path)
         damaged_path = self._quarantine_database(cause) if cause else None
         is_new = self._open_database()
-        self._marker_files = MarkerFiles(path, self._path / WRITE_COUNT_NAME, self._blob_directory)
+        count_path = self._path / WRITE_COUNT_NAME
+        lacks_writes = int.from_bytes(count_path.read_bytes()[:8]) > self._write_count
+        if lacks_writes:
+            self.store_id = secrets.randbits(53)
+        self._marker_files = MarkerFiles(path, count_path, self._blob_directory)
         self._markers = ContinuityMarkers(self._marker_files, self.store_id, last_run_paths)
         if self.read_value(layout.ACCEPTOR_KEY) is None and (
             state := salvage.salvage_state(self._path, damaged_path)
@@ -298,6 +302,8 @@ class StateDirectory:
             self.mark_original()
             self.continuity = Continuity.REBOOTED
             return
+        elif lacks_writes:
+            self.write_batch({_MARKER_KEY: RESTORED_MARKER}, ())
         marker = self.read_value(_MARKER_KEY)
         self.continuity = self._markers.check_continuity(marker, self._write_count)
 

@@ -15,8 +15,8 @@ class MissingBlobError(StorageError):
 class Store(Protocol):
     """Every write is durable when it returns. Failures raise StorageError.
 
-    Values are never returned damaged: a store that finds damage starts as `RESTORED`, or empty
-    under a new `store_id`. Blobs may be damaged, and their readers check the hash.
+    Values are never returned damaged: a store that finds damage starts under a new `store_id`,
+    empty or as `RESTORED`. Blobs may be damaged, and their readers check the hash.
     """
 
     store_id: int
