@@ -63,7 +63,7 @@ def create_recovery_entry(
     generation: int,
     manifest_serial: int,
     has_linear_hash: bool = False,
-    ordered_rollback_serial: int = 0,
+    dropped_order_serial: int = 0,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -91,8 +91,6 @@ def create_recovery_entry(
         step = max(renumber_step(weights.step, generation), published.step + (not is_published))
     version = Version(step, weights.weights_hash, parent.walk_time_ms)
     is_postponed = has_linear_hash and published.weights_hash in sources
-    # Without a ledger, an order of any age would look pending, and replace the recovered weights.
-    is_ledger_lost = parent.kind is Kind.GENESIS and weights.weights_hash != parent.weights_hash
     return create_child(
         parent,
         Kind.RECOVER,
@@ -107,12 +105,23 @@ def create_recovery_entry(
         staged=version if step > published.step and not is_postponed else published,
         published=published,
         review=review,
-        rollback_serial=ordered_rollback_serial if is_ledger_lost else parent.rollback_serial,
+        rollback_serial=max(dropped_order_serial, parent.rollback_serial),
         version_hashes=parent.version_hashes
         if weights.weights_hash == parent.weights_hash
         else None,
         recovery=RecoveryDetails(weights.step, tuple(versions), loss),
     )
+
+
+def is_order_obsolete(point: RecoveryPoint, is_target_kept: bool) -> bool:
+    """Return whether a lossy recovery must drop an order that its parent has not carried out.
+
+    Lost records may have done so long ago. Repeating that would replace weights from beyond the
+    surviving ledger, or bring back an abandoned version whenever some site returns with it.
+    """
+    parent, weights = point.parent.record, point.weights
+    is_ledger_lost = not parent.has_walk_started and weights.weights_hash != parent.weights_hash
+    return is_ledger_lost or not is_target_kept
 
 
 def describe_recovery(record: Record) -> str:
