@@ -1,5 +1,7 @@
 """Registers the commands of a site."""
 
+import sys
+
 from parallax_walk.cli.api_key import create_api_key
 from parallax_walk.cli.audit import audit_ledger
 from parallax_walk.cli.base_app import SITE_DISTRIBUTION, create_app, run_app
@@ -18,6 +20,9 @@ from parallax_walk.cli.recover import recover_walk
 from parallax_walk.cli.simulate import run_simulate_command
 from parallax_walk.cli.site import site_app
 from parallax_walk.cli.worker import run_worker
+from parallax_walk.notes.core_dumps import disable_core_dumps
+
+NOTE_READING_COMMANDS = {"audit", "consortium", "data", "doctor"}
 
 app = create_app(SITE_DISTRIBUTION)
 app.command("node")(start_node)
@@ -40,4 +45,6 @@ app.add_typer(multihost_app, name="multihost")
 
 
 def main() -> None:
+    if NOTE_READING_COMMANDS.intersection(sys.argv[1:2]):
+        disable_core_dumps()
     run_app(app)

@@ -7,6 +7,7 @@ import socket
 
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.model.adapter_model import AdapterModel
+from parallax_walk.notes.core_dumps import disable_core_dumps
 from parallax_walk.workers.allocator import configure_allocator
 from parallax_walk.workers.channel import WorkerChannel, describe_exception
 from parallax_walk.workers.inference_worker import InferenceWorker
@@ -31,6 +32,9 @@ def serve_connection(connection: socket.socket, preloaded: AdapterModel | None) 
     channel = WorkerChannel(connection)
     hello = channel.receive()
     assert isinstance(hello, Hello)
+    # The testbed measures the memory of its workers, which it cannot do if they are not dumpable.
+    if hello.notes.synthetic is None:
+        disable_core_dumps()
     channel.send(Started(os.getpid(), get_pid_namespace()))
     try:
         if hello.role == "inference":
