@@ -9,6 +9,7 @@ from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.scheduler import MAX_CACHE_TOKENS, Scheduler
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.training.replay import load_model
+from tests.inference.generation_helpers import generate_chunks, join_text
 from tests.workers.worker_setup import MODEL
 
 
@@ -84,3 +85,62 @@ def test_staggered_queries_share_batches_on_an_overloaded_worker(scheduler, monk
         batch_counts.append(len(scheduler._batches))
     assert max(batch_counts) <= 5
     assert all(query.is_finished for query in queries[:20])
+
+
+@pytest.mark.parametrize(("prompt_length", "max_step_count"), [(8, 4), (1500, 400)])
+def test_full_cache_does_not_exclude_another_client(scheduler, prompt_length, max_step_count):
+    for client_id in range(6):
+        add_completions(scheduler, client_id, 8, 4, 2044)
+        run_step(scheduler)
+    for _ in range(100):
+        run_step(scheduler)
+    (query,) = add_completions(scheduler, 99, 1, prompt_length, 4)
+    for _ in range(max_step_count):
+        run_step(scheduler)
+        cache_tokens = sum(len(item.completions) * item.max_width for item in scheduler._batches)
+        assert cache_tokens <= MAX_CACHE_TOKENS
+        if query.is_finished:
+            break
+    assert query.is_finished
+    for client_id in range(6):
+        scheduler.cancel_completion(client_id)
+    assert scheduler.select_batch() is None
+    assert not scheduler.has_completions
+
+
+def test_clients_that_exceed_the_cache_all_keep_generating(scheduler):
+    for client_id in range(20):
+        add_completions(scheduler, client_id, 5, 4, 2044)
+    for _ in range(2):
+        served = set()
+        for _ in range(300):
+            batch = scheduler.select_batch()
+            served.update(request_id for request_id, _ in batch.decode_step())
+            scheduler.charge_step(batch, 0.1)
+        assert served == set(range(20))
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_released_cache_does_not_change_the_answer(scheduler, seed):
+    model, temperature = load_model(MODEL), 0 if seed is None else 1
+    requests = [
+        GenerationRequest(
+            prompt, None, 12, temperature, seed=seed, top_logprob_count=1, echoes_prompt=True
+        )
+        for prompt in ("chest pain " * 100, "fever")
+    ]
+    actual = [[], []]
+    for index, request in enumerate(requests):
+        scheduler.add_completion(Completion(index, b"", request, model))
+    while batch := scheduler.select_batch():
+        for index, chunk in batch.decode_step():
+            actual[index].append(chunk)
+            if chunk.completion_token_count in (1, 6):
+                batch.release_cache()
+    expected = generate_chunks(model, requests)
+    assert list(map(join_text, actual)) == list(map(join_text, expected))
+    actual_logprobs, expected_logprobs = (
+        [entry.logprob for chunks in answers for chunk in chunks for entry in chunk.logprobs]
+        for answers in (actual, expected)
+    )
+    assert actual_logprobs == pytest.approx(expected_logprobs, abs=1e-4 if seed is None else 0)

@@ -88,3 +88,26 @@ def test_readiness_follows_the_inference_worker(start_server, monkeypatch, fault
     server.inference.generate = generate_with_fault
     for state.is_broken, expected_status in ((False, 200), (True, 503), (False, 200)):
         wait_until(lambda expected_status=expected_status: has_status(expected_status))
+
+
+@pytest.mark.parametrize("busy_count", [4, 31])
+def test_key_without_a_completion_is_admitted_beside_busy_keys(monkeypatch, busy_count):
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+    control = AdmissionControl(4.0)
+    for client_id in range(busy_count):
+        control.add_completion(client_id)
+    assert [try_admission(control, client_id) for client_id in (0, 99, 99)] == [False, True, False]
+
+
+def test_back_to_back_requests_do_not_exclude_hundreds_of_other_keys(monkeypatch):
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: now))
+    now, control, served = 0.0, AdmissionControl(4.0), set()
+    queue = [client_id for client_id in range(200) if try_admission(control, client_id)]
+    while len(served) < 150 and now < 200:
+        now += 1
+        served.add(finished := queue.pop(0))
+        control.remove_completion(finished)
+        contenders = [finished, *sorted(set(range(200)) - served - set(queue))]
+        queue += [client_id for client_id in contenders if try_admission(control, client_id)]
+    assert (len(served), len(queue)) == (150, 4)

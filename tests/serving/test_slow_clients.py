@@ -89,7 +89,8 @@ def test_memory_is_bounded_over_all_keys_and_for_one_answer():
 @pytest.mark.parametrize("route", ["/v1/completions", "/admin/manifest"])
 def test_idle_connection_keeps_no_response(start_server, route):
     server, size = start_server(), 32 * CHOICE_BYTES
-    server.inference.generate, server.backend.signed_manifest = generate_large_choice, bytes(size)
+    server.inference.generate = generate_large_choice
+    server.backend.list_signed_manifests = lambda: [bytes(size)]
     body = json.dumps(LARGE_REQUEST) if route == "/v1/completions" else None
     tracemalloc.start()
     try:

@@ -173,3 +173,19 @@ def test_released_worker_frees_its_shared_memory_without_garbage_collection(
     finally:
         gc.enable()
     assert buffers[0]() is None
+
+
+def test_replies_are_read_only_in_time_slices(fork_server):
+    async def generate_without_slices(client):
+        has_slice = asyncio.Event()
+        client.wait_for_slice = has_slice.wait
+        has_slice.set()
+        expected = await generate_text(client, VERSIONS[0], prompt="Dx", temperature=0)
+        has_slice.clear()
+        task = asyncio.create_task(generate_text(client, VERSIONS[0], prompt="Dx", temperature=0))
+        await asyncio.wait([task], timeout=1)
+        assert not task.done()
+        has_slice.set()
+        assert await task == expected
+
+    run_with_client(fork_server, generate_without_slices)

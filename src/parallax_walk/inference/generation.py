@@ -26,10 +26,34 @@ class GenerationBatch:
         # Set by the scheduler: whether short queries formed the batch, and its last step's time.
         self.is_light = False
         self.step_duration_s = 0.0
+        self.uses_reserve = False
+        # The time that the current cache took to compute, and the time of the steps since then.
+        self.prefill_s = self.decoding_s = 0.0
+        self._is_prefilled = False
 
     @property
     def is_finished(self) -> bool:
         return all(completion.is_finished for completion in self.completions)
+
+    @property
+    def has_generated(self) -> bool:
+        return self._sequences.width > self._prompt_width
+
+    def record_step(self, duration_s: float) -> None:
+        self.step_duration_s = duration_s
+        if self._is_prefilled:
+            self.decoding_s += duration_s
+        else:
+            self.prefill_s += duration_s
+            unread_count = self._sequences.width - self._sequences.read_count
+            self._is_prefilled = self.has_generated and unread_count == 1
+
+    def release_cache(self) -> None:
+        """Free the key-value cache. The next steps compute it again from the rows' tokens."""
+        self._sequences.discard_cache()
+        self._sequences.read_count = 0
+        self.prefill_s = self.decoding_s = 0.0
+        self._is_prefilled = False
 
     @torch.inference_mode()
     def decode_step(self) -> list[tuple[int, GenerationChunk]]:
@@ -37,12 +61,15 @@ class GenerationBatch:
         self._remove_finished_rows()
         sequences, limits = self._sequences, self._limits
         start, end = sequences.read_count, sequences.width
+        if self.completions[0].is_seeded_sample:
+            # A released cache is computed by the same steps again, so that it is bit-identical.
+            end = max(self._prompt_width, start + 1)
         if limits.allows_chunks and end <= limits.max_shared_length:
             end = min(end, start + max(1, limits.step_token_count // len(self.completions)))
         elif start <= limits.max_shared_length < end:
             # The cached keys have the position encoding of a shorter sequence.
             sequences.discard_cache()
-        scores_prompts = start < self._prompt_width and any(
+        scores_prompts = not self.has_generated and any(
             item.logprobs and item.logprobs.scored_prompt_token_count for item in self.completions
         )
         logits = sequences.read_columns(end, keeps_all_logits=scores_prompts)

@@ -8,6 +8,7 @@ import math
 import time
 from collections import defaultdict
 
+from parallax_walk.inference.cache_allocator import GENERAL_TOKENS, RESERVED_TOKENS, CacheAllocator
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.generation import GenerationBatch
 from parallax_walk.model.adapter_model import AdapterModel
@@ -24,9 +25,9 @@ _MAX_BATCHES_PER_CLIENT = 4
 # Clients that each wait for at most this many completions, with short prompts, share a batch.
 _MAX_SHARED_ROWS_PER_CLIENT = 4
 # Bounds the padded tokens of all batches, and with them the size of the key-value caches.
-MAX_CACHE_TOKENS = 32768
-# A longer completion counts as this many tokens, so that it can start and leaves room for others.
-_MAX_ROW_TOKENS = MAX_CACHE_TOKENS // 3
+MAX_CACHE_TOKENS = GENERAL_TOKENS + RESERVED_TOKENS
+# A client's requests are tokenized while that has taken at most this much beyond its share.
+_MAX_TOKENIZATION_EXCESS_S = 0.02
 
 
 class Scheduler:
@@ -39,17 +40,38 @@ class Scheduler:
         self._batches: list[GenerationBatch] = []
         self._virtual_times: dict[int, float] = defaultdict(float)
         self._current_virtual_time = 0.0
+        self._cache = CacheAllocator()
+        self._tokenization_excess_s: dict[int, float] = {}
 
     @property
     def has_completions(self) -> bool:
-        return bool(self._waiting or self._batches)
+        return bool(self._waiting or self._list_all_batches())
+
+    def can_tokenize(self, client_id: int) -> bool:
+        return self._tokenization_excess_s.get(client_id, 0.0) <= _MAX_TOKENIZATION_EXCESS_S
+
+    def charge_tokenization(self, client_id: int, duration_s: float) -> None:
+        """Charge the time of one request, whether or not it was valid."""
+        excess_s = self._tokenization_excess_s
+        excess_s[client_id] = excess_s.get(client_id, 0.0) + duration_s
+        if any(client_id in _list_clients(batch) for batch in self._batches):
+            self._virtual_times[client_id] += duration_s
+
+    def credit_tokenization(self, duration_s: float) -> None:
+        """Let every client tokenize for `duration_s`, the time that another client has had."""
+        self._tokenization_excess_s = {
+            client_id: excess_s - duration_s
+            for client_id, excess_s in self._tokenization_excess_s.items()
+            if excess_s > duration_s
+        }
 
     def add_completion(self, completion: Completion) -> None:
         client_id = completion.request.client_id
         self._waiting.setdefault(client_id, []).append(completion)
 
     def cancel_completion(self, request_id: int) -> None:
-        for completions in (*self._waiting.values(), *(item.completions for item in self._batches)):
+        batches = self._list_all_batches()
+        for completions in (*self._waiting.values(), *(item.completions for item in batches)):
             for completion in completions:
                 completion.is_finished |= completion.request_id == request_id
 
@@ -59,6 +81,7 @@ class Scheduler:
             {item for items in self._waiting.values() for item in items if item.is_finished}
         )
         self._batches = [batch for batch in self._batches if not batch.is_finished]
+        self._cache.serve_queue(self._batches, self._waiting)
         running: dict[int, list[GenerationBatch]] = defaultdict(list)
         for batch in self._batches:
             for client_id in _list_clients(batch):
@@ -83,7 +106,7 @@ class Scheduler:
         return None
 
     def charge_step(self, batch: GenerationBatch, duration_s: float) -> None:
-        batch.step_duration_s = duration_s
+        batch.record_step(duration_s)
         client_ids = _list_clients(batch)
         # With an even split, a client that once ran alone waits for very many shared steps.
         # With no split, it takes as much time as all clients of a shared batch together.
@@ -93,6 +116,10 @@ class Scheduler:
             self._current_virtual_time += charge_s / len(self._batches)
         for client_id in client_ids:
             self._virtual_times[client_id] += charge_s
+        self.credit_tokenization(charge_s / len(self._batches))
+
+    def _list_all_batches(self) -> list[GenerationBatch]:
+        return self._batches + self._cache.list_suspended_batches()
 
     def _start_batch(
         self, client_id: int, own_batches: list[GenerationBatch], client_ids: list[int]
@@ -103,12 +130,12 @@ class Scheduler:
         waited_s = time.monotonic() - candidates[0].arrival_time
         if waited_s < self._get_batching_delay_s(client_id, own_batches):
             return None
-        free_tokens = MAX_CACHE_TOKENS - sum(map(_count_cache_tokens, self._batches))
-        # A client never holds more than remains free, which leaves room for a new client.
-        token_limit = (free_tokens - sum(map(_count_cache_tokens, own_batches))) // 2
-        first_length = len(candidates[0].prompt_tokens) + candidates[0].max_tokens
-        if min(first_length, _MAX_ROW_TOKENS) > (token_limit if own_batches else free_tokens):
+        suspended = self._cache.list_suspended_batches()
+        own_batches = own_batches + [item for item in suspended if client_id in _list_clients(item)]
+        allocation = self._cache.allocate_tokens(candidates[0], own_batches, self._batches)
+        if allocation is None:
             return None
+        token_limit, uses_reserve = allocation
         if is_light := self._is_light_client(client_id):
             others = [other for other in client_ids if other != client_id]
             candidates = candidates + [
@@ -119,7 +146,7 @@ class Scheduler:
         selected = self._select_completions(candidates, token_limit)
         self._remove_waiting(set(selected))
         batch = GenerationBatch(self._model, selected)
-        batch.is_light = is_light
+        batch.is_light, batch.uses_reserve = is_light, uses_reserve
         return batch
 
     def _get_batching_delay_s(self, client_id: int, own_batches: list[GenerationBatch]) -> float:
@@ -183,7 +210,3 @@ class Scheduler:
 def _list_clients(batch: GenerationBatch) -> set[int]:
     """Return the clients of the rows that took part in the last step."""
     return {completion.request.client_id for completion in batch.completions}
-
-
-def _count_cache_tokens(batch: GenerationBatch) -> int:
-    return len(batch.completions) * min(batch.max_width, _MAX_ROW_TOKENS)

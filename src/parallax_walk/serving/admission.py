@@ -17,6 +17,10 @@ QUERY_TOKEN_COUNT = 16
 INITIAL_LIMIT = 64
 # Leaves room for batching, without which the throughput of a slow worker could never rise.
 MIN_LIMIT = 4
+# Up to this many competing clients can each run one request, whatever the limit. More take turns.
+MAX_GUARANTEED_CLIENTS = 32
+# A refused client counts as competing for this long.
+REFUSAL_WINDOW_S = 30.0
 
 
 class AdmissionControl:
@@ -24,6 +28,9 @@ class AdmissionControl:
         self._target_latency_s = target_latency_s
         self._running_counts: Counter[int] = Counter()
         self._running_count = 0
+        # The last refusal of each client that has not been admitted since, oldest first.
+        self._refusal_times: dict[int, float] = {}
+        self._finish_times: dict[int, float] = {}
         # Sums over the time in which completions ran, with a time constant of the target latency.
         self._query_count = self._busy_s = 0.0
         self._limit: float = INITIAL_LIMIT
@@ -36,15 +43,34 @@ class AdmissionControl:
         return time.monotonic() - self._progress_time if self._running_count else 0.0
 
     def check_capacity(self, client_id: int) -> None:
-        """Raise ApiError if the limit is reached and `client_id` has its equal share of it."""
-        client_count = len(self._running_counts) + (client_id not in self._running_counts)
-        is_below_share = self._running_counts[client_id] + 1 <= self._limit / client_count
-        if self._running_count >= self._limit and not is_below_share:
+        """Raise ApiError if the limit is reached and `client_id` has had its equal share of it."""
+        now, refusal_times = time.monotonic(), self._refusal_times
+        refusal_times.pop(client_id, None)
+        while refusal_times and next(iter(refusal_times.values())) < now - REFUSAL_WINDOW_S:
+            del refusal_times[next(iter(refusal_times))]
+        if not self._has_capacity(client_id):
+            refusal_times[client_id] = now
             message = (
                 f"this site is overloaded: {self._running_count} running completions fill "
                 f"api.target_latency_s = {self._target_latency_s:g}; retry, or use another site"
             )
             raise ApiError(503, "overloaded", message)
+
+    def _has_capacity(self, client_id: int) -> bool:
+        if self._running_count < self._limit - 1:
+            return True
+        own_count = self._running_counts[client_id]
+        running_clients = self._running_counts.keys() | {client_id}
+        if len(running_clients | self._refusal_times.keys()) <= MAX_GUARANTEED_CLIENTS:
+            if not own_count:
+                return True
+        elif len(running_clients) > self._limit - 1:
+            # Otherwise clients that send requests back to back would exclude all others.
+            idle_s = time.monotonic() - self._finish_times.get(client_id, -math.inf)
+            if idle_s < self._target_latency_s:
+                return False
+        is_below_share = own_count + 1 <= self._limit / len(running_clients)
+        return self._running_count < self._limit or is_below_share
 
     def add_completion(self, client_id: int) -> None:
         if not self._running_count:
@@ -53,6 +79,7 @@ class AdmissionControl:
         self._running_counts[client_id] += 1
 
     def remove_completion(self, client_id: int) -> None:
+        self._finish_times[client_id] = time.monotonic()
         self._running_count -= 1
         self._running_counts[client_id] -= 1
         if not self._running_counts[client_id]:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from functools import partial
 from typing import Literal
 
 from aiohttp import web
@@ -60,6 +61,7 @@ class ApiServer:
         self._reader = Reader(backend, self.inference, config.api)
         self._metrics = Metrics(backend)
         self._throttle = Throttle(config.api.max_cpu_share)
+        self.inference.wait_for_slice = partial(self._throttle.request_slice, self.inference)
         self._ledger = LedgerReader(backend, self._throttle)
         self._summarizer = LedgerSummarizer(backend, self._ledger, config.ledger_retention_slots)
         self._ages = RecordAges(backend)

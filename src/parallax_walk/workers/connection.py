@@ -7,12 +7,13 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.errors import WorkerError
+from parallax_walk.workers.load_watchdog import wait_for_load_failure
 from parallax_walk.workers.messages import (
     Hello,
     Message,
@@ -31,8 +32,9 @@ _READ_SIZE = 1 << 16
 class WorkerConnection:
     """Starts a worker in the background. Messages sent before it is connected are queued.
 
-    `on_failure` is called at most once, when the worker exits, cannot start or reports that it
-    is unusable. The connection is closed by then. Nothing is called after `close`.
+    `on_failure` is called at most once, when the worker exits, cannot start, hangs while loading or
+    reports that it is unusable. The connection is closed by then. Nothing is called after `close`.
+    `wait_for_slice` is awaited before received data is decoded.
     """
 
     def __init__(
@@ -42,12 +44,15 @@ class WorkerConnection:
         role: Role,
         on_message: Callable[[Message], None],
         on_failure: Callable[[str], None],
+        wait_for_slice: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         self._role = role
         self._socket_path = config.worker.fork_server_socket
         self._on_message = on_message
         self._on_failure = on_failure
+        self._wait_for_slice = wait_for_slice
         self._queued_frames = [encode_frame(Hello(role, model, config.worker, config.notes))]
+        self._process_id: int | None = None
         self._writer: asyncio.StreamWriter | None = None
         self._process: subprocess.Popen[bytes] | None = None
         self._process_descriptor: int | None = None
@@ -61,6 +66,10 @@ class WorkerConnection:
             self._resources.close()
             raise WorkerError(f"cannot allocate memory for the {role} worker: {error}") from None
         self._task = asyncio.create_task(self._run())
+        self._load_watchdog = asyncio.create_task(self._watch_loading())
+
+    def count_unsent_bytes(self) -> int:
+        return 0 if self._writer is None else self._writer.transport.get_write_buffer_size()
 
     def send(self, message: Message) -> None:
         if self._writer is None:
@@ -80,8 +89,9 @@ class WorkerConnection:
             return
         self._is_closed = True
         self._task.cancel()
+        self._load_watchdog.cancel()
         # These reference cycles would keep `buffer` and its descriptor until a garbage collection.
-        del self._task, self._on_message, self._on_failure
+        del self._task, self._load_watchdog, self._on_message, self._on_failure
         if self._process is not None:
             self._process.kill()
             asyncio.get_running_loop().run_in_executor(None, self._process.wait)
@@ -90,11 +100,17 @@ class WorkerConnection:
                 signal.pidfd_send_signal(self._process_descriptor, signal.SIGKILL)
         self._resources.close()
 
+    async def _watch_loading(self) -> None:
+        reason = await wait_for_load_failure(lambda: self._process_id)
+        self.fail(f"the {self._role} worker {reason}; check the disk and the model's download")
+
     async def _run(self) -> None:
         try:
             reader = await self._connect()
             received = bytearray()
             while data := await reader.read(_READ_SIZE):
+                if self._wait_for_slice is not None:
+                    await self._wait_for_slice()
                 received += data
                 while not self._is_closed and (message := pop_message(received)) is not None:
                     self._dispatch_message(message)
@@ -110,6 +126,7 @@ class WorkerConnection:
                 on_error.enter_context(connection)
                 with worker_end:
                     self._process = _spawn_worker(worker_end, self._role)
+                self._process_id = self._process.pid
             else:
                 connection = on_error.enter_context(socket.socket(socket.AF_UNIX))
                 connection.setblocking(False)
@@ -130,9 +147,12 @@ class WorkerConnection:
                 # Unlike a process id, the descriptor can never refer to a later process.
                 self._process_descriptor = os.pidfd_open(message.process_id)
                 self._resources.callback(os.close, self._process_descriptor)
+                self._process_id = message.process_id
         elif isinstance(message, Readiness) and message.error is not None:
             self.fail(message.error)
         else:
+            if isinstance(message, Readiness):
+                self._load_watchdog.cancel()
             self._on_message(message)
 
 

@@ -3,8 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-import time
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -26,6 +25,7 @@ from parallax_walk.workers.messages import (
     Measure,
     Measured,
     Message,
+    Ping,
     Readiness,
     ScoredLocally,
     ScoreLocally,
@@ -34,8 +34,11 @@ from parallax_walk.workers.messages import (
 
 # A forked worker is released this long after its last request.
 IDLE_TIMEOUT_S = 20.0
-# A loaded worker that has requests and sends nothing for this long is killed.
+# A loaded worker that sends nothing for this long is killed. Without requests, it gets pings.
 PROGRESS_TIMEOUT_S = 300.0
+PROGRESS_CHECK_COUNT = 30
+# Completions are refused while the worker leaves this many bytes of requests unread.
+MAX_UNSENT_BYTES = 128 << 20
 
 
 @dataclass(slots=True)
@@ -56,21 +59,24 @@ class _Stream:
 class _Session:
     """One worker process with the versions that it holds and the requests that it serves."""
 
-    def __init__(self, config: NodeConfig, model: ModelSpec) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        model: ModelSpec,
+        wait_for_slice: Callable[[], Awaitable[None]] | None,
+    ) -> None:
         self.error: str | None = None
         self.streams: dict[int, _Stream] = {}
         self.connection = WorkerConnection(
-            config, model, "inference", self._handle_message, self._handle_failure
+            config, model, "inference", self._handle_message, self._handle_failure, wait_for_slice
         )
         self._loaded_hashes: set[bytes] = set()
         self._load_lock = asyncio.Lock()
         self._load_finished = asyncio.Event()
-        self._progress_time = time.monotonic()
+        self._silent_check_count = 0
         self._watchdog: asyncio.TimerHandle | None = None
 
     async def load_version(self, weights: Weights) -> None:
-        if len(self.streams) == 1:
-            self._progress_time = time.monotonic()
         if weights.weights_hash not in self._loaded_hashes:
             # The transfer outlives a cancellation, because it occupies the shared memory.
             task = asyncio.create_task(self._transfer_version(weights))
@@ -94,7 +100,7 @@ class _Session:
                 self._loaded_hashes.add(weights.weights_hash)
 
     def _handle_message(self, message: Message) -> None:
-        self._progress_time = time.monotonic()
+        self._silent_check_count = 0
         if isinstance(message, Readiness):
             self._check_progress()
         elif isinstance(message, VersionLoaded):
@@ -116,9 +122,13 @@ class _Session:
 
     def _check_progress(self) -> None:
         loop = asyncio.get_running_loop()
-        self._watchdog = loop.call_later(PROGRESS_TIMEOUT_S / 2, self._check_progress)
-        if self.streams and time.monotonic() - self._progress_time > PROGRESS_TIMEOUT_S:
+        interval_s = PROGRESS_TIMEOUT_S / PROGRESS_CHECK_COUNT
+        self._watchdog = loop.call_later(interval_s, self._check_progress)
+        self._silent_check_count += 1
+        if self._silent_check_count > PROGRESS_CHECK_COUNT:
             self.connection.fail(f"the inference worker sent nothing for {PROGRESS_TIMEOUT_S} s")
+        elif not self.streams:
+            self.connection.send(Ping())
 
     def _handle_failure(self, error: str) -> None:
         self.error = error
@@ -133,6 +143,8 @@ class InferenceClient:
     """Starts a worker with the node or at the first request, and after a failure or release."""
 
     def __init__(self, config: NodeConfig, model: ModelSpec) -> None:
+        # Limits the CPU time that the node spends on the worker's replies.
+        self.wait_for_slice: Callable[[], Awaitable[None]] | None = None
         self._config = config
         self._model = model
         self._session: _Session | None = None
@@ -145,7 +157,7 @@ class InferenceClient:
         if self._config.worker.fork_server_socket is None:
             # The first request starts the worker again, and reports the error.
             with contextlib.suppress(WorkerError):
-                self._session = _Session(self._config, self._model)
+                self._session = _Session(self._config, self._model, self.wait_for_slice)
 
     async def generate(
         self, weights: Weights, request: GenerationRequest
@@ -156,6 +168,8 @@ class InferenceClient:
         """
         with self._open_stream([weights]) as (session, request_id, stream):
             await session.load_version(weights)
+            if session.error is None and session.connection.count_unsent_bytes() > MAX_UNSENT_BYTES:
+                raise WorkerError("the inference worker is not reading its requests")
             try:
                 session.connection.send(Generate(request_id, weights.weights_hash, request))
             except (OverflowError, UnicodeEncodeError):
@@ -198,7 +212,7 @@ class InferenceClient:
         if self._is_closed:
             raise WorkerError("the inference client is closed")
         if self._session is None or self._session.error is not None:
-            self._session = _Session(self._config, self._model)
+            self._session = _Session(self._config, self._model, self.wait_for_slice)
         session, request_id = self._session, next(self._request_ids)
         stream = session.streams[request_id] = _Stream({item.weights_hash for item in versions})
         try:

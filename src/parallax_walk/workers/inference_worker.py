@@ -1,5 +1,6 @@
 """The inference worker's request loop: it alternates between messages and steps of the model."""
 
+import math
 import time
 from collections import deque
 
@@ -25,14 +26,12 @@ from parallax_walk.workers.messages import (
     Measure,
     Measured,
     Message,
+    Ping,
     ScoredLocally,
     ScoreLocally,
     VersionLoaded,
 )
 from parallax_walk.workers.weight_buffer import WeightBuffer
-
-# The time spent tokenizing one client's requests before the next step, beyond one request.
-_TOKENIZATION_SLICE_S = 0.02
 
 
 class InferenceWorker:
@@ -74,6 +73,10 @@ class InferenceWorker:
                     min(self._measurements, key=self._local_request_ids.__contains__)
                 )
                 self._generation_s = start - time.monotonic()
+                if batch is None:
+                    self._scheduler.credit_tokenization(time.monotonic() - start)
+            elif batch is None:
+                self._scheduler.credit_tokenization(math.inf)
 
     def _handle_message(self, message: Message) -> None:
         if isinstance(message, LoadVersion):
@@ -81,6 +84,8 @@ class InferenceWorker:
             self._versions = {key: self._versions[key] for key in message.retained_hashes}
             self._versions[message.weights_hash] = (values, message.weights.grid_step)
             self._channel.send(VersionLoaded())
+        elif isinstance(message, Ping):
+            self._channel.send(message)
         elif isinstance(message, Generate):
             self._untokenized.setdefault(message.request.client_id, deque()).append(message)
         elif isinstance(message, Measure):
@@ -105,16 +110,16 @@ class InferenceWorker:
             self._scheduler.cancel_completion(message.request_id)
 
     def _tokenize_requests(self) -> None:
-        for queue in self._untokenized.values():
-            deadline = time.monotonic() + _TOKENIZATION_SLICE_S
-            while queue and time.monotonic() < deadline:
-                item = queue.popleft()
+        for client_id, queue in self._untokenized.items():
+            while queue and self._scheduler.can_tokenize(client_id):
+                item, start = queue.popleft(), time.monotonic()
                 try:
                     self._scheduler.add_completion(
                         Completion(item.request_id, item.weights_hash, item.request, self._model)
                     )
                 except Exception as error:
                     self._report_failure(item.request_id, error)
+                self._scheduler.charge_tokenization(client_id, time.monotonic() - start)
 
     def _activate_version(self, weights_hash: bytes | None) -> None:
         if weights_hash == self._active_hash:

@@ -134,6 +134,10 @@ class ScoredLocally(Message, frozen=True):
     scores: LocalScores
 
 
+class Ping(Message, frozen=True):
+    """The inference worker sends this back."""
+
+
 class Cancel(Message, frozen=True):
     request_id: int = 0
 
@@ -167,6 +171,7 @@ _decoder = msgspec.msgpack.Decoder(
     | Measured
     | ScoreLocally
     | ScoredLocally
+    | Ping
     | Cancel
     | Failed
 )

@@ -58,6 +58,8 @@ class TrainerClient:
         self._prepared: Prepare | None = None
         self._callback: VisitCallback | None = None
         self._watchdog: asyncio.TimerHandle | None = None
+        # The watchdog of the oldest cancelled visit, until the worker shows that it has not hung.
+        self._cancelled_watchdog: asyncio.TimerHandle | None = None
         self._held_out_loss: float | None = None
         self._restart_delay_s = MIN_RESTART_DELAY_S
         self._restart_timer: asyncio.TimerHandle | None = None
@@ -147,6 +149,8 @@ class TrainerClient:
     def cancel_visit(self) -> None:
         if self._runner is not None and self._callback is not None:
             self._runner.cancel_visit()
+            if self._runner.is_worker_busy and self._cancelled_watchdog is None:
+                self._cancelled_watchdog, self._watchdog = self._watchdog, None
             self._callback = None
             self._finish_visit(WorkerError("the visit was cancelled"))
 
@@ -194,6 +198,8 @@ class TrainerClient:
     def _handle_message(self, message: Message) -> None:
         runner = self._runner
         assert runner is not None
+        if isinstance(message, Trained | Failed | Finished):
+            self._stop_cancelled_watchdog()
         if isinstance(message, Readiness):
             if not self.is_ready:
                 self._release_worker()
@@ -241,6 +247,11 @@ class TrainerClient:
         if callback is not None:
             callback(result)
         self._schedule_release(self._prepared_timeout_s if self._prepared else IDLE_TIMEOUT_S)
+
+    def _stop_cancelled_watchdog(self) -> None:
+        if self._cancelled_watchdog is not None:
+            self._cancelled_watchdog.cancel()
+            self._cancelled_watchdog = None
 
     def _retry_notes(self) -> None:
         self._retried_refusal = self._refusal
@@ -293,6 +304,7 @@ class TrainerClient:
         if self._runner is not None:
             self._runner.connection.close()
         self._runner = self._prepared = None
+        self._stop_cancelled_watchdog()
         if self._watchdog is not None:
             self._watchdog.cancel()
         if self._callback is not None:

@@ -35,6 +35,8 @@ class VisitRunner:
     def __init__(self, connection: WorkerConnection) -> None:
         self.visit: PendingVisit | None = None
         self.is_memory_busy = False
+        # From `Train` until `Finished`, even if the visit is cancelled.
+        self.is_worker_busy = False
         self.connection = connection
         self._preloaded: Weights | None = None
 
@@ -63,7 +65,7 @@ class VisitRunner:
             visit.report_deltas(update, message.ready_count)
 
     def release_memory(self) -> None:
-        self.is_memory_busy = False
+        self.is_memory_busy = self.is_worker_busy = False
         self._send_next()
 
     def _send_next(self) -> None:
@@ -99,7 +101,7 @@ class VisitRunner:
         if visit is not self.visit:
             self._send_load(shared)
             return
-        visit.is_sent = True
+        visit.is_sent = self.is_worker_busy = True
         self.connection.send(
             Train(
                 shared, visit.settings, visit.step, visit.data_position, visit.deadline, visit.age
