@@ -183,9 +183,15 @@ class TestPage:
         server = start_server()
         page.goto(server.url)
         page.fill("#prompt", "hang")
+
+        def abort_connections():
+            for task in list(server.server._acceptor._connections):
+                task.get_loop().call_soon_threadsafe(task.cancel)
+
         for interrupt, message in (
             (lambda: page.click("#cancel"), "Cancelled."),
-            (server.close, "The answer is incomplete: the connection to the node failed."),
+            (abort_connections, "The answer is incomplete: the connection to the node failed."),
+            (server.close, re.compile("The answer is incomplete: the node is stopping; retry")),
         ):
             page.click("#complete")
             expect(page.locator("#answer")).to_have_text("10:")
