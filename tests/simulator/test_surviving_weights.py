@@ -172,6 +172,50 @@ def test_saved_weights_outlast_a_plan_whose_weights_are_lost_before_the_push():
     simulation.wait_for_saves(3)
 
 
+@pytest.mark.parametrize("save_count", [5, 2 * MAX_DIFF_CHAIN_LENGTH + 10])
+def test_weights_that_a_backup_copied_after_its_database_are_chosen(save_count):
+    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(save_count)
+    record = next(reversed(simulation.checker.saved.values()))
+    backups[0].blobs = simulation.create_backups()[0].blobs
+    restore_all_sites(simulation, backups)
+    assert simulation.run_recover().entry.record.weights_hash == record.weights_hash
+    simulation.wait_for_saves(3)
+
+
+def test_weights_that_a_backup_copied_long_before_its_database_are_not_chosen():
+    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
+    blobs = simulation.create_backups()[0].blobs
+    simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
+    record, backups = next(reversed(simulation.checker.saved.values())), simulation.create_backups()
+    backups[0].blobs = blobs
+    restore_all_sites(simulation, backups)
+    assert simulation.run_recover().entry.record.weights_hash == record.weights_hash
+
+
+@pytest.mark.parametrize(
+    ("method", "has_snapshot"), [("block_and_reboot", False), ("file_copy", True)]
+)
+def test_diff_without_a_record_is_chosen(method, has_snapshot):
+    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(3)
+    weights_hash = next(reversed(simulation.checker.saved.values())).weights_hash
+    backups[0].blobs = simulation.create_backups()[0].blobs
+    if has_snapshot:
+        snapshot = simulation.hosts[0].engine.weights.get(weights_hash).get_snapshot()
+        backups[0].blobs[f"{weights_hash.hex()}.full"] = snapshot
+    simulation.restore_sites([0], backups, method)
+    simulation.restore_sites(simulation.sites[1:], backups, "file_copy")
+    for _ in range(2):
+        simulation.stop_sites(simulation.sites)
+        simulation.start_sites(simulation.sites)
+        simulation.loop.run_for(10)
+    assert simulation.run_recover().entry.record.weights_hash == weights_hash
+
+
 def test_kept_files_are_deleted_once_the_walk_has_passed_them():
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     backups = simulation.create_backups()

@@ -29,8 +29,12 @@ def select_recovery_point(
     inventories: Collection[Inventory],
     labels: Iterable[WeightLabel],
     sources: Mapping[bytes, int],
+    searched_steps: range = range(0),
 ) -> RecoveryPoint:
-    """Return the newest weights in `sources`. `labels` are those that the planning site knows."""
+    """Return the newest weights in `sources`. `labels` are those that the planning site knows.
+
+    `searched_steps` are the recent steps whose ledger rows it has searched without a gap.
+    """
     anchor = chain.anchor
     known: dict[bytes, WeightLabel] = {}
     merge_labels(known, (label for item in inventories for label in item.labels))
@@ -56,9 +60,36 @@ def select_recovery_point(
         for base, item in inventory.successors.items()
         if item in sources and known[item].provenance is Provenance.UNKNOWN
     }
-    while successor := successors.pop(weights.weights_hash, None):
-        weights = WeightLabel(successor, weights.step + 1, Provenance.UNKNOWN)
+    bases = {item: base for base, item in successors.items() if base in known}
+
+    def find_root(label: WeightLabel) -> WeightLabel:
+        return known[_follow_links(label.weights_hash, bases)[-1]]
+
+    weights = _add_successors(weights, successors)
+    if find_root(weights).provenance is not Provenance.UNKNOWN:
+        # A backup that copied the database first can hold diffs on a snapshot of a later step.
+        for label in estimate_unknown_labels(inventories, known, sources):
+            root = find_root(label)
+            is_separate = label.weights_hash in bases and root.provenance is Provenance.UNKNOWN
+            if is_separate and label.step in searched_steps:
+                root = root._replace(step=max(weights.step, chain.tail.step) + 1)
+                return RecoveryPoint(parent, _add_successors(root, successors))
     return RecoveryPoint(parent, weights)
+
+
+def _add_successors(label: WeightLabel, successors: Mapping[bytes, bytes]) -> WeightLabel:
+    """Return the end of the chain of diffs that starts at `label`."""
+    _, *hashes = _follow_links(label.weights_hash, successors)
+    return (
+        WeightLabel(hashes[-1], label.step + len(hashes), Provenance.UNKNOWN) if hashes else label
+    )
+
+
+def _follow_links(weights_hash: bytes, links: Mapping[bytes, bytes]) -> list[bytes]:
+    hashes, remaining = [weights_hash], dict(links)
+    while linked := remaining.pop(hashes[-1], None):
+        hashes.append(linked)
+    return hashes
 
 
 def _get_rank(label: WeightLabel) -> int:

@@ -23,7 +23,12 @@ from parallax_walk.protocol.inventory import (
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.protocol.versions import Version
-from parallax_walk.storage.layout import INVENTORY_KEY, VERSIONS_KEY, decode_versions
+from parallax_walk.storage.layout import (
+    INVENTORY_KEY,
+    VERSIONS_KEY,
+    decode_versions,
+    parse_blob_name,
+)
 
 # The files that are kept although they are unverified, or not known to be committed.
 MAX_UNCONFIRMED_COUNT = 8
@@ -47,6 +52,12 @@ class WeightCatalog:
         self.listed_versions: Sequence[Version] = decode_versions(store.read_value(VERSIONS_KEY))
         # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
         self._initial_hashes = _sort_by_age(weights.get_file_bases())
+        # A diff shows the order of two weights even after a snapshot has replaced it.
+        self._initial_bases = {key: base for base, key in self._inventory.successors.items()} | {
+            key: base
+            for key, base in filter(None, map(parse_blob_name, store.list_blobs()))
+            if base
+        }
         merge_labels(
             self._labels,
             (
@@ -71,8 +82,8 @@ class WeightCatalog:
                 base: key
                 for key, item in self._labels.items()
                 if item.provenance is Provenance.UNKNOWN
-                and state.identity.has_lost_state
-                and (base := bases.get(key))
+                and key in bases
+                and (base := self._initial_bases.get(key))
             },
         )
         if inventory != self._inventory:

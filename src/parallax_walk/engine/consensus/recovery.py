@@ -25,6 +25,7 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
+from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     describe_recovery,
@@ -33,6 +34,7 @@ from parallax_walk.protocol.recovery import (
     select_recovered_chain,
 )
 from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
     list_kept_versions,
@@ -45,6 +47,8 @@ from parallax_walk.walk.placement import choose_initial_acceptors
 PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
 # The newest ledger rows that are searched for weights whose step no site knows.
 MAX_SEARCHED_ROW_COUNT = 10_000
+# A backup is recent if it is no older than this many of the newest versions.
+RECENT_VERSION_COUNT = 4
 
 
 class _Request(NamedTuple):
@@ -53,6 +57,12 @@ class _Request(NamedTuple):
     callback: PlanCallback
     # Whether it repeats a request that waited for leases to expire.
     has_waited: bool
+
+
+class _LedgerSearch(NamedTuple):
+    labels: list[WeightLabel]
+    # The steps up to the anchor's among which no row is missing, and no recovery has lost any.
+    steps: range
 
 
 class RecoveryPlanner:
@@ -88,12 +98,12 @@ class RecoveryPlanner:
                 self._surveys.close_survey(survey)
                 finish = partial(self._finish_request, request, reports, inventories)
                 if hashes := list_unknown_hashes(inventories):
-                    disk, slot = self._context.host.disk, self._replica.anchor.slot
+                    disk, anchor = self._context.host.disk, self._replica.anchor
                     self._context.disk.run_read(
-                        partial(_find_ledger_labels, disk.store, hashes, slot), finish
+                        partial(_search_ledger, disk.store, hashes, anchor), finish
                     )
                 else:
-                    finish([])
+                    finish(_LedgerSearch([], range(0)))
 
     def _list_inventories(self, survey: Survey) -> list[Inventory]:
         """After a fork, leave out the sites that are not shown to have this history."""
@@ -110,18 +120,18 @@ class RecoveryPlanner:
         request: _Request,
         reports: dict[int, SiteReport],
         inventories: list[Inventory],
-        ledger_labels: list[WeightLabel] | ParallaxError,
+        search: _LedgerSearch | ParallaxError,
     ) -> None:
         """Deliver the plan, or survey again once no acceptor can have a lease any more."""
         context, survey, callback = self._context, request.survey, request.callback
         try:
-            if isinstance(ledger_labels, ParallaxError):
-                raise ConfigurationError(f"this site cannot read its ledger: {ledger_labels}")
+            if isinstance(search, ParallaxError):
+                raise ConfigurationError(f"this site cannot read its ledger: {search}")
             members = context.topology.get_view().members
             newest = select_recovered_chain(
                 self._replica.state, survey.min_generation, reports, members
             )
-            plan = self._create_plan(newest, reports, inventories, ledger_labels)
+            plan = self._create_plan(newest, reports, inventories, search)
         except ConfigurationError as error:
             callback(error)
             return
@@ -148,7 +158,7 @@ class RecoveryPlanner:
         newest: Chain,
         reports: dict[int, SiteReport],
         inventories: Sequence[Inventory],
-        ledger_labels: Sequence[WeightLabel],
+        search: _LedgerSearch,
     ) -> RecoveryPlan:
         context = self._context
         manifest, view = context.manifest, context.topology.get_view()
@@ -165,9 +175,14 @@ class RecoveryPlanner:
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
         is_available = newest.tail.weights_hash in sources
         if not is_available or explain_loss(state, newest, point.weights, reports):
-            labels = [*ledger_labels, *map(create_label, listed)]
+            labels = [*search.labels, *map(create_label, listed)]
             labels += list_record_labels(previous) if previous else []
-            point = select_recovery_point(newest, inventories, labels, sources)
+            # The unknown files of an old backup may be those of discarded proposals.
+            recent_step = min(item.step for item in listed[-RECENT_VERSION_COUNT:])
+            steps = range(max(search.steps.start, recent_step), newest.tail.step + 1)
+            if newest.anchor.step not in search.steps:
+                steps = range(0)
+            point = select_recovery_point(newest, inventories, labels, sources, steps)
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
         entry = create_recovery_entry(
@@ -190,6 +205,11 @@ class RecoveryPlanner:
         return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
 
 
-def _find_ledger_labels(store: Store, hashes: Set[bytes], last_slot: int) -> list[WeightLabel]:
-    rows = store.read_rows(max(1, last_slot + 1 - MAX_SEARCHED_ROW_COUNT), MAX_SEARCHED_ROW_COUNT)
-    return [create_label(row.record) for row in rows if row.record.weights_hash in hashes]
+def _search_ledger(store: Store, hashes: Set[bytes], anchor: Record) -> _LedgerSearch:
+    rows = store.read_rows(max(1, anchor.slot + 1 - MAX_SEARCHED_ROW_COUNT), MAX_SEARCHED_ROW_COUNT)
+    labels = [create_label(row.record) for row in rows if row.record.weights_hash in hashes]
+    records, oldest = {row.record.hash: row.record for row in rows}, anchor
+    while oldest.parent_hash in records:
+        oldest = records[oldest.parent_hash]
+    first_step = max(oldest.step - 1, anchor.step - get_update_count(anchor.step))
+    return _LedgerSearch(labels, range(first_step, anchor.step + 1))
