@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights
+from parallax_walk.admin.changes import order_rollback
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.engine.weights.files import MAX_DIFF_CHAIN_LENGTH
@@ -214,6 +215,37 @@ def test_diff_without_a_record_is_chosen(method, has_snapshot):
         simulation.start_sites(simulation.sites)
         simulation.loop.run_for(10)
     assert simulation.run_recover().entry.record.weights_hash == weights_hash
+
+
+def test_finished_rollback_to_an_abandoned_version_is_not_repeated():
+    simulation = ScriptedSimulation(5)
+    simulation.wait_for_saves(10)
+    target = simulation.checker.chosen[-1].published
+    simulation.sign_manifest(replace(order_rollback(simulation.manifest, target), serial=2))
+    simulation.install_newest_manifest(0)
+    simulation.wait_for_saves(10)
+    start_absent_site = simulation.hold_site(4, is_silent=False)
+    backups = simulation.create_backups()
+    wipe_all_sites(simulation, keeps_weights=False)
+    simulation.restore_sites([4], backups, "file_copy")
+    assert recover_walk(simulation).source_step == 0
+    start_absent_site()
+    simulation.wait_for_saves(30)
+    assert not [record for record in simulation.checker.chosen if record.kind == "rollback"]
+    assert "manifest 2 is dropped" in simulation.checker.plans[-1].explanation
+
+
+def test_rollback_that_the_backups_lack_is_carried_out_once():
+    simulation = ScriptedSimulation(3)
+    backups, manifest = simulation.create_backups(), simulation.manifest
+    simulation.sign_manifest(
+        replace(order_rollback(manifest, manifest.genesis.published), serial=2)
+    )
+    restore_all_sites(simulation, backups)
+    recover_walk(simulation)
+    simulation.wait_for_saves(5)
+    assert sum(record.kind == "rollback" for record in simulation.checker.chosen) == 1
+    assert "is then carried out" in simulation.checker.plans[-1].explanation
 
 
 def test_kept_files_are_deleted_once_the_walk_has_passed_them():

@@ -30,6 +30,7 @@ from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     describe_recovery,
     explain_loss,
+    is_order_obsolete,
     may_have_unfenced_quorum,
     select_recovered_chain,
 )
@@ -185,16 +186,26 @@ class RecoveryPlanner:
             point = select_recovery_point(newest, inventories, labels, sources, steps)
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
+        versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
+        order, dropped_serial, order_notice = manifest.rollback, 0, ""
+        if loss is not None and order is not None and order.serial > parent.rollback_serial:
+            kept_hashes = sources.keys() & {item.weights_hash for item in versions}
+            if is_order_obsolete(
+                point, order.is_import or order.version.weights_hash in kept_hashes
+            ):
+                dropped_serial = order.serial
+            outcome = "dropped" if dropped_serial else "then carried out, unless you cancel it"
+            order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
         entry = create_recovery_entry(
             point,
-            list_kept_versions([*listed, parent.published], inventories, weights, previous),
+            versions,
             loss,
             sources,
             create_committee(context, choose_initial_acceptors(view), parent),
             manifest.generation,
             manifest.serial,
             is_linear_hash(weights.weights_hash),
-            manifest.rollback.serial if manifest.rollback else 0,
+            dropped_serial,
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
@@ -202,6 +213,7 @@ class RecoveryPlanner:
                 " That step is an estimate: the weights are the newest file of "
                 f"{context.get_site_id(entry.record.author)}, which no surviving record names."
             )
+        summary += order_notice
         return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
 
 
