@@ -1,6 +1,11 @@
 import pytest
 
-from parallax_walk.overlay.liveness import BASE_TIMEOUT_S, TICK_INTERVAL_S, FailureDetector
+from parallax_walk.overlay.liveness import (
+    BASE_TIMEOUT_S,
+    TICK_INTERVAL_S,
+    FailureDetector,
+    limit_outliers,
+)
 
 
 def measure_timeout(detector):
@@ -42,3 +47,13 @@ def test_only_a_false_alarm_raises_the_timeout(outage_s, is_same_process, is_fal
     detector.record_timeout(100)
     detector.record_connection(100 + outage_s, 0, is_same_process)
     assert (measure_timeout(detector) > 4) == is_false_alarm
+
+
+@pytest.mark.parametrize(("silent_count", "max_timeout_s"), [(1, 4.5), (4, 14.25)])
+def test_timeout_grows_far_only_if_other_links_are_silent_too(silent_count, max_timeout_s):
+    detectors = [FailureDetector() for _ in range(4)]
+    for detector in detectors[:silent_count]:
+        for has_received in [False] * 25 + [True]:
+            detector.record_tick(TICK_INTERVAL_S, has_received)
+    limit_outliers(detectors)
+    assert detectors[0].timeout_s == max_timeout_s

@@ -9,6 +9,7 @@ from parallax_walk.engine.disk_queue import DiskQueue
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
 from parallax_walk.engine.routing.network import Network
+from parallax_walk.engine.suspensions import SuspensionMonitor
 from parallax_walk.engine.visits.backoff import VisitBackoff
 from parallax_walk.protocol.leases import MajorityLease
 from parallax_walk.protocol.records import Certificate, Holder, Record, Voter
@@ -35,6 +36,7 @@ class Context:
         self.lease = MajorityLease()
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)
+        self.suspensions = SuspensionMonitor(self.get_time)
         self.event_counts: Counter[str] = Counter()
         # Set when the process is about to stop and must hand on its duties.
         self.is_draining = False

@@ -3,6 +3,7 @@
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pauses import get_pause
 from parallax_walk.engine.site import SiteEngine
+from parallax_walk.engine.suspensions import UNSTABLE_MESSAGE
 from parallax_walk.engine.versions.explanations import explain_publication
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.engine.versions.status import describe_held_versions, describe_versions
@@ -17,6 +18,8 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
     pause = get_pause(site)
     route = decode_walk_state(replica.committed.entries[0].walk_state).route
     exclusion = context.visit_backoff.describe_suspension()
+    if context.suspensions.is_unstable:
+        exclusion = UNSTABLE_MESSAGE
     return NodeStatus(
         site_id=context.get_site_id(context.site),
         store_id=context.host.disk.store.store_id,

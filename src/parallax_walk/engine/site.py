@@ -144,6 +144,9 @@ class SiteEngine:
         self._is_poll_requested = False
         now = self._host.clock.get_time()
         if now - self._tick_at > timeouts.SUSPENSION_THRESHOLD_S:
+            self.context.suspensions.record_suspension(now - self._tick_at)
+            if self.context.suspensions.is_unstable:
+                self._holder.skip_visit()
             self._tick_at = float("inf")
             self._watchdog.restart_timeout()
             self._receiver.record_suspension()
@@ -202,7 +205,9 @@ class SiteEngine:
             # Each token brings weights to store, so the disk must have stored those of the last.
             and not (has_slow_disk and self.replica.state.pending_saves)
             and self._host.trainer.is_ready()
+            and not self.context.suspensions.is_unstable
             and not self.context.visit_backoff.is_suspended,
+            is_unstable=self.context.suspensions.is_unstable,
             is_durable=is_durable,
             has_slow_disk=has_slow_disk,
             voter_id=voter_id,

@@ -19,7 +19,12 @@ from parallax_walk.overlay.connection import Connection, ConnectionHandler, Link
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.handshake import Handshake
 from parallax_walk.overlay.link_messages import Accept, LinkHello, create_hello
-from parallax_walk.overlay.liveness import HEARTBEAT_TICK_COUNT, TICK_INTERVAL_S, FailureDetector
+from parallax_walk.overlay.liveness import (
+    HEARTBEAT_TICK_COUNT,
+    TICK_INTERVAL_S,
+    FailureDetector,
+    limit_outliers,
+)
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.pacing import MIN_BULK_LIMIT, RateLimit, Scheduler, SendQueue
@@ -265,6 +270,7 @@ class LinkLayer:
     def _run_tick(self, previous_tick_at: float) -> None:
         now = time.monotonic()
         self._tick_timer = self._call_later(TICK_INTERVAL_S, functools.partial(self._run_tick, now))
+        limit_outliers([item.detector for item in self._neighbors.values() if item.link])
         for neighbor in list(self._neighbors.values()):
             if neighbor.link is not None:
                 self._monitor_link(neighbor, neighbor.link, now, now - previous_tick_at)

@@ -1,5 +1,8 @@
 """The failure detector of one link. It is driven by ticks and reads no clock."""
 
+import statistics
+from collections.abc import Sequence
+
 TICK_INTERVAL_S = 0.35
 HEARTBEAT_TICK_COUNT = 2
 
@@ -21,9 +24,14 @@ class FailureDetector:
         self._silence_s = 0.0
         self._peak_silence_s = 0.0
         self._timed_out_at: float | None = None
+        self.max_timeout_s = float("inf")
 
     @property
     def timeout_s(self) -> float:
+        return min(self.adaptive_timeout_s, self.max_timeout_s + 2 * self._round_trip_s)
+
+    @property
+    def adaptive_timeout_s(self) -> float:
         adaptive_timeout_s = max(BASE_TIMEOUT_S + 2 * self._round_trip_s, 2 * self._peak_silence_s)
         return min(adaptive_timeout_s, BASE_TIMEOUT_S + MAX_EXTRA_TIMEOUT_S)
 
@@ -55,3 +63,11 @@ class FailureDetector:
 
     def record_timeout(self, now: float) -> None:
         self._timed_out_at = now
+
+
+def limit_outliers(detectors: Sequence[FailureDetector]) -> None:
+    """Let the timeouts of a site's links adapt to a general overload, but not to one neighbor."""
+    if detectors:
+        median_s = statistics.median_low(detector.adaptive_timeout_s for detector in detectors)
+        for detector in detectors:
+            detector.max_timeout_s = 2 * median_s

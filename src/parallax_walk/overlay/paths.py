@@ -4,7 +4,7 @@ import heapq
 import math
 from itertools import pairwise
 
-from parallax_walk.walk.view import NetworkView
+from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
 
 RELAY_DELAY_S = 0.0005
 # Sending one more copy delays the source's other traffic, the next handoff included.
@@ -129,7 +129,9 @@ class SharedTree:
 
 def is_path_live(view: NetworkView, source: int, path: Path) -> bool:
     return all(
-        any(edge.neighbor == site for edge in view.edges[parent])
+        any(
+            edge.neighbor == site and edge.delay_s < UNSTABLE_DELAY_S for edge in view.edges[parent]
+        )
         for parent, site in pairwise((source, *path))
     )
 
@@ -145,6 +147,7 @@ def choose_distributor(view: NetworkView, source: int, preferred: int | None) ->
     best = max(
         edges,
         key=lambda edge: (
+            edge.delay_s < UNSTABLE_DELAY_S,
             edge.bytes_per_s,
             uplinks[edge.neighbor],
             len(view.edges[edge.neighbor]),

@@ -4,7 +4,7 @@ import msgspec
 from blake3 import blake3
 
 from parallax_walk.protocol.records import Holder, Voter
-from parallax_walk.walk.view import NetworkView
+from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
 
 
 class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -21,6 +21,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_durable: bool = False
     manifest_serial: int = 0
     has_slow_disk: bool = False
+    # The process is suspended repeatedly.
+    is_unstable: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
@@ -62,6 +64,8 @@ class Topology:
         self._is_view_stale = True
         (self._trainable.add if advertisement.is_trainable else self._trainable.discard)(site)
         (self._durable.add if advertisement.is_durable else self._durable.discard)(site)
+        if advertisement.is_unstable != (known is not None and known.is_unstable):
+            self._stale_sites.update(advertisement.neighbors)
         old_neighbors = known.neighbors if known else ()
         if old_neighbors != advertisement.neighbors:
             self._stale_sites |= {site} | ({*old_neighbors} ^ {*advertisement.neighbors})
@@ -99,7 +103,9 @@ class Topology:
                 if 0 <= site < len(self._edges):
                     neighbors = known[site].neighbors if site in known else ()
                     self._edges[site] = tuple(
-                        edge
+                        edge._replace(delay_s=UNSTABLE_DELAY_S)
+                        if known[edge.neighbor].is_unstable
+                        else edge
                         for edge in static.edges[site]
                         if edge.neighbor in neighbors
                         and edge.neighbor in known

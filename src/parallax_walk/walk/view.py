@@ -4,6 +4,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+# The delay of an edge to a site that is suspended repeatedly, so that paths avoid the site.
+UNSTABLE_DELAY_S = 2.0
+
 
 class Edge(NamedTuple):
     """One direction of a live link. `bytes_per_s` includes the uplink caps of both ends."""

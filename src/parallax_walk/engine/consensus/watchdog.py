@@ -11,6 +11,27 @@ from parallax_walk.protocol.records import Ballot, Holder
 from parallax_walk.protocol.voting import can_answer
 
 
+class SilenceTimeouts:
+    """False alarms lengthen their site's timeout, and those of two sites that of every site."""
+
+    def __init__(self) -> None:
+        self._timeouts_s: dict[int, float] = {}
+
+    def get_timeout_s(self, site: int) -> float:
+        second_longest_s = sorted(self._timeouts_s.values())[-2:-1]
+        return max(timeouts.MIN_SILENCE_TIMEOUT_S, self._timeouts_s.get(site, 0), *second_longest_s)
+
+    def record_false_alarm(self, site: int) -> None:
+        self._timeouts_s[site] = min(2 * self.get_timeout_s(site), timeouts.MAX_SILENCE_TIMEOUT_S)
+
+    def decay_timeouts(self) -> None:
+        self._timeouts_s = {
+            site: 0.99 * timeout_s
+            for site, timeout_s in self._timeouts_s.items()
+            if timeout_s > timeouts.MIN_SILENCE_TIMEOUT_S
+        }
+
+
 class Watchdog:
     """Watches the one process that owes the next step: the holder, or a candidate."""
 
@@ -21,7 +42,7 @@ class Watchdog:
         self._watched_state: object = None
         self._progress_at = context.get_time()
         self._resigned_hashes: list[bytes] = []
-        self._silence_timeout_s = timeouts.MIN_SILENCE_TIMEOUT_S
+        self._silence_timeouts = SilenceTimeouts()
         self._has_timed_out = False
         context.network.subscribe(Resign, self._receive_resignation)
         context.network.subscribe(PreVoteRequest, self._receive_pre_vote_request)
@@ -52,9 +73,7 @@ class Watchdog:
         state = (watched, tail.hash, self._replica.state.acceptor.promised_ballot)
         if state != self._watched_state:
             self._watched_state = state
-            self._silence_timeout_s = max(
-                0.99 * self._silence_timeout_s, timeouts.MIN_SILENCE_TIMEOUT_S
-            )
+            self._silence_timeouts.decay_timeouts()
             self.restart_timeout()
         if watched is None:
             return True
@@ -68,10 +87,8 @@ class Watchdog:
             return False
         if tail.hash in self._resigned_hashes and self.get_candidate_ballot() is None:
             return True
-        if (
-            now - max(self._progress_at, self._weights.get_progress_time())
-            > self._silence_timeout_s
-        ):
+        silence_s = now - max(self._progress_at, self._weights.get_progress_time())
+        if silence_s > self._silence_timeouts.get_timeout_s(watched.site):
             self._has_timed_out = True
             return True
         return False
@@ -93,9 +110,7 @@ class Watchdog:
         is_current = proposal is None or proposal.rank == self._replica.latest.rank
         if is_current and watched is not None and watched.site == heartbeat.origin:
             if self._has_timed_out:
-                self._silence_timeout_s = min(
-                    2 * self._silence_timeout_s, timeouts.MAX_SILENCE_TIMEOUT_S
-                )
+                self._silence_timeouts.record_false_alarm(watched.site)
             self.restart_timeout()
 
     def _receive_pre_vote_request(self, origin: int, request: PreVoteRequest) -> None:

@@ -69,7 +69,7 @@ class Eligibility:
             and host.trainer.is_ready()
             and host.engine.storage_error is None
             and (own := host.engine.context.topology.advertisements[site]).is_durable
-            and not own.is_trainable
+            and not (own.is_trainable or own.is_unstable)
             and not self.has_penalty(site)
         )
 
