@@ -453,3 +453,17 @@ def test_configuration_errors_name_their_cause(network):
             await network.start_site(0)
 
     network.run_scenario(scenario)
+
+
+def test_corrected_uplink_applies_to_the_bytes_already_charged(network):
+    async def scenario():
+        network.edit_site(0, uplink_mbit_s=0.002)
+        first, second = await network.start_pair()
+        # This control frame is charged 240 s.
+        first.layer.send(1, bytes(60_000), 0)
+        first.layer.send(1, b"weights", 3)
+        network.edit_site(0, uplink_mbit_s=20)
+        first.layer.update_manifest(network.manifest)
+        await wait_until(lambda: (0, b"weights") in second.frames)
+
+    network.run_scenario(scenario)

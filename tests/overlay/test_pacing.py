@@ -16,7 +16,7 @@ class SimulatedSite:
         self.now = 0.0
         self.counters = Counter()
         self.scheduler = Scheduler(lambda: self.now, self._call_later, self.counters)
-        self.scheduler.uplink.set_rate(uplink_mbit_s)
+        self.scheduler.uplink.set_rate(uplink_mbit_s, self.now)
         self.uplink_idle_at = 0.0
         self.max_network_queue_s = 0.0
         self._timer_delay_s = timer_delay_s

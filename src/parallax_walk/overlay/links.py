@@ -149,20 +149,22 @@ class LinkLayer:
         self._neighbor_indexes = {spec.site_id: site for site, spec in specs.items()}
         adapter_size = 4 * manifest.model.parameter_count
         self._scheduler.bulk_limit = max(MIN_BULK_LIMIT, adapter_size * 3 // 2)
-        self._scheduler.uplink.set_rate(manifest.sites[self._site].uplink_mbit_s)
+        self._scheduler.uplink.set_rate(manifest.sites[self._site].uplink_mbit_s, time.monotonic())
         previous = self._neighbors
         self._neighbors = {site: previous.get(site) or _Neighbor(specs[site]) for site in specs}
         for site, neighbor in (previous | self._neighbors).items():
             if site not in specs or specs[site].address != neighbor.spec.address:
                 self._stop_dialing(neighbor)
             neighbor.spec = specs.get(site, neighbor.spec)
-            neighbor.rate.set_rate(neighbor.spec.mbit_s)
+            neighbor.rate.set_rate(neighbor.spec.mbit_s, time.monotonic())
             if neighbor.link is not None:
                 try:
                     self.authorize_identity(neighbor.link.identity)
                 except LinkRefusedError as error:
                     neighbor.link.connection.close_connection(error)
             self._start_dialing(neighbor)
+        # The scheduler's timer was set for the previous rates.
+        self._scheduler.send_backlog()
 
     def get_counters(self) -> dict[str, int]:
         return dict(self._counters)

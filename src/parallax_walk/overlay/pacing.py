@@ -53,10 +53,15 @@ class RateLimit:
 
     def __init__(self, mbit_s: float | None = None) -> None:
         self.idle_at = -math.inf
-        self.set_rate(mbit_s)
+        self.bytes_per_s = math.inf
+        self.set_rate(mbit_s, 0.0)
 
-    def set_rate(self, mbit_s: float | None) -> None:
-        self.bytes_per_s = mbit_s * 125_000 if mbit_s else math.inf
+    def set_rate(self, mbit_s: float | None, now: float) -> None:
+        """The bytes that are charged beyond `now` leave at the new rate, if it is higher."""
+        bytes_per_s = mbit_s * 125_000 if mbit_s else math.inf
+        if self.idle_at > now and bytes_per_s > self.bytes_per_s:
+            self.idle_at = now + (self.idle_at - now) * self.bytes_per_s / bytes_per_s
+        self.bytes_per_s = bytes_per_s
 
     def get_allowance(self, now: float, earliest_start: float) -> float:
         available_s = now + _HIGH_BACKLOG_S - max(self.idle_at, earliest_start)

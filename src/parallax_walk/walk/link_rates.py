@@ -12,6 +12,8 @@ from parallax_walk.walk.view import Edge
 OUTLIER_RATE_RATIO = 10
 # An outlier is left off the route if complete weights take it this many visit deadlines.
 MAX_TRANSFER_DEADLINE_COUNT = 10
+# A backup link is this many times slower than the fastest link at each of its ends.
+BACKUP_RATE_RATIO = 4
 
 SiteEdges = Sequence[Sequence[Edge]]
 
@@ -40,6 +42,31 @@ def compute_path_rates(site_edges: SiteEdges) -> list[float]:
                 if neighbor not in rates:
                     heapq.heappush(heap, (max(negated_rate, -bytes_per_s), neighbor))
     return [rates.get(site) or get_fastest_rate(edges) for site, edges in enumerate(site_edges)]
+
+
+def compute_bottleneck_rate(site_edges: SiteEdges) -> float:
+    """Return the rate of the slowest backup link that no faster path replaces, or infinity.
+
+    Such a link joins two groups of sites, so all transfers between them queue on it.
+    """
+    fastest_rates = [get_fastest_rate(edges) for edges in site_edges]
+    links = [
+        (rate, site, neighbor)
+        for site, edges in enumerate(site_edges)
+        for neighbor, _, rate in edges
+        if site < neighbor
+    ]
+    components = [{site} for site in range(len(site_edges))]
+    bottleneck_rate = math.inf
+    for rate, site, neighbor in sorted(links, reverse=True):
+        if components[site] is not components[neighbor]:
+            smaller, larger = sorted((components[site], components[neighbor]), key=len)
+            larger |= smaller
+            for member in smaller:
+                components[member] = larger
+            if BACKUP_RATE_RATIO * rate < min(fastest_rates[site], fastest_rates[neighbor]):
+                bottleneck_rate = rate
+    return bottleneck_rate
 
 
 def find_too_slow_sites(manifest: Manifest, site_edges: SiteEdges) -> frozenset[int]:

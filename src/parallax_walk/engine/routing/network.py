@@ -15,7 +15,12 @@ from parallax_walk.overlay.paths import Path, PathTree, SharedTree, choose_distr
 from parallax_walk.overlay.router import Branch, Router, create_tree
 from parallax_walk.overlay.topology import Topology
 from parallax_walk.protocol.messages import Message
-from parallax_walk.walk.link_rates import compute_path_rates, get_fastest_rate, get_slow_rate
+from parallax_walk.walk.link_rates import (
+    compute_bottleneck_rate,
+    compute_path_rates,
+    get_fastest_rate,
+    get_slow_rate,
+)
 from parallax_walk.walk.static_view import create_static_view
 
 M = TypeVar("M", bound=Message)
@@ -31,6 +36,10 @@ LINK_COST_FACTOR = 0.5
 BULK_LINK_COST_FACTOR, MIN_BULK_SIZE = 0.1, 1 << 20
 MAX_CACHED_TREE_COUNT, MAX_CACHED_PATH_COUNT = 8, 64
 PATH_LIFETIME_S = 15.0
+# The diffs in flight and the fetches of several sites, in sizes of the complete weights.
+BOTTLENECK_QUEUE_LENGTH = 16
+# The search for a bottleneck reads every link, so a larger network repeats it less often.
+BOTTLENECK_LIFETIME_PER_SITE_S = 0.01
 
 
 class Network:
@@ -46,6 +55,10 @@ class Network:
         self._shared_tree: SharedTree | None = None
         self._shared_tree_key: object = None
         self._path_rates: list[float] | None = None
+        self._parameter_count = manifest.model.parameter_count
+        self._bottleneck_edges: object = None
+        self._bottleneck_expires_at = -math.inf
+        self._queue_delay_s = 0.0
         self._set_slow_rate()
 
     def apply_manifest(self, manifest: Manifest) -> None:
@@ -173,7 +186,25 @@ class Network:
     def estimate_transfer_s(self, site: int, size: int) -> float:
         """Return a generous time for `size` bytes between this site and `site`, for timeouts."""
         path_s = self.get_cost_s(site, size)
-        return max(size / self.slowest_bytes_per_s, path_s if path_s < math.inf else 0.0)
+        transfer_s = max(size / self.slowest_bytes_per_s, path_s if path_s < math.inf else 0.0)
+        return transfer_s + self._estimate_queue_delay_s()
+
+    def _estimate_queue_delay_s(self) -> float:
+        """Return the wait behind other transfers while the network depends on a backup link.
+
+        A timeout would put another copy of the weights into the same queue.
+        """
+        edges, now = self.topology.get_view().edges, self._host.clock.get_time()
+        if edges is not self._bottleneck_edges and now >= self._bottleneck_expires_at:
+            self._bottleneck_edges = edges
+            self._bottleneck_expires_at = now + BOTTLENECK_LIFETIME_PER_SITE_S * len(edges)
+            rate = compute_bottleneck_rate(edges)
+            is_congested = rate < self.slowest_bytes_per_s or (
+                rate < math.inf and rate < compute_bottleneck_rate(self.topology.static_view.edges)
+            )
+            queued_size = BOTTLENECK_QUEUE_LENGTH * self._parameter_count
+            self._queue_delay_s = queued_size / rate if is_congested else 0.0
+        return self._queue_delay_s
 
     def _deliver_payload(self, origin: int, payload: memoryview) -> None:
         if 0 <= origin < len(self.topology.static_view.edges):

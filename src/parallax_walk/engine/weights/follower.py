@@ -23,8 +23,8 @@ PREPARATION_LEAD_MS = 3000
 TARGET_TIMEOUT_S = 1.5
 # A site at the limit of its rate gets some diffs only, and does not return to following for those.
 WITHOUT_DIFFS_DURATION_S = 5.0
-# A spare acceptor fetches weights and votes once no proposal has come for this long, because
-# the commits may be waiting for it after all.
+# A spare acceptor fetches weights and votes once no proposal has come for this long, or for two
+# intervals between updates, because the commits may be waiting for it after all.
 SPARE_TIMEOUT_S = 1.0
 # A staged version waits until this long after the last news that the visit is near.
 VERSION_DEFERRAL_S = 2.0
@@ -79,7 +79,8 @@ class Follower:
             return
         policy = FollowerPolicy(context, chain)
         is_spare = policy.is_spare_acceptor(context.site)
-        self._spare_until = context.get_time() + SPARE_TIMEOUT_S if is_spare else -math.inf
+        timeout_s = max(SPARE_TIMEOUT_S, 2 * chain.tail.typical_interval_ms / 1000)
+        self._spare_until = context.get_time() + timeout_s if is_spare else -math.inf
         if (is_spare or not self._cache.is_acceptor) and not policy.can_follow(context.site):
             self._without_diffs_until = context.get_time() + WITHOUT_DIFFS_DURATION_S
         if chain.tail.hash == latest.tail.hash:

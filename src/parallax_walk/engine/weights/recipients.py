@@ -72,7 +72,7 @@ class FollowerPolicy:
 
         The walk would not wait for it, so its diffs would pile up and starve its other traffic.
         """
-        if self.can_follow(site):
+        if self.can_follow(site) and not self._is_outpaced(site):
             return False
         context, chain = self._context, self._chain
         get_rate, durable = context.network.get_path_rate, context.topology.get_view().durable
@@ -129,6 +129,14 @@ class FollowerPolicy:
                 priority = self.get_diff_priority(distance)
                 priorities[site] = min(priority, priorities.get(site, priority))
         return recipients
+
+    def _is_outpaced(self, site: int) -> bool:
+        """Return whether diffs fill the link of `site`, which has no turn to catch up in."""
+        context, interval_s = self._context, self._chain.tail.typical_interval_ms / 1000
+        if not interval_s or site in context.topology.get_view().trainable:
+            return False
+        diff_s = self.diff_size / context.network.get_path_rate(site)
+        return diff_s > (1 - MIN_FREE_SHARE) * interval_s
 
     def _get_lead_count(self, site: int, can_follow: bool) -> int:
         """Return how many updates ahead of its visit `site` must request the weights."""

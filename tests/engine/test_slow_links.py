@@ -1,0 +1,47 @@
+"""Links that carry less than the walk produces, on a simulated clock."""
+
+from itertools import combinations
+
+from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def test_diffs_do_not_queue_for_a_slow_acceptor_that_does_not_train():
+    simulation = ScriptedSimulation(
+        5, link_mbit_s=100, uplinks={4: 0.03}, parameter_count=20_000, walk=WalkSettings()
+    )
+    simulation.hosts[4].trainer.is_ready = lambda: False
+    simulation.wait_for_saves(100)
+    endpoints = simulation.links.endpoints[4].values()
+    assert sum(len(endpoint.peer.bulk_queue) for endpoint in endpoints) == 0
+    # It votes again when the quorum needs it.
+    simulation.stop_sites([0])
+    simulation.wait_for_saves(3, timeout_s=120)
+
+
+def test_slow_backup_link_causes_no_regeneration():
+    sites = tuple(
+        ScenarioSite(f"s{index}", f"r{index % 4}", note_count=1000) for index in range(12)
+    )
+    rates = {pair: 100 for pair in combinations(range(12), 2) if pair[0] // 6 == pair[1] // 6}
+    rates |= {(0, 6): 100, (5, 11): 0.05}
+    links = tuple(
+        ScenarioLink(sites[a].id, sites[b].id, mbit_s=rate, rtt_ms=2)
+        for (a, b), rate in rates.items()
+    )
+    scenario = Scenario(duration_s=1.0, adapter_mb=1.0, train_ms=1000.0, sites=sites, links=links)
+    simulation = ScriptedSimulation(
+        12, scenario=scenario, parameter_count=20_000, lookahead_depth=6, walk=WalkSettings()
+    )
+    simulation.wait_for_saves(20)
+    endpoint = simulation.links.endpoints[0][6]
+    simulation.links.set_cut([endpoint, endpoint.peer], True)
+    simulation.loop.run_for(10)
+    election_count = simulation.event_counts["regeneration_started"]
+    simulation.wait_for_saves(60, timeout_s=300)
+    assert simulation.event_counts["regeneration_started"] == election_count
+    assert simulation.event_counts["fetch_timed_out"] == 0
+    simulation.links.set_cut([endpoint, endpoint.peer], False)
+    simulation.loop.run_for(3)
+    assert simulation.hosts[1].engine.weights.get_stall_timeout_s() < 3
