@@ -12,10 +12,12 @@ relaying and getting the token. Its late heartbeats also doubled the acceptors' 
   route, and paths avoid it unless there is no other, until it has run for 5 s. It still votes, and `status` names the cause.
 - A link's timeout is at most twice the median of the site's links. A general overload still raises them all.
 - The silence timeout of a holder is its own. It rises for all only once two sites were late.
+- Heartbeats no longer keep the token without limit: a holder gives up a visit that has no result 30 s after its deadline,
+  plus the time for one transfer, even if the trainer reports nothing.
 
 The same test now saves 231 updates, at most 0.4 s apart.
 
 **Cost.** The links of one starved site time out after 4.5 s instead of up to 14 s. An advertisement has one more field.
 A suspension under 1.5 s is not noticed, so such a site is merely slow, within the visit deadline.
 
-**Tests:** `tests/simulator/test_suspended_site.py`, `tests/overlay/test_liveness.py`.
+**Tests:** `tests/simulator/test_suspended_site.py`, `tests/overlay/test_liveness.py`, `tests/simulator/test_turn_endings.py`.

@@ -35,6 +35,7 @@ from parallax_walk.engine.visits.handoff_sender import HandoffSender
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.candidate import has_quorum
 from parallax_walk.protocol.inputs import AcceptLatest, ReceiveProposal
 from parallax_walk.walk.state import decode_walk_state
 
@@ -93,6 +94,18 @@ class SiteEngine:
         return error or (SLOW_MESSAGE if self.weights.is_disk_slow else None)
 
     @property
+    def is_handing_off(self) -> bool:
+        """Whether the token's departure awaits a commit that the other sites can complete."""
+        context, chain = self.context, self.replica.latest.chain
+        is_involved = any(
+            entry.record.author == context.site or self._holder.is_busy
+            for entry in chain.entries[1:]
+        )
+        voters = filter(context.topology.is_present, chain.anchor.child_acceptors)
+        has_successor = bool(context.topology.get_view().durable - {context.site})
+        return is_involved and has_successor and has_quorum(chain.anchor, voters)
+
+    @property
     def is_drained(self) -> bool:
         """Whether the process can stop without causing a regeneration or weakening a quorum."""
         is_acceptor = self.context.voter in self.replica.latest.chain.get_voters()
@@ -100,7 +113,10 @@ class SiteEngine:
             voter.site for voter in self.replica.latest.chain.get_voters()
         }
         return not (
-            self._holder.is_busy or self._proposer.is_busy or (is_acceptor and is_replaceable)
+            self._holder.is_busy
+            or self._proposer.is_busy
+            or self.is_handing_off
+            or (is_acceptor and is_replaceable)
         )
 
     def start(self) -> None:

@@ -17,6 +17,9 @@ WRITE_TIMEOUT_S = 30.0
 PROPOSAL_REPEAT_INTERVAL_S = 1.0
 COMMIT_TIMEOUT_S = 8.0
 STOPPED_AUTHOR_TIMEOUT_S = 0.3
+# The trainer enforces the visit deadline. The holder does so this much later, for a visit that
+# hangs outside the worker.
+VISIT_MARGIN_S = 30.0
 # The longest wait for the parent's weights, in stall timeouts of a transfer.
 MAX_WAIT_TRANSFER_COUNT = 10
 

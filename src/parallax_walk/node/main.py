@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import sys
+import time
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,7 @@ from parallax_walk.node.removal_monitor import RemovalMonitor
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
+from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.continuity import create_runtime_directory
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
@@ -34,6 +36,8 @@ from parallax_walk.workers.trainer_client import TrainerClient
 # Time for the announcement of a stop to reach a holder that is about to choose this site.
 ANNOUNCEMENT_DELAY_S = 1.0
 DRAIN_TIMEOUT_S = 6.0
+# Applies instead while a handoff is under way. The systemd unit allows 120 s for the whole stop.
+HANDOFF_TIMEOUT_S = 100.0
 FLUSH_TIMEOUT_S = 2.0
 MAX_FREE_BYTES = 256 << 20
 # Worker threads release the interpreter lock to the event loop within this time.
@@ -93,14 +97,23 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         stack.callback(release.cancel)
         stack.callback(host.evaluator.cancel_evaluation)
         await stop_requested.wait()
-        await _drain_site(site)
+        await _drain_site(site, host.links)
 
 
-async def _drain_site(site: SiteEngine) -> None:
+async def _drain_site(site: SiteEngine, links: LinkLayer) -> None:
     site.drain()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
+    active_at = time.monotonic()
+
+    def can_stop() -> bool:
+        nonlocal active_at
+        if site.is_handing_off or links.has_queued_frames(ACCEPTOR_PRIORITY):
+            active_at = time.monotonic()
+            return False
+        return site.is_drained or time.monotonic() - active_at > DRAIN_TIMEOUT_S
+
     with suppress(TimeoutError):
-        await wait_until(lambda: site.is_drained, DRAIN_TIMEOUT_S)
+        await wait_until(can_stop, HANDOFF_TIMEOUT_S)
     is_stored = asyncio.Event()
     site.replica.writer.call_when_stored(is_stored.set)
     with suppress(TimeoutError):

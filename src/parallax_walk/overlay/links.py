@@ -166,6 +166,9 @@ class LinkLayer:
         # The scheduler's timer was set for the previous rates.
         self._scheduler.send_backlog()
 
+    def has_queued_frames(self, max_priority: int) -> bool:
+        return self._scheduler.has_frames(max_priority)
+
     def get_counters(self) -> dict[str, int]:
         return dict(self._counters)
 

@@ -139,6 +139,9 @@ class Scheduler:
         if was_idle:
             self.send_backlog()
 
+    def has_frames(self, max_priority: int) -> bool:
+        return any(min(queue.frames) <= max_priority for queue in self._backlogged)
+
     def discard_frames(self, queue: SendQueue, min_priority: int = CONTROL_PRIORITY) -> None:
         """Drop the frames at `min_priority` and above, for a connection that is ending."""
         for priority in [priority for priority in queue.frames if priority >= min_priority]:

@@ -77,6 +77,7 @@ class HolderRole:
         if self._is_blocked_by_disk(turn):
             self._resign(turn, "the disk has failed")
             return
+        turn.enforce_deadline()
         if turn.is_idle:
             if self._has_orphaned_diff():
                 self._wait_for_orphaned_diff(turn)

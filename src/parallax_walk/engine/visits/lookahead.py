@@ -76,9 +76,9 @@ class Lookahead:
                 self._start_visit(chain.tail, walk, distance)
 
     def require_visit(self, chain: Chain, walk: WalkState) -> EarlyVisit | None:
-        """Return the holder's visit, which starts now if need be, or None without weights."""
+        """Return the holder's visit, which starts now if need be, or None if it cannot."""
         self._drop_unusable_visit(chain, walk)
-        if self._visit is None:
+        if self._visit is None and self._context.host.trainer.is_ready():
             self._remember_records(chain)
             self._start_visit(chain.tail, walk, 0)
         return self._visit

@@ -25,7 +25,7 @@ from parallax_walk.engine.visits.update_job import UpdateJob
 from parallax_walk.engine.weights.cache import CachedWeights, ChildWeights
 from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.records import Entry, Kind, Visit
 from parallax_walk.training.update import TrainedUpdate
@@ -40,6 +40,7 @@ PLANNING_DELAY_S = 0.002
 # first time. It waits for the second beyond the expected end of its visit.
 YIELD_COST_S, OVERDUE_TIMEOUT_S = 0.15, 0.05
 VERSION_DELAY_MS = 3000
+OVERDUE_MESSAGE = "the visit gave no result long after walk.visit_deadline_s"
 
 
 @dataclass(slots=True)
@@ -97,6 +98,7 @@ class Turn:
         self._outcome: Outcome | None = None
         self._meter = AgreementMeter(context, self.parent, weights)
         self._job: UpdateJob | None = None
+        self._job_started_at = self.received_at
         self._is_poll_scheduled = False
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
@@ -131,6 +133,12 @@ class Turn:
         elif base := self._get_parent_weights():
             self._start_visit(base)
 
+    def enforce_deadline(self) -> None:
+        """Fail a visit whose trainer neither finishes it nor reports its deadline."""
+        if self._job is not None and self._is_overdue(self._job_started_at):
+            self._cancel_job()
+            self._fail_visit(WorkerError(OVERDUE_MESSAGE))
+
     def skip_visit(self) -> None:
         """Abandon a running visit."""
         if self._is_working and self._outcome is None:
@@ -146,11 +154,8 @@ class Turn:
         context, outcome = self._context, self._outcome
         if outcome is None:
             return None
-        # The holder keeps its turn after an order, and after an update that no site can follow.
-        ends_turn = outcome.kind is Kind.SKIP or (
-            outcome.kind is Kind.UPDATE
-            and not self._members.isdisjoint(context.topology.get_view().trainable)
-        )
+        # The holder keeps its turn after an order.
+        ends_turn = outcome.kind in (Kind.SKIP, Kind.UPDATE)
         walk = self._plan_walk() if ends_turn else outcome.walk or self.walk
         if walk is None or (outcome.kind is Kind.SKIP and walk.route[0] == context.site):
             if outcome.kind is Kind.SKIP:
@@ -163,6 +168,11 @@ class Turn:
             chain, outcome.kind, walk, outcome.update, outcome.visit, outcome.rollback
         )
         return Handoff(entry, walk.route, outcome.update)
+
+    def _is_overdue(self, started_at: float) -> bool:
+        context = self._context
+        timeout_s = context.manifest.walk.visit_deadline_s + timeouts.VISIT_MARGIN_S
+        return context.get_time() - started_at > timeout_s + self._weights.get_stall_timeout_s()
 
     def _get_depth(self) -> int:
         return self._context.manifest.training.get_lookahead_depth(self.parent.step)
@@ -202,6 +212,8 @@ class Turn:
             return
         if not self._is_visit_logged:
             self._log_visit()
+        if visit.result is None and self._is_overdue(visit.started_at):
+            visit.result = WorkerError(OVERDUE_MESSAGE)
         if visit.result is None:
             self._meter.start_decoding()
             self._yield_if_late(lookahead.estimate_remaining_s(visit))
@@ -255,7 +267,7 @@ class Turn:
             )
 
     def _create_job(self, base: CachedWeights) -> UpdateJob:
-        self._is_working = True
+        self._is_working, self._job_started_at = True, self._context.get_time()
         self._job = UpdateJob(self._sender, base.weights, self._plan_route, self._finish_job)
         return self._job
 
@@ -330,6 +342,15 @@ class Turn:
     def _plan_route(self) -> tuple[int, ...]:
         return walk.route if (walk := self._plan_walk()) else ()
 
+    def _choose_idle_holder(self, view: NetworkView) -> frozenset[int]:
+        """Return at most one site, which keeps the token while no site can train."""
+        if not self._context.is_draining:
+            return frozenset([self._context.site])
+        candidates = view.durable & self._members
+        # An acceptor has the weights already.
+        acceptors = candidates & {voter.site for voter in self.parent.child_acceptors}
+        return frozenset(sorted(acceptors or candidates)[:1])
+
     def _plan_walk(self) -> WalkState | None:
         """Return the walk after this turn. It is planned once for each view of the network."""
         context, parent = self._context, self.parent
@@ -338,6 +359,8 @@ class Turn:
             self._planned_view = view
             if view.members is not self._members:
                 view = dataclasses.replace(view, trainable=view.trainable & self._members)
+            if not view.trainable:
+                view = dataclasses.replace(view, trainable=self._choose_idle_holder(view))
             policy, depth = context.manifest.walk.policy, self._get_depth()
             limits = plan_run_limits(context.manifest, view, self.walk, parent)
             # With lookahead, no handoff waits for a diff.
