@@ -9,13 +9,15 @@ That trail ended in three ways: at a snapshot that starts a new chain of diffs, 
 weights had replaced, and at a site whose restore looked like a reboot.
 
 **Fix.** Every site reports the bases of its unnamed diffs, and remembers them after a snapshot replaces the diff.
-A chain of diffs on an unnamed snapshot counts as the newest if the ledger has every row since its site's database, and
-names none of its weights. That database must be no older than the last four versions, and from after the last lossy
+A chain of diffs on an unnamed snapshot counts as the newest if the ledger has every row of the last four versions, and
+names none of its weights. Its site's database must be no older than those versions, and from after the last lossy
 recovery, which bounds the harm if the chain consists of discarded proposals. A first attempt judged that age by the
 site's newest version. It chose abandoned weights, because a restored site fetches versions at once.
 
 **Cost.** After a possible loss, the chosen weights can include an update that was never saved.
 
-**Open.** A [snapshot without a diff](later-record-deletes-weights.md) still cannot be placed.
+**Open.** A [snapshot without a diff](later-record-deletes-weights.md) still cannot be placed. Nor can an unnamed diff on older
+weights, which may span several steps or be a discarded proposal, nor two separate chains of unnamed diffs. That needs the step in
+each weight file. The simulator counts these cases as `missed_weights_schedules`.
 
 **Test.** `test_weights_that_a_backup_copied_after_its_database_are_chosen` and `test_diff_without_a_record_is_chosen`.

@@ -185,8 +185,9 @@ def test_weights_that_a_backup_copied_after_its_database_are_chosen(save_count):
     simulation.wait_for_saves(3)
 
 
-def test_weights_that_a_backup_copied_long_before_its_database_are_not_chosen():
-    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
+@pytest.mark.parametrize("retention_slots", [None, 8])
+def test_weights_that_a_backup_copied_long_before_its_database_are_not_chosen(retention_slots):
+    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS, ledger_retention_slots=retention_slots)
     simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
     blobs = simulation.create_backups()[0].blobs
     simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)

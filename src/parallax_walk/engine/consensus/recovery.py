@@ -62,7 +62,7 @@ class _Request(NamedTuple):
 
 class _LedgerSearch(NamedTuple):
     labels: list[WeightLabel]
-    # The steps up to the anchor's among which no row is missing, and no recovery has lost any.
+    # The steps up to the anchor's among which no row is missing.
     steps: range
 
 
@@ -179,10 +179,12 @@ class RecoveryPlanner:
             labels = [*search.labels, *map(create_label, listed)]
             labels += list_record_labels(previous) if previous else []
             # The unknown files of an old backup may be those of discarded proposals.
-            recent_step = min(item.step for item in listed[-RECENT_VERSION_COUNT:])
-            steps = range(max(search.steps.start, recent_step), newest.tail.step + 1)
-            if newest.anchor.step not in search.steps:
-                steps = range(0)
+            recent_step = max(
+                min(item.step for item in listed[-RECENT_VERSION_COUNT:]),
+                newest.anchor.step - get_update_count(newest.anchor.step),
+            )
+            is_searched = recent_step in search.steps and newest.anchor.step in search.steps
+            steps = range(recent_step, newest.tail.step + 1) if is_searched else range(0)
             point = select_recovery_point(newest, inventories, labels, sources, steps)
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
@@ -223,5 +225,4 @@ def _search_ledger(store: Store, hashes: Set[bytes], anchor: Record) -> _LedgerS
     records, oldest = {row.record.hash: row.record for row in rows}, anchor
     while oldest.parent_hash in records:
         oldest = records[oldest.parent_hash]
-    first_step = max(oldest.step - 1, anchor.step - get_update_count(anchor.step))
-    return _LedgerSearch(labels, range(first_step, anchor.step + 1))
+    return _LedgerSearch(labels, range(oldest.step - 1, anchor.step + 1))
