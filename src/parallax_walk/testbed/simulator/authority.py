@@ -108,6 +108,7 @@ class SimulatedAuthority:
             simulation.install_newest_manifest(host.site)
             yield from self._wait_until(partial(_has_coverage, host, serial), COVERAGE_TIMEOUT_S)
             results = []
+            simulation.checker.survivors.changed_sites.clear()
             planner = host.engine.recovery_planner
             simulation.loop.call_later(0, host, planner.plan_recovery, results.append)
             is_done = partial(_has_answered_or_stopped, host, results)

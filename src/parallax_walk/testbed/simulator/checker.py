@@ -1,6 +1,6 @@
 """An observer of every vote, commit, disk write, save and read, which checks P1 to P5."""
 
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
@@ -62,8 +62,11 @@ class Checker:
         self.history = History(manifest, simulation.initial_weights)
         self.eligibility = Eligibility(simulation)
         self.survivors = SurvivorChecker(self.history)
-        # Set by a conflict that no protocol could have prevented. It ends all further checks.
+        # Set from a conflict that no protocol could have prevented until the next recovery.
         self.is_exempt = False
+        self.exemption_count = 0
+        # The recoveries that passed over newer weights, whose step no disk showed.
+        self.missed_weights_count = 0
         self._resumptions: list[Resumption] = []
         # The boot id of the process in which each voter first signed.
         self._first_signers: dict[Voter, int] = {}
@@ -78,8 +81,8 @@ class Checker:
         self.plans: list[RecoveryPlan] = []
         self._rows: dict[tuple[bytes, Certificate | None], LedgerRow] = {}
         self._voters: dict[tuple[bytes, Ballot], set[int]] = {}
-        # By boot id, the synced files at the moments when a process found one of them damaged.
-        self._names_before_damage: dict[int, set[str]] = {}
+        # By boot id, accepted record and ballot, the synced files when one was found damaged.
+        self._names_before_damage: dict[tuple[int, bytes, Ballot], set[str]] = {}
         self._trainable_by_record: dict[bytes, frozenset[int]] = {}
         # By site, the updates since its wait for the token began.
         self._wait_counts = [0] * site_count
@@ -94,8 +97,6 @@ class Checker:
         # A process can stop between creating a record and logging it.
         if event in ("proposed", "node_stopped"):
             self._note_records(host)
-        elif self.is_exempt:
-            return
         elif event == "saved":
             with self._catch_exempt_conflicts():
                 self._check_save(host, fields["slot"], fields["weights_hash"])
@@ -106,9 +107,12 @@ class Checker:
             damage.is_repaired = True
         elif event == "weights_unreadable":
             names = host.store.blobs.keys() - host.store.unsynced_blob_names
-            self._names_before_damage.setdefault(host.boot_id, set()).update(names)
+            for state in host.engine.replica.writer.list_states():
+                for entry in state.acceptor.chain.entries:
+                    key = host.boot_id, entry.record.hash, state.acceptor.accepted_ballot
+                    self._names_before_damage.setdefault(key, set()).update(names)
         elif event == "fork_detected":
-            raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
+            self._check_fork(host)
         elif event == "message_rejected":
             raise ViolationError(f"site {host.site} rejected a peer's message: {fields['cause']}")
 
@@ -116,8 +120,6 @@ class Checker:
         _, record_hash, ballot = _VOTE_DECODER.decode(data)
         if record_hash not in self.proposed:
             self._note_records(host)
-        if self.is_exempt:
-            return
         record, voter = self.proposed[record_hash], host.engine.context.voter
         is_inherited = self._first_signers.setdefault(voter, host.boot_id) != host.boot_id
         if is_inherited and host.continuity_at_start is not Continuity.CONTINUOUS:
@@ -131,24 +133,41 @@ class Checker:
             )
         voters = self._voters.setdefault((record_hash, ballot), set())
         # A vote that waited for its write may be for a record that has been decided meanwhile.
-        newest = self.history.lineages[record.generation].records[-1]
-        is_open = record.slot > newest.slot and self.history.is_ancestor(newest, record)
+        is_open = any(
+            record.slot >= len(item.records) and self.history.is_ancestor(item.records[-1], record)
+            for item in self.history.branches[record.generation]
+        )
         if host.site not in voters and is_open:
             self._check_vote_is_durable(host, record, ballot)
         voters.add(host.site)
         if len(voters) >= get_required_vote_count(record.acceptors):
-            with self._catch_exempt_conflicts():
-                for child in self.history.choose_record(record):
-                    self._check_committee_size(child)
-                    if child.kind is Kind.UPDATE:
-                        self.last_update_positions[child.author] = child.position
-                        self._check_age(child)
-                    if child in self.history.newest:
-                        self._check_waits(child)
+            for child in self._choose_record(record):
+                self._check_committee_size(child)
+                if child.kind is Kind.UPDATE:
+                    self.last_update_positions[child.author] = child.position
+                    self._check_age(child)
+                if child in self.history.newest and not self.is_exempt:
+                    self._check_waits(child)
+
+    def _choose_record(self, record: Record) -> list[Record]:
+        try:
+            return self.history.choose_record(record)
+        except ViolationError as error:
+            self._require_exemption(error)
+            self.history.start_branch(error.conflicting_records[0])
+            return self.history.choose_record(record)
+
+    def _check_fork(self, host: SimulatedHost) -> None:
+        fork = host.engine.replica.state.fork
+        assert fork is not None
+        older, newer = sorted((fork.own_row.record, fork.other_row.record), key=lambda r: r.slot)
+        is_single = len(self.history.branches[newer.generation]) == 1
+        if is_single or self.history.is_ancestor(older, newer):
+            raise ViolationError(f"P4: site {host.site} reports a fork, and there is none")
 
     def check_commit(self, site: int, records: Sequence[Record]) -> None:
         for record in records:
-            if self.is_exempt or self.history.is_chosen(record):
+            if self.history.is_chosen(record):
                 continue
             if record.slot >= len(self.history.lineages[record.generation].records):
                 raise ViolationError(
@@ -160,8 +179,6 @@ class Checker:
         self, site: int, disk: SimulatedDisk, values: Mapping[str, bytes], rows: Sequence[LedgerRow]
     ) -> list[LedgerRow]:
         """Check a write, and return its rows as objects that all disks share, to save memory."""
-        if self.is_exempt:
-            return list(rows)
         for row in rows:
             slot = row.record.slot
             if not self.history.is_chosen(row.record):
@@ -184,15 +201,16 @@ class Checker:
         self, site: int, version: Version, min_step: int | None, seen_publications: Sequence[Record]
     ) -> None:
         """Without `min_step`, the bound is `seen_publications` as of the start of the read."""
-        if self.is_exempt:
-            return
-        generation = self._simulation.hosts[site].engine.replica.anchor.generation
-        if (publication := self.history.lineages[generation].published.get(version)) is None:
+        anchor = self._simulation.hosts[site].engine.replica.anchor
+        generation, branches = anchor.generation, self.history.list_branches(anchor)
+        publication = next(filter(None, (item.published.get(version) for item in branches)), None)
+        if publication is None:
             raise ViolationError(f"P3: site {site} served the unpublished step {version.step}")
         if publication not in self.seen_publications:
             self.seen_publications += (publication,)
         if min_step is None:
-            min_step = max((record.published.step for record in seen_publications), default=0)
+            records = self._exclude_other_branches(seen_publications, anchor)
+            min_step = max((record.published.step for record in records), default=0)
         if version.step < min_step:
             # Restores can revive a generation that a recovery had ended.
             recoveries = [plan.entry.record for plan in self.plans]
@@ -201,6 +219,16 @@ class Checker:
                     f"P3: site {site} served step {version.step} after {min_step}",
                     *(record for record in recoveries if record.generation > generation),
                 )
+
+    def _exclude_other_branches(self, records: Iterable[Record], head: Record) -> list[Record]:
+        """Return `records` without those that an exempt conflict has separated from `head`."""
+        history = self.history
+        return [
+            record
+            for record in records
+            if len(history.branches[record.generation]) == 1
+            or all(record in item for item in history.list_branches(head, record.generation))
+        ]
 
     def _get_manifest(self, record: Record) -> Manifest:
         manifests = self._simulation.manifests.values()
@@ -220,30 +248,43 @@ class Checker:
 
     def check_recovery(self, plan: RecoveryPlan) -> bool:
         """Start the generation of `plan`, and return whether it loses a saved update."""
-        if self.is_exempt:
-            return True
-        self._check_committee_size(plan.entry.record)
-        previous, first = self.history.newest, plan.entry.record
-        retained = filter(previous.has_retained, self.saved.values())
-        self.survivors.check_recovery(first, plan.fenced_sites, retained)
+        first = plan.entry.record
+        self._check_committee_size(first)
+        previous = self.history.list_branches(first, max(self.history.branches))
+        retained = [
+            record
+            for record in self.saved.values()
+            if all(item.has_retained(record) for item in previous)
+        ]
+        self.missed_weights_count += self.survivors.check_recovery(
+            first, plan.fenced_sites, retained
+        )
         published_hashes = {item.published.weights_hash for item in self.proposed.values()}
         if first.published.weights_hash not in published_hashes:
             raise ViolationError("P3: recover publishes weights that no record has published")
         lineage = self.history.start_generation(plan.entry.record, self._simulation.loop.now)
         self.plans.append(plan)
         self._wait_counts = [0] * len(self._wait_counts)
-        lost = [
-            record
-            for record in self.saved.values()
-            if previous.has_retained(record) and not lineage.has_retained(record)
-        ]
+        self.is_exempt = False
+        lost = [record for record in retained if not lineage.has_retained(record)]
         if lost:
             self._check_loss_was_announced(lost[0], [plan])
-        if any(item.step >= first.step for item in lost):
-            raise ViolationError(f"P3: recover reuses the lost steps after {first.step}")
-        if any(item.published.step > first.published.step for item in self.seen_publications):
-            raise ViolationError(f"P3: recover lowers the published step to {first.published.step}")
+        self._check_steps_rise(plan)
         return bool(lost)
+
+    def _check_steps_rise(self, plan: RecoveryPlan) -> None:
+        """Compare with every step that was chosen or published, even if no reader has seen it."""
+        first, branches = plan.entry.record, self.history.branches
+        heads = [item.records[-1] for items in branches.values() for item in items]
+        heads.remove(first)
+        step = first.published.step
+        if not plan.may_have_lost_saved_updates:
+            if any(
+                item.published.step > step for item in self._exclude_other_branches(heads, first)
+            ):
+                raise ViolationError(f"P3: recover lowers the published step to {step}")
+        elif any(item.step >= step for item in heads):
+            raise ViolationError(f"P3: recover reuses the steps from {step} on")
 
     def _check_loss_was_announced(self, record: Record, plans: Sequence[RecoveryPlan]) -> None:
         if not any(plan.may_have_lost_saved_updates for plan in plans):
@@ -257,10 +298,13 @@ class Checker:
         try:
             yield
         except ViolationError as error:
-            records = error.conflicting_records
-            self.is_exempt = is_conflict_exempt(self.history, self._resumptions, records)
-            if not self.is_exempt:
-                raise
+            self._require_exemption(error)
+
+    def _require_exemption(self, error: ViolationError) -> None:
+        if not is_conflict_exempt(self.history, self._resumptions, error.conflicting_records):
+            raise error
+        self.is_exempt = True
+        self.exemption_count += 1
 
     def _note_records(self, host: SimulatedHost) -> None:
         for record_hash, entry in host.engine.replica.state.uncommitted.items():
@@ -277,14 +321,14 @@ class Checker:
         if state is None or (state.accepted_ballot, state.chain.tail.slot) < (ballot, record.slot):
             raise ViolationError(f"P2: site {host.site} voted for the unsynced slot {record.slot}")
         # A load that finds damage removes the files, which the vote cannot have waited for.
-        names = self._names_before_damage.get(host.boot_id, set())
+        names = self._names_before_damage.get((host.boot_id, record.hash, ballot), set())
         if not has_synced_weights(host.store, state.chain.tail.weights_hash, names):
             raise ViolationError(
                 f"P2: site {host.site} voted in slot {record.slot} without synced weights"
             )
 
     def _check_save(self, host: SimulatedHost, slot: int, weights_hash: str) -> None:
-        lines = [lineage.records for lineage in self.history.lineages.values()]
+        lines = [item.records for items in self.history.branches.values() for item in items]
         holder = host.engine.context.holder
         records = [line[slot] for line in lines[::-1] if slot < len(line)]
         records = [record for record in records if record.next_holder == holder]
@@ -294,9 +338,10 @@ class Checker:
         if record.hash in self.saved:
             raise ViolationError(f"P2: slot {slot} was saved twice")
         self.saved[record.hash] = record
-        if not self.history.newest.has_retained(record):
-            later = [p for p in self.plans if p.entry.record.generation > record.generation]
-            self._check_loss_was_announced(record, later)
+        later = [p for p in self.plans if p.entry.record.generation > record.generation]
+        if later and not self.history.newest.has_retained(record):
+            for item in self._exclude_other_branches([record], later[0].entry.record):
+                self._check_loss_was_announced(item, later)
 
     def _check_waits(self, record: Record) -> None:
         """Check the bound for every site that could train, and that each author could reach."""

@@ -32,7 +32,7 @@ class FaultInjector:
         self._armed: list[SimulatedFault] = []
         self._undos: list[Undo] = []
         self._is_ended = False
-        self._restorer = Restorer(simulation)
+        self.restorer = Restorer(simulation)
         # Each permanent fault that has not been repaired: the sites that it affects, and its end.
         self._repairs: list[tuple[set[int], Undo]] = []
         # Sites whose permanent fault keeps them from training.
@@ -43,18 +43,18 @@ class FaultInjector:
 
     def start(self) -> None:
         faults = self._simulation.schedule.faults
-        for fault in faults:
+        for fault in (item for item in faults if item.kind != "restore_all"):
             callback = self._armed.append if fault.trigger else self.fire_fault
             self._loop.call_later(fault.at_s, None, callback, fault)
         for at_s, depth in self._simulation.schedule.lookahead_changes:
             self._loop.call_later(at_s, None, self.authority.set_lookahead_depth, depth)
-        if any(fault.kind in ("restore", "outage") for fault in faults):
-            self._loop.run_script(self._restorer.create_backups())
+        if any(fault.kind in ("restore", "outage", "restore_all") for fault in faults):
+            self._loop.run_script(self.restorer.create_backups())
 
     def end_faults(self) -> None:
         """End every fault that is not permanent, and fire no more."""
         self._is_ended = True
-        self._restorer.stop()
+        self.restorer.stop()
         for undo in self._undos:
             undo()
 
@@ -89,7 +89,7 @@ class FaultInjector:
         elif kind in ORDER_KINDS:
             self._schedule_end(fault, (), self._issue_order(kind, sites[0]))
         elif kind == "outage":
-            self._loop.run_script(self._restorer.run_outage())
+            self._loop.run_script(self.restorer.run_outage())
         elif kind != "remove_site":
             for site in sites:
                 undo = self._apply(kind, site)
@@ -169,7 +169,7 @@ class FaultInjector:
         if is_power_loss:
             machine.reboot()
         elif kind == "restore":
-            self._restorer.restore_site(site)
+            self.restorer.restore_site(site)
         elif kind in ("wipe", "corrupt_database"):
             # A store that finds its database damaged starts empty, but keeps the weight files.
             blobs = machine.disk.blobs if kind == "corrupt_database" else {}

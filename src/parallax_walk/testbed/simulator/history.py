@@ -85,7 +85,10 @@ class Lineage:
 
 
 class History:
-    """A generation that a recovery has replaced can still choose records until it is fenced."""
+    """A generation that a recovery has replaced can still choose records until it is fenced.
+
+    An exempt conflict gives a generation several `branches`. `lineages` has the last to grow.
+    """
 
     def __init__(self, manifest: Manifest, initial_weights: "Weights") -> None:
         self.proposed: dict[bytes, Record] = {manifest.genesis.hash: manifest.genesis}
@@ -94,6 +97,7 @@ class History:
         self._weights = {manifest.genesis.weights_hash: initial_weights}
         self.newest = Lineage(manifest.genesis, self._weights)
         self.lineages = {0: self.newest}
+        self.branches = {0: [self.newest]}
 
     def add_proposal(self, record: Record, now: float) -> None:
         self.proposed[record.hash], self.proposal_times[record.hash] = record, now
@@ -106,12 +110,29 @@ class History:
 
     def is_chosen(self, record: Record) -> bool:
         """A recovery record also commits the uncommitted records that it adopts."""
-        return any(record in lineage for lineage in self.lineages.values())
+        return any(record in lineage for items in self.branches.values() for lineage in items)
 
     def choose_record(self, record: Record) -> list[Record]:
         """Extend the lineage of the record's generation, and return the records that are new."""
-        lineage = self.lineages[record.generation]
-        return self._extend_lineage(lineage, record)
+        # A branch that ends with an ancestor comes before one that has left it.
+        lineage = min(self.list_branches(record), key=lambda item: len(item.records))
+        if records := self._extend_lineage(lineage, record):
+            self.lineages[record.generation] = lineage
+            self.newest = self.lineages[max(self.lineages)]
+        return records
+
+    def list_branches(self, record: Record, generation: int | None = None) -> list[Lineage]:
+        """Return the branches of `generation`, by default its own, that share most of `record`."""
+        branches = self.branches[record.generation if generation is None else generation]
+        while not (closest := [item for item in branches if record in item]):
+            record = self.proposed[record.parent_hash]
+        return closest
+
+    def start_branch(self, record: Record) -> None:
+        """Add a branch that ends with the parent of `record`, which conflicts with a chosen one."""
+        branch = Lineage(self.newest.records[0], self._weights)
+        self._extend_lineage(branch, self.proposed[record.parent_hash])
+        self.branches[record.generation].append(branch)
 
     def start_generation(self, record: Record, now: float) -> Lineage:
         self.add_proposal(record, now)
@@ -123,6 +144,7 @@ class History:
             self._extend_lineage(Lineage(self.newest.records[0], self._weights), source)
         self.newest = Lineage(self.newest.records[0], self._weights)
         self.lineages[record.generation] = self.newest
+        self.branches[record.generation] = [self.newest]
         self._extend_lineage(self.newest, record)
         return self.newest
 

@@ -18,7 +18,10 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
     authority, all_sites = injector.authority, range(len(simulation.machines))
     for _ in range(MAX_PAUSE_COUNT):
         pause = wait_for_recovery(simulation, injector.failed_sites)
-        if pause is None or simulation.checker.is_exempt:
+        if simulation.checker.is_exempt:
+            _resolve_exempt_conflict(simulation, injector)
+            continue
+        if pause is None:
             return
         yield pause.cause.value
         simulation.record_event(0, "pause_resolved", {"cause": pause.cause, "sites": pause.sites})
@@ -44,20 +47,26 @@ def _wait_for_recovery_plan(simulation: Simulation, injector: FaultInjector) -> 
     return simulation.loop.run_until(lambda: not injector.authority.is_recovering, timeout_s)
 
 
+def _resolve_exempt_conflict(simulation: Simulation, injector: FaultInjector) -> None:
+    """Require the alarm, and then a recovery, after which every check applies again."""
+    check_fork_alarm(simulation, injector)
+    if simulation.checker.is_exempt:
+        injector.authority.start_recovery()
+        if not _wait_for_recovery_plan(simulation, injector):
+            raise ViolationError(f"liveness: recover fails: {injector.authority.recovery_error}")
+
+
 def check_fork_alarm(simulation: Simulation, injector: FaultInjector) -> None:
     """After an exempt conflict, every member that holds rows of another history must stop."""
     injector.repair_sites(range(len(simulation.machines)))
     members = [site for site, item in enumerate(simulation.manifest.sites) if not item.removed]
 
-    def have_all_stopped() -> bool:
+    def is_stopped_or_recovered() -> bool:
         simulation.install_newest_manifest()
-        return all(simulation.hosts[site].engine.replica.state.fork for site in members)
+        forks = (simulation.hosts[site].engine.replica.state.fork for site in members)
+        return all(forks) or not simulation.checker.is_exempt
 
-    if (
-        simulation.loop.run_until(have_all_stopped, ALARM_TIMEOUT_S)
-        # A recovery that began after the conflict ends the alarm.
-        or simulation.manifest.generation not in simulation.checker.history.lineages
-    ):
+    if simulation.loop.run_until(is_stopped_or_recovered, ALARM_TIMEOUT_S):
         return
     history = simulation.checker.history
     anchors = [simulation.hosts[site].engine.replica.anchor for site in members]

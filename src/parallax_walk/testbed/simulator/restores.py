@@ -13,7 +13,7 @@ class Restorer:
         self._simulation = simulation
         self._random = simulation.random
         # The first backup of each site is from before its first start.
-        self._backups = {item.site: [item.disk.create_backup()] for item in simulation.machines}
+        self.backups = {item.site: [item.disk.create_backup()] for item in simulation.machines}
         self._releases: list[dict[int, Callable[[], None]]] = []
         self._is_stopped = False
 
@@ -26,7 +26,7 @@ class Restorer:
     def create_backups(self) -> Iterator[float]:
         while not self._is_stopped:
             for machine in self._simulation.machines:
-                self._backups.setdefault(machine.site, []).append(machine.disk.create_backup())
+                self.backups.setdefault(machine.site, []).append(machine.disk.create_backup())
             yield BACKUP_INTERVAL_S
 
     def restore_site(
@@ -34,7 +34,7 @@ class Restorer:
     ) -> None:
         """Restore a stopped site: by file copy or at block level, with or without a reboot."""
         machine, random = self._simulation.machines[site], self._random
-        backup = backup or random.choice(self._backups.get(site, [machine.disk]))
+        backup = backup or random.choice(self.backups.get(site, [machine.disk]))
         machine.restore_disk(backup, random.random() >= block_share, self._simulation.loop.now)
         if random.random() < 0.5:
             machine.reboot()

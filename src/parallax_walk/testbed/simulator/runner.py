@@ -15,7 +15,8 @@ from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.testbed.simulator.coverage import Coverage
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
-from parallax_walk.testbed.simulator.interventions import check_fork_alarm, resolve_pauses
+from parallax_walk.testbed.simulator.full_restore import restore_all_sites
+from parallax_walk.testbed.simulator.interventions import resolve_pauses
 from parallax_walk.testbed.simulator.schedule import LARGE_MANIFEST_SIZE, Schedule, draw_schedule
 from parallax_walk.testbed.simulator.simulation import EventListener, Simulation
 
@@ -36,6 +37,8 @@ class SimulationResult(msgspec.Struct, frozen=True):
     is_exempt: bool
     pause_causes: list[str]
     recovery_counts: dict[str, int]
+    # Whether a recovery passed over newer weights, whose step no disk showed.
+    has_missed_weights: bool
     head_hash: str
     update_count: int
     regeneration_count: int
@@ -65,8 +68,8 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         simulation.loop.run_for(schedule.scenario.duration_s)
         injector.end_faults()
         pause_causes.extend(resolve_pauses(simulation, injector))
-        if simulation.checker.is_exempt:
-            check_fork_alarm(simulation, injector)
+        if any(fault.kind == "restore_all" for fault in schedule.faults):
+            pause_causes.extend(restore_all_sites(simulation, injector))
     except ViolationError as error:
         violation = str(error)
     except Exception:
@@ -76,9 +79,10 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         seed=schedule.seed,
         site_count=len(simulation.machines),
         violation=violation,
-        is_exempt=simulation.checker.is_exempt,
+        is_exempt=simulation.checker.exemption_count > 0,
         pause_causes=pause_causes,
         recovery_counts=dict(injector.authority.recovery_counts),
+        has_missed_weights=simulation.checker.missed_weights_count > 0,
         head_hash=head.hash.hex(),
         update_count=get_update_count(head.step),
         regeneration_count=head.epoch,
@@ -122,6 +126,7 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
             schedules=1,
             paused_schedules=int(bool(result.pause_causes)),
             exempt_schedules=int(result.is_exempt),
+            missed_weights_schedules=int(result.has_missed_weights),
             large_manifest_schedules=int(result.has_large_manifest),
             slow_link_schedules=int(result.has_update_without_diffs),
             updates=result.update_count,

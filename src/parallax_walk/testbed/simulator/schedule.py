@@ -54,6 +54,7 @@ FaultKind = Literal[
     "blackout",
     "outage",
     "permanent_loss",
+    "restore_all",
 ]
 Target = Literal[
     "holder",
@@ -70,6 +71,9 @@ Target = Literal[
     "all",
 ]
 FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
+# "restore_all" overlaps with no other fault: it follows the recovery from all of them.
+OVERLAPPING_KINDS = tuple(kind for kind in FAULT_KINDS if kind != "restore_all")
+RESTORE_ALL_PROBABILITY = 0.2
 PERMANENT_KINDS = (
     *("kill", "power_loss", "pause", "disk_full", "hung_trainer", "crash_on_token"),
     *("partition", "one_way_partition", "partial_partition"),
@@ -258,8 +262,9 @@ def _draw_topology(
 def _draw_faults(
     random: Random, kinds: tuple[FaultKind, ...] | None, duration_s: float
 ) -> tuple[SimulatedFault, ...]:
+    is_mixed = kinds is None
     kinds = kinds or (
-        *random.sample(FAULT_KINDS, random.randint(2, 8)),
+        *random.sample(OVERLAPPING_KINDS, random.randint(2, 8)),
         *random.sample(TOKEN_LOSS_KINDS, 2),
         *random.sample(RESTORE_KINDS, random.choice([0, 0, 1, 2])),
     )
@@ -292,4 +297,6 @@ def _draw_faults(
                 at_s, kind, target, None if is_permanent else length_s, trigger, repeat_count
             )
         )
+    if is_mixed and random.random() < RESTORE_ALL_PROBABILITY:
+        faults.append(SimulatedFault(duration_s, "restore_all", "all", None))
     return tuple(sorted(faults, key=lambda fault: fault.at_s))

@@ -1,0 +1,78 @@
+"""No exemption, warning or damaged file turns off a check that it does not concern."""
+
+import pytest
+from msgspec.structs import replace
+
+from parallax_walk.engine.weights.files import WeightFiles
+from parallax_walk.protocol import recovery
+from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.faults import FaultInjector
+from parallax_walk.testbed.simulator.interventions import resolve_pauses
+from tests.simulator import planted_bugs as bugs
+from tests.simulator.forked import ForkedSimulation
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def create_exempt_conflict():
+    simulation = ForkedSimulation()
+    simulation.stop_sites([simulation.witness])
+    simulation.restore_others()
+    assert simulation.loop.run_until(lambda: simulation.checker.is_exempt, 20)
+    simulation.wait_for_saves(3)
+    return simulation
+
+
+@pytest.mark.parametrize(
+    ("install", "pattern"),
+    [
+        (bugs.vote_before_write, "P2: .* unsynced"),
+        (bugs.acknowledge_before_commit, "P2: .* not chosen"),
+        (bugs.serve_unpublished_version, "P3: .* unpublished"),
+        (bugs.repeat_training_data, "P2: replaying"),
+    ],
+)
+def test_second_history_of_an_exempt_conflict_is_checked(install, pattern, monkeypatch):
+    simulation = create_exempt_conflict()
+    install(monkeypatch)
+    with pytest.raises(ViolationError, match=pattern):
+        simulation.loop.run_for(30)
+
+
+def test_exempt_conflict_ends_with_a_recovery_and_all_checks():
+    simulation = create_exempt_conflict()
+    simulation.start_sites(simulation.sites)
+    list(resolve_pauses(simulation, FaultInjector(simulation)))
+    checker = simulation.checker
+    assert (checker.is_exempt, checker.exemption_count) == (False, 1)
+    assert {generation for generation, _ in checker.last_update_positions} == {1}
+
+
+def test_pending_recovery_does_not_excuse_a_missing_alarm(monkeypatch):
+    bugs.ignore_second_history(monkeypatch)
+    simulation = create_exempt_conflict()
+    simulation.start_sites(simulation.sites)
+    simulation.sign_manifest(replace(simulation.manifest, generation=1, serial=2))
+    with pytest.raises(ViolationError, match="raises no alarm"):
+        list(resolve_pauses(simulation, FaultInjector(simulation)))
+
+
+def test_unreadable_weights_excuse_no_vote_for_a_later_record(monkeypatch):
+    simulation = ScriptedSimulation(5)
+    resume_walk = simulation.authority.pause_walk()
+    simulation.loop.run_for(5)
+    monkeypatch.setattr(WeightFiles, "_remove_from_index", lambda files, weights_hash: None)
+    for site in simulation.sites:
+        simulation.record_event(site, "weights_unreadable", {"cause": "damaged"})
+        simulation.machines[site].disk.blobs.clear()
+    resume_walk()
+    with pytest.raises(ViolationError, match="without synced weights"):
+        simulation.wait_for_saves(1)
+
+
+def test_recovery_may_not_reuse_steps_that_no_reader_has_seen(monkeypatch):
+    monkeypatch.setattr(recovery, "renumber_step", lambda step, generation: step)
+    simulation = ScriptedSimulation(5)
+    simulation.restore_sites(simulation.sites, simulation.create_backups(), "file_copy")
+    simulation.start_sites(simulation.sites)
+    with pytest.raises(ViolationError, match="recover reuses the steps"):
+        simulation.run_recover()
