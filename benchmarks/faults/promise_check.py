@@ -133,6 +133,7 @@ def main() -> int:
         "resumptions": dict(Counter(event["rule"] for event in cluster.events if "rule" in event)),
         "followed_pauses": dict(Counter(history.followed_pause_causes)),
         "recovery_count": len(history.recoveries),
+        "declaration_count": history.declaration_count,
         **counts,
         "violations": history.violations,
     }

@@ -49,15 +49,29 @@ async def create_backup(cluster: CheckedCluster, site_id: str) -> None:
 def record_ledger(cluster: CheckedCluster, site_id: str) -> None:
     directory = cluster.get_state_directory(site_id)
     cluster.history.state_losses.append((site_id, time.time()))
+    cluster.surviving_hashes.pop(site_id, None)
     if (directory / "state.db").exists():
-        records = [row.record for row in read_ledger(directory)]
-        ledger = {record.slot: (record.generation, record.hash) for record in records}
-        cluster.history.destroyed_ledgers.append(ledger)
+        cluster.history.destroyed_rows.update(list(read_ledger(directory)))
 
 
 def reboot_site(cluster: CheckedCluster, site_id: str) -> None:
     with suppress(FileNotFoundError):
         cluster.reboot_machine(site_id)
+
+
+def restore_archive(cluster: CheckedCluster, site_id: str, archive: Path, has_budget: bool) -> None:
+    """Replace a stopped site's state directory and, with `has_budget`, its budget files."""
+    discard_state(cluster, site_id, "wipe")
+    directory = cluster.get_state_directory(site_id)
+    if (archive / directory.name).exists():
+        shutil.copytree(archive / directory.name, directory, dirs_exist_ok=True)
+    if has_budget:
+        budget_path = cluster.get_budget_path(site_id)
+        for path in budget_path.parent.glob(f"{budget_path.name}*"):
+            path.unlink()
+        for path in archive.glob(f"{budget_path.name}*"):
+            shutil.copy2(path, budget_path.parent)
+        cluster.history.budget_restores.append((site_id, time.time()))
 
 
 def discard_state(cluster: CheckedCluster, site_id: str, method: str) -> None:

@@ -3,10 +3,9 @@
 import bisect
 import math
 from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
 
-import msgspec
-import networkx
 import numpy as np
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
@@ -14,16 +13,23 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from benchmarks.faults.promises.clients import digest_tensors
 from benchmarks.faults.promises.cluster import CheckedCluster
-from benchmarks.faults.promises.history import QUORUM_SIZE, History, Read, Recovery
+from benchmarks.faults.promises.history import COMMITTEE_SIZE, QUORUM_SIZE, History, Read
 from benchmarks.faults.promises.lookahead_checks import check_lookahead
-from benchmarks.faults.promises.privacy_checks import check_budgets, check_marker
+from benchmarks.faults.promises.privacy_checks import check_budgets, check_marker, check_refunds
+from benchmarks.faults.promises.recovery_checks import check_recovery
 from benchmarks.faults.promises.resource_checks import check_disks, check_processes
 from benchmarks.faults.promises.status_checks import check_statuses
-from benchmarks.faults.promises.version_checks import check_exported_losses, check_publications
+from benchmarks.faults.promises.version_checks import (
+    check_exported_losses,
+    check_publications,
+    score_exports,
+)
+from benchmarks.faults.promises.visit_checks import check_visit_gaps
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.adapter.weights import create_initial_weights, split_tensors
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.loading import load_node_config
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ParallaxError
 from parallax_walk.protocol.records import LedgerRow, Record, encode_vote
 from parallax_walk.storage.ledger_reader import read_ledger
@@ -39,6 +45,18 @@ def get_quorum_size(record: Record) -> int:
     )
 
 
+def check_committees(
+    history: History, records: Sequence[Record], manifests: Mapping[int, Manifest]
+) -> None:
+    """P2: every committee has seven distinct sites, or all members."""
+    for record in records:
+        if record.next_acceptors is not None and record.kind != "genesis":
+            member_count = sum(not site.removed for site in manifests[record.manifest_serial].sites)
+            size = len(dict(record.next_acceptors))
+            message = f"{record} names {size} acceptors for {member_count} members"
+            history.check_condition(size >= min(COMMITTEE_SIZE, member_count), "P2", message)
+
+
 class Checks:
     def __init__(self, cluster: CheckedCluster, history: History) -> None:
         self.cluster, self.history, self.check = cluster, history, history.check_condition
@@ -51,52 +69,45 @@ class Checks:
         self.answers = [read for read in history.reads if read.step is not None]
         self.saves = [event for event in cluster.events if event["event"] == "saved"]
         self.records: list[Record] = [self.manifest.genesis]
-        # The first record of each recovery that warned of a loss.
-        self.lossy_records: list[Record] = []
+        # Also the records that a recovery abandoned, by generation and slot.
+        self.all_records: list[Record] = []
         self.counts: dict[str, float] = {"saved_count": len(self.saves)}
 
     def check_ledgers(self) -> None:
         """P1, P4: all ledgers that ever existed agree, and quorums signed them."""
-        records: dict[int, Record] = {}
-        certified: dict[bytes, LedgerRow] = {}
-        ledgers = list(self.history.destroyed_ledgers)
+        rows = set(self.history.destroyed_rows)
         for site_id in self.cluster.nodes:
             try:
-                rows = list(read_ledger(self.cluster.get_state_directory(site_id)))
+                rows.update(read_ledger(self.cluster.get_state_directory(site_id)))
             except ParallaxError as error:
                 self.history.add_violation("damaged database", f"{site_id}: {error}")
-                continue
-            ledgers.append(
-                {row.record.slot: (row.record.generation, row.record.hash) for row in rows}
+        records = {row.record.hash: row.record for row in rows}
+        records[self.manifest.genesis.hash] = self.manifest.genesis
+        self.all_records = sorted(records.values(), key=lambda record: record.position)
+        by_slot = {record.slot: record for record in self.all_records}
+        head = self.all_records[-1]
+        while len(self.records) in by_slot and len(self.records) <= head.slot:
+            self.records.append(by_slot[len(self.records)])
+        self.check(self.records[-1] == head, "P2", f"no ledger had slot {len(self.records)}")
+        lossy_records = self._check_recoveries()
+        for record in set(self.all_records) - set(self.records):
+            is_abandoned = any(
+                record.generation < item.generation and record.slot >= item.slot
+                for item in lossy_records
             )
-            for record in (row.record for row in rows):
-                if record.generation >= records.get(record.slot, record).generation:
-                    records[record.slot] = record
-            certified |= {msgspec.msgpack.encode(row): row for row in rows if row.certificate}
-        self._exempt_admitted_losses(records)
-        for ledger in ledgers:
-            for slot, (generation, record_hash) in ledger.items():
-                is_same = slot in records and records[slot].hash == record_hash
-                is_abandoned = any(
-                    generation < item.generation and slot >= item.slot
-                    for item in self.lossy_records
-                )
-                self.check(
-                    is_same or is_abandoned,
-                    "P4",
-                    f"ledgers disagree on slot {slot}",
-                )
-        while len(self.records) in records:
-            self.records.append(records[len(self.records)])
-        for row in certified.values():
+            self.check(is_abandoned, "P4", f"ledgers disagree on slot {record.slot}")
+        certified = [row for row in rows if row.certificate]
+        certified_records = {row.record for row in certified}
+        for position, count in Counter(record.position for record in certified_records).items():
+            self.check(count == 1, "P4", f"{count} records are certified at {position}")
+        for row in certified:
             signer_count = len({vote.site for vote in self._list_valid_votes(row)})
             has_quorum = signer_count >= get_quorum_size(row.record) or row.record.kind == "recover"
             self.check(has_quorum, "P1", f"slot {row.record.slot} lacks votes")
-        certified_slots = {row.record.slot for row in certified.values()}
         # A recovery record also commits the uncertified records just before it.
         is_adopted = False
         for record in self.records[:0:-1]:
-            if record.slot in certified_slots:
+            if record in certified_records:
                 is_adopted = record.kind == "recover"
             elif record.next_acceptors is not None:
                 self.check(is_adopted, "P1", f"closing slot {record.slot} has no certificate")
@@ -104,35 +115,22 @@ class Checks:
         self.counts["slot_count"] = len(self.records) - 1
         self.counts["regeneration_count"] = self.records[-1].epoch
 
-    def _exempt_admitted_losses(self, records: dict[int, Record]) -> None:
-        """Exempt the slots and versions that a recovery dropped after it had warned of a loss."""
-        for recovery in self.history.recoveries:
-            first = min(s for s, item in records.items() if item.generation >= recovery.generation)
-            if not recovery.may_have_lost_saved_updates:
-                is_kept = records[first].weights_hash == records[first - 1].weights_hash
-                self.check(is_kept, "P2", f"{recovery} changed the weights")
-                continue
-            self.lossy_records.append(records[first])
-            started_at = recovery.started_at
-            step = max(item.step for item in records[first].recovery.versions[:-1])
-            self.saves = [s for s in self.saves if not self._may_be_lost(s, recovery, first)]
-            for read in self.answers:
-                if read.finished_at < started_at and read.step > step:
-                    read.abandoned_at = read.abandoned_at or started_at
-
-    def _may_be_lost(self, save: dict, recovery: Recovery, first_slot: int) -> bool:
-        """A recovery must keep a save whose receiver took part with its disk intact."""
-        site_id = save["site"]
-        if save["time"] > recovery.started_at or save["slot"] < first_slot:
-            return False
-        return (
-            site_id in recovery.absent_sites
-            or site_id not in self.cluster.members
-            or any(
-                site == site_id and save["time"] < time < recovery.started_at
-                for site, time in self.history.state_losses
+    def _check_recoveries(self) -> list[Record]:
+        """Return the first record of each recovery that warned of a loss."""
+        history, records, lossy_records = self.history, self.all_records, []
+        for recovery in history.recoveries:
+            self.saves = check_recovery(
+                history, recovery, records, self.saves, self.cluster.members
             )
-        )
+            if recovery.may_have_lost_saved_updates:
+                first = next(item for item in records if item.generation == recovery.generation)
+                lossy_records.append(first)
+                # A site can serve a version before it has written the row that publishes it.
+                step = max(r.published.step for r in records if r.generation < first.generation)
+                for read in self.answers:
+                    if read.finished_at < recovery.started_at and read.step > step:
+                        read.abandoned_at = read.abandoned_at or recovery.started_at
+        return lossy_records
 
     def _list_valid_votes(self, row: LedgerRow) -> list:
         votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
@@ -162,7 +160,11 @@ class Checks:
             if record.recovery and record.recovery.loss:
                 is_step = True
                 self.check(record.published.step > parent.step, "P3", f"step of {label}")
-                if record.published.weights_hash in weights_hashes.values():
+                if any(
+                    item.published.weights_hash == record.published.weights_hash
+                    for item in self.all_records
+                    if item.generation < record.generation
+                ):
                     weights_hashes[record.published.step] = record.published.weights_hash
             else:
                 is_step |= record.kind == "recover" and record.weights_hash != parent.weights_hash
@@ -186,7 +188,14 @@ class Checks:
                 is_member = not manifest.sites[record.author].removed
                 self.check(is_member, "removal", f"{label} is from a removed site")
         if self.history.final_slot is not None:
-            rollbacks = [item.weights_hash for item in self.records if item.kind == "rollback"]
+            serials = [item.rollback_serial for item in self.records if item.kind == "rollback"]
+            self.check(len(set(serials)) == len(serials), "rollback", f"repeated order: {serials}")
+            orders = {
+                (item.rollback_serial, item.weights_hash)
+                for item in self.all_records
+                if item.kind == "rollback"
+            }
+            rollbacks = [weights_hash for _, weights_hash in sorted(orders)]
             self.check(rollbacks == self.history.rollback_hashes, "rollback", "orders != records")
 
     def check_saves(self) -> None:
@@ -216,7 +225,9 @@ class Checks:
         notes = [load_node_config(self.cluster.get_config_path(s)).notes for s in self.site_ids]
         weights = create_initial_weights(model, training).match_hash(self.records[0].weights_hash)
         by_hash, by_step = {weights.weights_hash: weights}, {0: weights}
-        for record in self.records[1:]:
+        by_record = {self.records[0].hash: weights}
+        for record in self.all_records[1:]:
+            weights = by_record.get(record.parent_hash, weights)
             if record.kind == "update":
                 settings = self.manifests[record.manifest_serial].training
                 inputs = (model, settings, notes[record.author])
@@ -228,9 +239,9 @@ class Checks:
             if weights.weights_hash != record.weights_hash:
                 self.history.add_violation("P2", f"the replay diverges at slot {record.slot}")
                 return
-            by_hash[record.weights_hash] = by_step[record.step] = weights
+            by_record[record.hash] = by_hash[record.weights_hash] = by_step[record.step] = weights
             by_step[record.published.step] = by_hash[record.published.weights_hash]
-        self.counts["replayed_step_count"] = sum(item.kind == "update" for item in self.records)
+        self.counts["replayed_step_count"] = sum(r.kind == "update" for r in self.all_records)
         for read in self.answers:
             is_export = read.request == "export" and read.abandoned_at is None
             if is_export and (weights := by_step.get(read.step)):
@@ -240,7 +251,9 @@ class Checks:
 
     def check_reads(self) -> None:
         """P3, and the promises of docs/analyst-guide.md."""
-        published = {item.published.step: item.published.weights_hash for item in self.records}
+        versions = {(item.published.step, item.published.weights_hash) for item in self.all_records}
+        published = dict(versions)
+        self.check(len(published) == len(versions), "P3", "two versions have the same step")
         hold_end_times = self._find_hold_end_times()
         self.counts["held_version_count"] = len(hold_end_times)
         contents = defaultdict(set)
@@ -271,13 +284,14 @@ class Checks:
     def _find_hold_end_times(self) -> dict[int, float]:
         """Only an unverified version can be published later, on evidence from another source."""
         proposals = [event for event in self.cluster.events if event["event"] == "proposed"]
-        times = {(event["epoch"], event["slot"]): event["time"] for event in proposals}
+        times = {(item["epoch"], item["slot"], item["step"]): item["time"] for item in proposals}
         causes, end_times = {}, {}
-        for record in self.records:
+        for record in self.all_records:
             for item in record.review.held:
                 causes[item.step], end_times[item.step] = item.cause, math.inf
             if causes.pop(record.published.step, None) == "unverified":
-                end_times[record.published.step] = times.get((record.epoch, record.slot), math.inf)
+                key = record.epoch, record.slot, record.step
+                end_times[record.published.step] = times.get(key, math.inf)
         return end_times
 
     def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
@@ -288,39 +302,6 @@ class Checks:
             step = newest_steps[bisect.bisect_left(times, read.started_at)]
             self.check(read.step >= step, "P3", f"step {step} was seen before {read}")
 
-    def _list_connected_sites(self, first_slot: int) -> set[str]:
-        """Return the largest component of the sites that the episode at `first_slot` spared."""
-        # Later additions and removals must not change who was a neighbor in the episode.
-        first_record = self.records[min(first_slot, len(self.records) - 1)]
-        links = self.manifests[first_record.manifest_serial].links
-        graph = networkx.Graph((self.site_ids[link.a], self.site_ids[link.b]) for link in links)
-        for fault in self.history.faults:
-            graph.remove_nodes_from(fault.sites if fault.first_slot == first_slot else ())
-        return max(networkx.connected_components(graph), key=len, default=set())
-
-    def check_visit_gaps(self) -> None:
-        """P5: a site's count of updates restarts only while a fault affects that site."""
-        member_count = len(self.site_ids)
-        bound, max_gap = max(2 * member_count - 1, member_count + 16), 0
-        first_slot = self.history.faults[0].first_slot if self.history.faults else 0
-        for index, site_id in enumerate(self.site_ids):
-            exempt_slots = set()
-            for fault in self.history.faults:
-                if site_id not in self._list_connected_sites(fault.first_slot):
-                    last_slot = fault.last_slot or len(self.records)
-                    exempt_slots.update(range(fault.first_slot, last_slot + 1))
-            gap = 0
-            for record in self.records[first_slot + 1 :]:
-                sites = self.manifests[record.manifest_serial].sites
-                if record.slot in exempt_slots or index >= len(sites) or sites[index].removed:
-                    gap = 0
-                elif record.kind == "update":
-                    gap += 1
-                    max_gap = max(max_gap, gap)
-                    self.check(gap != bound + 1, "P5", f"{site_id} waits at slot {record.slot}")
-                    gap *= record.author != index
-        self.counts |= {"max_visit_gap": max_gap, "visit_gap_bound": bound}
-
 
 def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]:
     """Add violations to `history`, and return counts of what was checked."""
@@ -329,8 +310,9 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     checks.check_chain()
     checks.check_saves()
     checks.check_reads()
-    checks.check_visit_gaps()
-    check_processes(cluster)
+    records, manifests = checks.all_records, checks.manifests
+    check_committees(history, records, manifests)
+    check_processes(history, cluster.events)
     check_disks(cluster, checks.records[-1])
     # A private visit has secret noise, and an earlier release has another optimizer.
     if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
@@ -338,5 +320,7 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     counts = checks.counts | check_marker(cluster) | check_statuses(history)
     counts |= check_lookahead(history, checks.records, checks.manifests)
     counts |= check_publications(history, checks.records, checks.manifests)
-    counts |= check_budgets(cluster, checks.records, checks.manifests)
-    return counts | check_exported_losses(cluster, checks.records)
+    counts |= check_visit_gaps(history, records, manifests, cluster.events)
+    counts |= check_budgets(cluster, records, manifests) | check_refunds(history)
+    limit = checks.manifest.evaluation.max_loss_increase
+    return counts | check_exported_losses(history, score_exports(cluster), records, limit)

@@ -172,6 +172,7 @@ async def run_clients(cluster: CheckedCluster, history: History) -> AsyncIterato
         ]
         tasks = [group.create_task(analysts.repeat_reads(sender)) for sender in senders]
         tasks.append(group.create_task(cluster.sample_statuses()))
+        tasks.append(group.create_task(cluster.declare_budgets()))
         yield
         for task in tasks:
             task.cancel()

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import shutil
 import sys
 import time
@@ -25,6 +26,7 @@ from benchmarks.faults.promises.history import (
     Recovery,
     StatusSample,
 )
+from benchmarks.faults.promises.weight_files import list_intact_hashes
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.storage.ledger_reader import read_ledger
@@ -75,7 +77,7 @@ def create_checked_scenario(
 
 def has_loss_beside_reboots(faults: list[Fault]) -> bool:
     """In this episode a site lost its state, and with the rebooted ones it can be a quorum."""
-    episode = [fault for fault in faults if fault.last_slot is None]
+    episode = [fault for fault in faults if fault.episode_ended_at == math.inf]
     lost = {site for fault in episode if fault.kind in LOSS_KINDS for site in fault.sites}
     rebooted = {site for fault in episode if fault.kind in REBOOT_KINDS for site in fault.sites}
     return bool(lost) and len(lost | rebooted) >= QUORUM_SIZE
@@ -105,11 +107,39 @@ class CheckedCluster(LocalCluster):
         self.exported_tensors: dict[int, dict[str, Any]] = {}
         self.may_need_recovery = False
         self.backed_up_sites: set[str] = set()
-        self.saved_slot = self.saved_count = 0
+        # By site, its file backups, oldest first.
+        self.archives: dict[str, list[Path]] = {}
+        self.surviving_hashes: dict[str, set[str]] = {}
+        self.saved_step = self.saved_slot = self.saved_count = 0
         self.log.listeners.append(self._track_saved_slot)
 
     def get_api_url(self, site_id: str) -> str:
         return self.added_api_urls.get(site_id) or super().get_api_url(site_id)
+
+    async def start_node(self, site_id: str) -> None:
+        if site_id not in self.archives:
+            await self.create_archive(site_id)
+        await self.record_weights(site_id)
+        self.log.append_event({"time": time.time(), "event": "node_spawned", "site": site_id})
+        await super().start_node(site_id)
+
+    async def record_weights(self, site_id: str) -> set[str]:
+        """Add the intact weights on the site's disk to its `surviving_hashes`, and return those."""
+        hashes = await asyncio.to_thread(list_intact_hashes, self.get_state_directory(site_id))
+        self.surviving_hashes[site_id] = hashes | self.surviving_hashes.get(site_id, set())
+        return self.surviving_hashes[site_id]
+
+    async def create_archive(self, site_id: str, file_delay_s: float = 0.0) -> None:
+        """Copy the site's files one by one while its node runs, as `tar` does."""
+
+        def copy_file(source: str, destination: str) -> None:
+            time.sleep(file_delay_s)
+            with suppress(FileNotFoundError):
+                shutil.copy2(source, destination)
+
+        archives, source = self.archives.setdefault(site_id, []), self.get_site_directory(site_id)
+        archives.append(self.directory / "archives" / site_id / str(len(archives)))
+        await asyncio.to_thread(shutil.copytree, source, archives[-1], copy_function=copy_file)
 
     @property
     def is_private(self) -> bool:
@@ -145,10 +175,35 @@ class CheckedCluster(LocalCluster):
 
     async def sample_statuses(self) -> None:
         while True:
+            sampled_at = time.time()
             for status in (await self.fetch_statuses()).values():
-                sample = msgspec.convert(status | {"sampled_at": time.time()}, StatusSample)
+                sample = msgspec.convert(status | {"sampled_at": sampled_at}, StatusSample)
                 self.history.statuses.append(sample)
             await asyncio.sleep(1)
+
+    async def declare_budgets(self) -> None:
+        """Follow docs/privacy.md at each site that asks for a declaration after a recovery."""
+        while True:
+            await asyncio.sleep(2)
+            for site_id, status in (await self.fetch_statuses()).items():
+                if "the consortium was recovered since" in str(status):
+                    await self._declare_budget(site_id)
+
+    async def _declare_budget(self, site_id: str) -> None:
+        is_restored = any(site == site_id for site, _ in self.history.state_losses)
+        self.history.check_condition(is_restored, "no operator", f"{site_id} needs a declaration")
+        budgets = [
+            msgspec.structs.asdict(sample.privacy_budget)
+            for sample in self.history.statuses
+            if sample.site_id == site_id and sample.privacy_budget
+        ] + self.list_events("privacy_charged", site_id)
+        training, held_out = (
+            min(100, math.ceil(100 * max(item.get(name) or 0 for item in budgets)))
+            for name in ("spent_share", "held_out_spent_share")
+        )
+        options = ("--training-percent", training, "--held-out-percent", held_out)
+        await self.run_command("site", "declare-budget", self.get_config_path(site_id), *options)
+        self.history.declaration_count += 1
 
     def is_recovery_advised(self, status: dict[str, Any]) -> bool:
         return "parallax recover" in (status["pause_reason"] or "")
@@ -170,6 +225,8 @@ class CheckedCluster(LocalCluster):
         await self.record_recovery(site_id, [])
 
     async def record_recovery(self, site_id: str, absent_sites: list[str]) -> None:
+        sites = [site for site in self.members if site not in absent_sites]
+        surviving_hashes = {site: await self.record_weights(site) for site in sites}
         started_at, faults = time.time(), self.history.faults[-3:]
         try:
             report = await self.run_recover_command(site_id)
@@ -181,7 +238,11 @@ class CheckedCluster(LocalCluster):
             "lease",
             f"`parallax recover` took {duration_s:.0f} s without {absent_sites} after {faults}",
         )
-        fields = {"started_at": started_at, "absent_sites": absent_sites}
+        fields = {
+            "started_at": started_at,
+            "absent_sites": absent_sites,
+            "surviving_hashes": surviving_hashes,
+        }
         self.history.recoveries.append(msgspec.convert(report | fields, Recovery))
 
     async def restart_site(
@@ -319,10 +380,15 @@ class CheckedCluster(LocalCluster):
                 for item in statuses
             ):
                 return False
-            for site_id in self.members:
+            ledgers = {s: list(read_ledger(self.get_state_directory(s))) for s in self.members}
+            row_count = slot
+            if any(fault.kind == "restore_all_sites" for fault in self.history.faults):
+                # The rows between a backup and a later recovery are on no disk.
+                row_count = len({row.record.slot for rows in ledgers.values() for row in rows})
+            for site_id, rows in ledgers.items():
                 versions = (await self.fetch_json(site_id, "/v1/versions"))["data"]
-                rows = list(read_ledger(self.get_state_directory(site_id)))
-                if len(rows) < slot or statuses[0]["step"] not in [v["step"] for v in versions]:
+                is_complete = len(rows) == row_count and rows[-1].record.slot == slot
+                if not is_complete or statuses[0]["step"] not in [v["step"] for v in versions]:
                     return False
                 message = f"{site_id} stores {versions}"
                 if not any(item["step"] == 0 for item in versions):
@@ -356,5 +422,7 @@ class CheckedCluster(LocalCluster):
 
     def _track_saved_slot(self, event: dict[str, Any]) -> None:
         if event["event"] == "saved":
-            self.saved_slot = max(self.saved_slot, event["slot"])
+            # A recovery can return to an earlier slot, but not to an earlier step.
+            if event["step"] > self.saved_step:
+                self.saved_step, self.saved_slot = event["step"], event["slot"]
             self.saved_count += 1

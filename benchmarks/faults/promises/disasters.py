@@ -15,6 +15,7 @@ from benchmarks.faults.promises.backups import (
     create_backup,
     discard_state,
     reboot_site,
+    restore_archive,
 )
 from benchmarks.faults.promises.cluster import CheckedCluster
 from benchmarks.faults.promises.history import MAX_LOST_ACCEPTOR_COUNT, QUORUM_SIZE, Fault
@@ -117,6 +118,31 @@ async def restore_most_sites(cluster: CheckedCluster, random: Random, fault: Fau
     await run_blackout(cluster, random, fault, methods, random.choice((intact, intact, ())))
 
 
+async def restore_all_sites(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
+    """All sites, or all but one, are restored from file backups, recovered and restored again.
+
+    Backup 0 of each site is from before its first start, and the others are of a running node.
+    """
+    fault.sites, cluster.may_need_recovery = list(cluster.members), True
+    for site_id in cluster.members:
+        await cluster.create_archive(site_id, random.choice((0, 0.01, 0.05)))
+    for _ in range(2):
+        await asyncio.sleep(random.uniform(1, 4))
+        await asyncio.gather(*map(cluster.kill_node, cluster.members))
+        indexes = random.choice(((-1,), (-1,), (0,), (0, -1, -2)))
+        has_budget, has_new_manifest = random.random() < 0.5, random.random() < 0.5
+        for site_id in random.sample(cluster.members, len(cluster.members) - random.randrange(2)):
+            archive = cluster.archives[site_id][random.choice(indexes)]
+            fault.detail += f"{site_id} from backup {archive.name}; "
+            reboot_site(cluster, site_id)
+            await asyncio.to_thread(restore_archive, cluster, site_id, archive, has_budget)
+            if has_new_manifest:
+                cluster.install_files(site_id, "manifest.json")
+        cluster.install_files(random.choice(cluster.members), "manifest.json")
+        await asyncio.gather(*map(cluster.ensure_running, cluster.members))
+        await resume_by_status(cluster, random)
+
+
 async def restart_some_sites(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
     """After a blackout with no restore, a random set of sites returns."""
     absent = random.sample(cluster.members, random.randrange(1, len(cluster.members)))
@@ -188,6 +214,7 @@ DISASTERS = {
     "restore_beside_stale_sites": restore_beside_stale_sites,
     "restore_acceptors": restore_acceptors,
     "restore_most_sites": restore_most_sites,
+    "restore_all_sites": restore_all_sites,
     "restart_some_sites": restart_some_sites,
     "restore_online": restore_online,
     "lose_acceptors": lose_acceptors,

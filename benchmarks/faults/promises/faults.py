@@ -224,6 +224,7 @@ async def run_episode(cluster: CheckedCluster, random: Random, kinds: list[str])
     for site_id in cluster.members:
         if random.random() < 0.3 or site_id not in cluster.backed_up_sites:
             await create_backup(cluster, site_id)
+            await cluster.create_archive(site_id)
     cluster.loss_budget = MAX_LOST_ACCEPTOR_COUNT
     disasters = [kind for kind in kinds if kind in DISASTERS]
     kinds = [kind for kind in kinds if kind in FAULTS]
@@ -231,13 +232,14 @@ async def run_episode(cluster: CheckedCluster, random: Random, kinds: list[str])
     if disasters and (not kinds or random.random() < DISASTER_PROBABILITY):
         chosen = [random.choice(disasters)]
     cluster.may_need_recovery = False
-    faults = [Fault(kind, time.time(), cluster.saved_slot) for kind in chosen]
+    faults = [Fault(kind, time.time()) for kind in chosen]
     history.faults += faults
 
     async def run_fault(fault: Fault, fault_random: Random) -> None:
         await asyncio.sleep(fault_random.uniform(0, 3))
         fault.started_at = time.time()
         await (FAULTS | DISASTERS)[fault.kind](cluster, fault_random, fault)
+        fault.ended_at = time.time()
 
     tasks = [asyncio.create_task(run_fault(fault, Random(random.random()))) for fault in faults]
     try:
@@ -250,11 +252,12 @@ async def run_episode(cluster: CheckedCluster, random: Random, kinds: list[str])
         await asyncio.sleep(1)
     await asyncio.gather(*map(cluster.ensure_running, cluster.members))
     await cluster.wait_for_recovery()
+    ended_at = time.time()
     for fault in faults:
-        fault.last_slot = cluster.saved_slot
+        fault.episode_ended_at = ended_at
     if set(chosen) <= PLANNED_KINDS:
         history.check_condition(
             all(event["event"] != "regenerated" for event in cluster.events[first_index:]),
             "planned change",
-            f"{chosen} at slot {faults[0].first_slot} caused a regeneration",
+            f"{chosen} at {faults[0].started_at} caused a regeneration",
         )

@@ -1,12 +1,16 @@
 """Everything that a run records besides the nodes' logs. Times are Unix seconds on one host."""
 
+import math
 from pathlib import Path
 
 import msgspec
 
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.training.contribution import BudgetStatus
+
 MARKER = "MRN-QX7Z-4471-PLANTED"
 MAX_REPORTED_VIOLATION_COUNT = 5
-QUORUM_SIZE = 4
+COMMITTEE_SIZE, QUORUM_SIZE = 7, 4
 # Up to this many acceptors may lose their state at one time without `parallax recover`.
 MAX_LOST_ACCEPTOR_COUNT = 3
 
@@ -33,18 +37,19 @@ class Read(msgspec.Struct):
 
 
 class Fault(msgspec.Struct):
-    """`sites` may have lost their turn. The slots bracket the episode, recovery included."""
+    """`sites` may have lost their turn."""
 
     kind: str
     started_at: float
-    first_slot: int
     sites: list[str] = []
     detail: str = ""
-    last_slot: int | None = None
+    ended_at: float = math.inf
+    # When every site had trained and answered again. The faults of one episode share it.
+    episode_ended_at: float = math.inf
 
 
 class StatusSample(msgspec.Struct):
-    """The fields of `GET /admin/status` that describe a stall."""
+    """The fields of `GET /admin/status` that the checks need."""
 
     sampled_at: float
     site_id: str
@@ -55,6 +60,10 @@ class StatusSample(msgspec.Struct):
     pause_reason: str | None
     required_sites: list[str]
     pause_cause: str | None = None
+    is_trainer_ready: bool = False
+    member_count: int = 0
+    reachable_count: int = 0
+    privacy_budget: BudgetStatus | None = None
 
 
 class Recovery(msgspec.Struct):
@@ -65,13 +74,15 @@ class Recovery(msgspec.Struct):
     absent_sites: list[str]
     generation: int
     may_have_lost_saved_updates: bool
+    # By answering site, the weights that were intact on its disk since it last lost its state.
+    surviving_hashes: dict[str, set[str]] = {}
 
 
 class History(msgspec.Struct):
     reads: list[Read] = []
     faults: list[Fault] = []
-    # The generation and hash of each slot, from ledgers that a fault was about to destroy.
-    destroyed_ledgers: list[dict[int, tuple[int, bytes]]] = []
+    # The rows of the ledgers that a fault was about to destroy.
+    destroyed_rows: set[LedgerRow] = set()
     # The site and the time of each wipe, restore or damage of a state directory.
     state_losses: list[tuple[str, float]] = []
     statuses: list[StatusSample] = []
@@ -80,6 +91,7 @@ class History(msgspec.Struct):
     followed_pause_causes: list[str] = []
     # The site and the time of each restore of a privacy budget file.
     budget_restores: list[tuple[str, float]] = []
+    declaration_count: int = 0
     failover_durations_s: list[float] = []
     rollback_hashes: list[bytes] = []
     recovery_durations_s: list[float] = []

@@ -12,12 +12,15 @@ from benchmarks.faults.promises.backups import discard_state
 from benchmarks.faults.promises.cluster import CheckedCluster
 from benchmarks.faults.promises.history import Fault
 from parallax_walk.config.loading import load_node_config, write_node_config
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.testbed.cluster.network import format_address
 
 MAX_ADDED_COUNT = MAX_REMOVED_COUNT = 2
 DAMAGING_RATE_FACTOR = 100
-# A high rate does not harm a model that has learned little, so the walk need not pause.
-DAMAGE_TIMEOUT_S = 25.0
+# A high rate does not harm a model that has learned less.
+MIN_LEARNED_UPDATE_COUNT = 60
+# Only severe damage pauses the walk. The wait for that starts once a version is held.
+DAMAGE_PAUSE_TIMEOUT_S = 25.0
 # Steps that are fast, and large enough that the tiny model has a gain to lose.
 PRIVATE_SETTINGS = ("training.privacy.expected_batch_size=64", "training.learning_rate=0.01")
 # With the rate above, the depth of "auto" rises by 1 in every 46 steps at first.
@@ -120,23 +123,39 @@ async def roll_back(cluster: CheckedCluster, random: Random, fault: Fault) -> No
 
 
 async def damage_training(cluster: CheckedCluster, random: Random, fault: Fault) -> None:
-    """Raise the rate until the walk pauses, then follow the steps of docs/versions.md."""
+    """Raise the rate until a version is held, then follow the steps of docs/versions.md."""
+
+    async def fetch_status() -> dict:
+        return await cluster.fetch_json(random.choice(cluster.members), "/admin/status")
+
+    async def has_learned() -> bool:
+        return (
+            get_update_count((await fetch_status())["published_step"]) >= MIN_LEARNED_UPDATE_COUNT
+        )
+
+    async def has_held_version() -> bool:
+        return any(item["step"] > first_step for item in (await fetch_status())["held_versions"])
+
     async with cluster.operator_lock:
+        await cluster.retry_until(has_learned, "the publication of a trained version")
         rate = cluster.load_manifest().training.learning_rate
         await cluster.apply_change("set", f"training.learning_rate={rate * DAMAGING_RATE_FACTOR}")
-        deadline = time.monotonic() + DAMAGE_TIMEOUT_S
+        first_step = cluster.saved_step
+        await cluster.retry_until(has_held_version, "a held version after the damage")
+        deadline = time.monotonic() + DAMAGE_PAUSE_TIMEOUT_S
 
         async def order_rollback() -> bool:
-            site_id = random.choice(cluster.members)
-            status = await cluster.fetch_json(site_id, "/admin/status")
+            status = await fetch_status()
+            site_id = status["site_id"]
             if status["pause_cause"] != "damaged_versions" and time.monotonic() < deadline:
                 return False
             cluster.held_steps += [item["step"] for item in status["held_versions"]]
             # The clients pin these steps meanwhile.
             await asyncio.sleep(1)
             advice = re.search(r"rollback (\d+)", status["pause_reason"] or "")
-            step = int(advice[1]) if advice else 0
             versions = (await cluster.fetch_json(site_id, "/v1/versions"))["data"]
+            best_step = next((item["step"] for item in versions if item["is_best"]), 0)
+            step = int(advice[1]) if advice else best_step
             hashes = [item["weights_hash"] for item in versions if item["step"] == step]
             if not hashes:
                 return False
@@ -179,7 +198,7 @@ async def set_lookahead(cluster: CheckedCluster, random: Random, fault: Fault) -
 
 async def spend_budgets(cluster: CheckedCluster) -> None:
     """Shorten the plan until every budget is spent. Wiping sites must not refill one."""
-    cluster.history.faults.append(Fault("spend_budgets", 0.0, cluster.saved_slot, cluster.members))
+    cluster.history.faults.append(Fault("spend_budgets", time.time(), cluster.members))
     await cluster.apply_change("set", "training.privacy.planned_visit_count=1")
 
     async def are_all_spent() -> bool:

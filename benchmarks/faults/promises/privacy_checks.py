@@ -8,14 +8,14 @@ from contextlib import closing
 from itertools import pairwise
 
 from benchmarks.faults.promises.cluster import CheckedCluster
-from benchmarks.faults.promises.history import MARKER
+from benchmarks.faults.promises.history import MARKER, History
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.protocol.records import Record
 
 RENYI_ORDERS = list(range(2, 33))
-EPSILON_TOLERANCE = 1e-3
+EPSILON_TOLERANCE, SHARE_TOLERANCE = 1e-3, 1e-6
 
 # A noise multiplier, a sample rate and a count of releases.
 Charge = tuple[float, float, int]
@@ -56,6 +56,30 @@ def check_marker(cluster: CheckedCluster) -> dict[str, float]:
         if path.is_file() and path.name != "node.toml":
             check(MARKER.encode() not in path.read_bytes(), "P6", str(path))
     return {"scanned_frame_count": 100 * event_counts["hundred_frames_scanned"]}
+
+
+def check_refunds(history: History) -> dict[str, float]:
+    """Neither spent share of a site falls, except in the episode that restores its budget file."""
+    max_shares: dict[tuple[str, float, str], float] = {}
+    for sample in history.statuses:
+        if (budget := sample.privacy_budget) is None or budget.error:
+            continue
+        is_restoring = any(
+            fault.started_at <= restored_at <= sample.sampled_at <= fault.episode_ended_at
+            for site_id, restored_at in history.budget_restores
+            if site_id == sample.site_id
+            for fault in history.faults
+        )
+        for name in ("spent_share", "held_out_spent_share"):
+            key, share = (sample.site_id, budget.epsilon_limit, name), getattr(budget, name)
+            max_share = max_shares[key] = max(share, max_shares.get(key, 0.0))
+            history.check_condition(
+                is_restoring or share >= max_share - SHARE_TOLERANCE,
+                "budget",
+                f"{name} was {max_share} before {sample}",
+            )
+    shares = [share for key, share in max_shares.items() if "held_out_spent_share" in key]
+    return {"max_held_out_share": round(max(shares, default=0), 3)}
 
 
 def check_budgets(

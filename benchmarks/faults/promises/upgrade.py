@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -57,7 +58,7 @@ def load_earlier_events(cluster: CheckedCluster) -> None:
 
 async def start_upgraded_nodes(cluster: CheckedCluster, random: Random) -> None:
     """Follow the changelog's steps, with only half of the sites at first."""
-    fault = Fault("upgrade", 0.0, cluster.saved_slot, list(cluster.members))
+    fault = Fault("upgrade", time.time(), list(cluster.members))
     cluster.history.faults.append(fault)
     await asyncio.gather(*map(cluster.kill_node, cluster.members[::2]))
     await resume_by_status(cluster, random)
@@ -65,4 +66,4 @@ async def start_upgraded_nodes(cluster: CheckedCluster, random: Random) -> None:
     if cluster.is_private:
         await cluster.apply_change("calibrate")
     await cluster.wait_for_recovery()
-    fault.last_slot = cluster.saved_slot
+    fault.episode_ended_at = time.time()

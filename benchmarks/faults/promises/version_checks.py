@@ -13,9 +13,7 @@ from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.protocol.records import Record
 
-# `evaluation.max_loss_increase`, plus the errors of the sites' estimate and of this one.
-MAX_LOSS_INCREASE = 0.6
-SCORED_SITE_COUNT = 5
+SCORED_BATCH_COUNT = 4
 # In standard errors, from docs/versions.md.
 LIMIT_MARGIN, BASELINE_MARGIN = 2.0, 2.5
 ROUNDING_TOLERANCE = 1e-3
@@ -65,8 +63,8 @@ def check_publications(
     return {"publication_count": publication_count}
 
 
-def check_exported_losses(cluster: CheckedCluster, records: Sequence[Record]) -> dict[str, float]:
-    """No served version is much worse than the best one since the last rollback."""
+def score_exports(cluster: CheckedCluster) -> dict[int, np.ndarray]:
+    """Return the losses of each exported step, by site and batch of held-out notes."""
     import torch
 
     from parallax_walk.notes.dataset import open_notes
@@ -76,25 +74,43 @@ def check_exported_losses(cluster: CheckedCluster, records: Sequence[Record]) ->
 
     torch.set_num_threads(1)
     spec, model = cluster.manifest.model, load_model(cluster.manifest.model)
-    batches = []
-    for site_id in cluster.site_ids[:SCORED_SITE_COUNT]:
+    site_batches, training, losses = [], cluster.manifest.training, {}
+    for site_id in cluster.members:
         notes = open_notes(load_node_config(cluster.get_config_path(site_id)).notes)
-        batches += create_held_out_batches(model, notes, cluster.manifest.training, 3)
-    rollback_steps = [item.step for item in records if item.kind in ("rollback", "recover")]
-    best_losses: dict[int, float] = {}
-    max_increase = 0.0
-    for step, tensors in sorted(cluster.exported_tensors.items()):
+        site_batches.append(create_held_out_batches(model, notes, training, SCORED_BATCH_COUNT))
+    for step, tensors in cluster.exported_tensors.items():
         values = np.concatenate([tensors[item.name].ravel() for item in spec.tensors])
         model.flat_weights.copy_(torch.from_numpy(values))
-        loss = compute_mean_loss(model, batches)
-        rollback_count = sum(item <= step for item in rollback_steps)
-        best_loss = best_losses[rollback_count] = min(loss, best_losses.get(rollback_count, loss))
-        max_increase = max(max_increase, loss - best_loss)
-        message = f"step {step} has a loss of {loss:.2f} after one of {best_loss:.2f}"
-        cluster.history.check_condition(
-            loss - best_loss <= MAX_LOSS_INCREASE, "damaged version", message
+        losses[step] = np.array(
+            [[compute_mean_loss(model, [batch]) for batch in batches] for batches in site_batches]
         )
-    return {
-        "scored_version_count": len(cluster.exported_tensors),
-        "max_loss_increase": round(max_increase, 2),
-    }
+    return losses
+
+
+def check_exported_losses(
+    history: History, losses: Mapping[int, np.ndarray], records: Sequence[Record], limit: float
+) -> dict[str, float]:
+    """No served version is over `limit` worse than the best since the last rollback or loss.
+
+    The only allowance is the sampling error of `losses`, which are paired by batch.
+    """
+    reset_steps = [item.step for item in records if item.kind == "rollback"]
+    reset_steps += [item.published.step for item in records if item.recovery and item.recovery.loss]
+    best_steps: dict[int, int] = {}
+    max_increase = 0.0
+    for step in sorted(losses):
+        reset_count = sum(item <= step for item in reset_steps)
+        best_step = best_steps.setdefault(reset_count, step)
+        changes = losses[step] - losses[best_step]
+        increase = float(changes.mean())
+        error = math.sqrt(changes.var(axis=1, ddof=1).mean() / changes.size)
+        max_increase = max(max_increase, increase)
+        message = (
+            f"the loss of step {step} is {increase:.2f} +-{error:.2f} above step {best_step}'s"
+        )
+        history.check_condition(
+            increase - LIMIT_MARGIN * error <= limit, "damaged version", message
+        )
+        if increase < 0:
+            best_steps[reset_count] = step
+    return {"scored_version_count": len(losses), "max_loss_increase": round(max_increase, 2)}

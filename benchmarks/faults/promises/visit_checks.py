@@ -1,0 +1,94 @@
+"""Checks P5, the bound on the wait for the token."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+import networkx
+
+from benchmarks.faults.promises.history import Fault, History
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.protocol.records import Record
+
+# For the advertisement of a site that has returned to reach the holder.
+ADVERTISEMENT_DELAY_S = 1.0
+HANDOFF_DELAY_S = 0.2
+
+
+def check_visit_gaps(
+    history: History,
+    records: Sequence[Record],
+    manifests: Mapping[int, Manifest],
+    events: Sequence[dict],
+) -> dict[str, float]:
+    """A site's count of updates stops from the start of a fault there until the site's return."""
+    site_ids = [site.site_id for site in manifests[max(manifests)].sites]
+    bound, max_gap = max(2 * len(site_ids) - 1, len(site_ids) + 16), 0
+    proposal_times = {
+        (event["epoch"], event["slot"], event["step"]): event["time"]
+        for event in events
+        if event["event"] == "proposed"
+    }
+    timed_records, proposed_at = [], 0.0
+    for record in records:
+        proposed_at = proposal_times.get((record.epoch, record.slot, record.step), proposed_at)
+        timed_records.append((proposed_at, record))
+    first_time = min((fault.started_at for fault in history.faults), default=0.0)
+    absences = {
+        site_id: [(0.0, first_time), *_list_penalties(events, site_id)] for site_id in site_ids
+    }
+    for fault in history.faults:
+        serials = [item.manifest_serial for time, item in timed_records if time < fault.started_at]
+        for site_id in _list_affected_sites(history, fault, manifests[max([1, *serials])]):
+            absences[site_id].append((fault.started_at, _find_return_time(history, fault, site_id)))
+    for index, site_id in enumerate(site_ids):
+        gap = 0
+        for time, record in timed_records[1:]:
+            sites = manifests[record.manifest_serial].sites
+            is_absent = any(start <= time <= end for start, end in absences[site_id])
+            if is_absent or index >= len(sites) or sites[index].removed:
+                gap = 0
+            elif record.kind == "update":
+                gap += 1
+                max_gap = max(max_gap, gap)
+                history.check_condition(gap != bound + 1, "P5", f"{site_id} waits at {record}")
+                gap *= record.author != index
+    return {"max_visit_gap": max_gap, "visit_gap_bound": bound}
+
+
+def _list_penalties(events: Sequence[dict], site_id: str) -> Iterator[tuple[float, float]]:
+    """Yield the time off the route that docs/walk.md allows after each failed visit."""
+    started_at, durations_s = 0.0, []
+    for event in (item for item in events if item["site"] == site_id):
+        if event["event"] == "visit_started":
+            started_at = event["time"]
+        elif event["event"] == "visit_failed":
+            durations_s.append(event["time"] - started_at)
+            penalty_s = sum(durations_s) + 4 * durations_s[-1] + ADVERTISEMENT_DELAY_S
+            # The interval includes the record with which the site passes the token on.
+            yield started_at, event["time"] + (penalty_s if durations_s[1:] else HANDOFF_DELAY_S)
+        elif event["event"] == "proposed" and event["kind"] == "update":
+            durations_s = []
+
+
+def _list_affected_sites(history: History, fault: Fault, manifest: Manifest) -> set[str]:
+    """Return the sites of `fault`, and those that its episode cuts off from most others."""
+    site_ids = [site.site_id for site in manifest.sites]
+    graph = networkx.Graph((site_ids[link.a], site_ids[link.b]) for link in manifest.links)
+    for other in history.faults:
+        if other.episode_ended_at == fault.episode_ended_at:
+            graph.remove_nodes_from(other.sites)
+    connected = max(networkx.connected_components(graph), key=len, default=set())
+    return set(graph) - connected | set(fault.sites)
+
+
+def _find_return_time(history: History, fault: Fault, site_id: str) -> float:
+    """Judge by the site's links, disk and trainer, and not by whether it offers to train."""
+    times = (
+        sample.sampled_at + ADVERTISEMENT_DELAY_S
+        for sample in history.statuses
+        if sample.site_id == site_id
+        and sample.sampled_at > fault.ended_at
+        and sample.is_trainer_ready
+        and sample.storage_error is sample.pause_reason is None
+        and sample.reachable_count == sample.member_count
+    )
+    return min(next(times, fault.episode_ended_at), fault.episode_ended_at)

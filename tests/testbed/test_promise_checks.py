@@ -1,0 +1,161 @@
+"""Each check of the promise check passes a true record, and fails once the record is altered."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.faults.promises.checks import check_committees
+from benchmarks.faults.promises.history import Fault, History, Recovery, StatusSample
+from benchmarks.faults.promises.privacy_checks import check_refunds
+from benchmarks.faults.promises.recovery_checks import check_recovery
+from benchmarks.faults.promises.resource_checks import check_processes
+from benchmarks.faults.promises.version_checks import check_exported_losses
+from benchmarks.faults.promises.visit_checks import check_visit_gaps
+from benchmarks.faults.promises.weight_files import list_intact_hashes
+from parallax_walk.protocol.records import Kind, RecoveryDetails
+from parallax_walk.protocol.steps import renumber_step
+from parallax_walk.training.contribution import BudgetStatus
+from tests.simulator.scripted import ScriptedSimulation
+
+SITE_IDS = [f"s{index:03}" for index in range(5)]
+
+
+@pytest.fixture(scope="module")
+def simulation():
+    return ScriptedSimulation(len(SITE_IDS))
+
+
+def create_records(simulation, authors):
+    genesis = simulation.manifest.genesis
+    fields = {"kind": Kind.UPDATE, "manifest_serial": 1, "next_acceptors": None}
+    return [genesis] + [
+        genesis.replace_fields(
+            slot=step, step=step, author=author, weights_hash=step.to_bytes(32), **fields
+        )
+        for step, author in enumerate(authors, 1)
+    ]
+
+
+def create_sample(sampled_at, **fields):
+    return StatusSample(sampled_at, "s000", 1, 0.0, None, None, None, [], **fields)
+
+
+@pytest.mark.parametrize(
+    ("source_step", "published_step", "restored_sites", "promises"),
+    [
+        (6, renumber_step(0, 1), ["s000"], []),
+        (5, renumber_step(0, 1), ["s000"], ["surviving weights"]),
+        (6, renumber_step(0, 1), [], ["P2"]),
+        (6, 9, ["s000"], ["P3"]),
+    ],
+)
+def test_warning_of_recover_excuses_only_unavoidable_losses(
+    simulation, source_step, published_step, restored_sites, promises
+):
+    records = create_records(simulation, [1] * 9)
+    saves = [
+        {"site": "s000", "time": r.step, "slot": r.slot, "step": r.step}
+        | {"weights_hash": r.weights_hash.hex()}
+        for r in records[1:]
+    ]
+    first = records[source_step].replace_fields(
+        kind=Kind.RECOVER,
+        generation=1,
+        slot=10,
+        published=replace(records[0].published, step=published_step),
+        recovery=RecoveryDetails(source_step, (), "possible loss"),
+    )
+    history = History(state_losses=[(site, 15.0) for site in restored_sites])
+    recovery = Recovery(20.0, [], 1, True, {"s003": {records[6].weights_hash.hex()}})
+    retained = check_recovery(history, recovery, [*records, first], saves, SITE_IDS)
+    assert (list(history.violations), retained) == (promises, saves[:source_step])
+
+
+def test_damaged_weight_files_do_not_count_as_surviving(simulation, tmp_path):
+    record = simulation.checker.chosen[-2]
+    blobs = simulation.machines[0].disk.blobs
+    (tmp_path / "weights").mkdir()
+    for name, blob in blobs.items():
+        (tmp_path / "weights" / name).write_bytes(blob)
+    assert record.weights_hash.hex() in list_intact_hashes(tmp_path)
+    for path in tmp_path.glob("weights/*.full"):
+        path.write_bytes(path.read_bytes()[:-1])
+    assert list_intact_hashes(tmp_path) == set()
+
+
+@pytest.mark.parametrize(("size", "promises"), [(5, []), (4, ["P2"])])
+def test_committee_needs_every_member_up_to_seven(simulation, size, promises):
+    genesis, record = create_records(simulation, [0])
+    record, history = record.replace_fields(next_acceptors=genesis.next_acceptors[:size]), History()
+    check_committees(history, [record], {1: simulation.manifest})
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("ready_at", "promises"), [(50.0, []), (10.0, ["P5"])])
+def test_wait_of_a_faulted_site_counts_from_its_return(simulation, ready_at, promises):
+    records = create_records(simulation, [1, 2, 3, 4] * 15 + [0])
+    events = [
+        {"event": "proposed", "kind": "update", "site": SITE_IDS[item.author]}
+        | {"time": item.slot, "epoch": 0, "slot": item.slot, "step": item.step}
+        for item in records
+    ]
+    history = History(
+        faults=[Fault("pause", 1.0, ["s000"], ended_at=5.0, episode_ended_at=62.0)],
+        statuses=[create_sample(6.0), create_sample(ready_at, is_trainer_ready=True)],
+    )
+    check_visit_gaps(history, records, {1: simulation.manifest}, events)
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(
+    ("kind", "exited_at", "last_event", "promises"),
+    [
+        ("fill_disks", 3.0, "node_spawned", []),
+        ("fill_disks", 3.0, "node_started", ["no crash"]),
+        ("fill_disks", 9.0, "node_spawned", ["no crash"]),
+        ("file_copy", 3.0, "node_spawned", ["no crash"]),
+    ],
+)
+def test_only_a_start_on_a_full_disk_may_exit(kind, exited_at, last_event, promises):
+    history = History(faults=[Fault(kind, 1.0, ["s000"], ended_at=5.0)])
+    events = [
+        {"event": "node_spawned"},
+        {"event": last_event},
+        {"event": "output", "text": "error: state directory state: disk I/O error"},
+        {"event": "node_crashed"},
+    ]
+    check_processes(history, [item | {"site": "s000", "time": exited_at} for item in events])
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("sampled_at", "promises"), [(4.0, []), (9.0, ["budget"])])
+@pytest.mark.parametrize("name", ["spent_share", "held_out_spent_share"])
+def test_restored_budget_must_regain_both_shares_in_its_episode(name, sampled_at, promises):
+    budget = BudgetStatus(0.5, 0.5, 4.0, 8.0)
+    history = History(
+        faults=[Fault("disk_image", 2.0, ["s000"], episode_ended_at=8.0)],
+        budget_restores=[("s000", 3.0)],
+        statuses=[
+            create_sample(1.0, privacy_budget=budget),
+            create_sample(sampled_at, privacy_budget=replace(budget, **{name: 0.49})),
+        ],
+    )
+    check_refunds(history)
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(
+    ("increase", "recovery_loss", "promises"),
+    [(0.19, None, []), (0.25, None, ["damaged version"]), (0.25, "possible loss", [])],
+)
+def test_exported_loss_has_the_limit_of_the_manifest(simulation, increase, recovery_loss, promises):
+    genesis, history = simulation.manifest.genesis, History()
+    recovery = genesis.replace_fields(
+        kind=Kind.RECOVER,
+        published=replace(genesis.published, step=15),
+        recovery=RecoveryDetails(15, (), recovery_loss),
+    )
+    noise = np.random.default_rng(0).normal(0, 0.02, (3, 5, 4))
+    losses = {0: 5 + noise[0], 10: 3 + noise[1], 20: 3 + increase + noise[2]}
+    check_exported_losses(history, losses, [recovery], 0.2)
+    assert list(history.violations) == promises
