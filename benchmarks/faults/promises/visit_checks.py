@@ -59,7 +59,7 @@ def _list_penalties(events: Sequence[dict], site_id: str) -> Iterator[tuple[floa
     started_at, durations_s = 0.0, []
     for event in (item for item in events if item["site"] == site_id):
         if event["event"] == "visit_started":
-            started_at = event["time"]
+            started_at = event["time"] - event["wait_s"]
         elif event["event"] == "visit_failed":
             durations_s.append(event["time"] - started_at)
             penalty_s = sum(durations_s) + 4 * durations_s[-1] + ADVERTISEMENT_DELAY_S
