@@ -26,8 +26,12 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
-    key = b"%d %d %d" % (advertisement.site, advertisement.sequence, advertisement.boot_id)
-    return int.from_bytes(blake3(key).digest(length=7))
+    return int.from_bytes(blake3(msgspec.msgpack.encode(advertisement)).digest(length=7))
+
+
+def _rank_advertisement(advertisement: Advertisement) -> tuple[int, int, int]:
+    """The hash breaks a tie, so a false copy either loses or reaches its site, which outbids it."""
+    return advertisement.sequence, advertisement.boot_id, _hash_advertisement(advertisement)
 
 
 class Topology:
@@ -56,7 +60,9 @@ class Topology:
         site = advertisement.site
         known = self.advertisements.get(site)
         if known is not None:
-            if (advertisement.sequence, advertisement.boot_id) <= (known.sequence, known.boot_id):
+            if advertisement == known or _rank_advertisement(advertisement) < _rank_advertisement(
+                known
+            ):
                 return False
             self.digest ^= _hash_advertisement(known)
         self.digest ^= _hash_advertisement(advertisement)
