@@ -1,5 +1,7 @@
 """The shipped plan, noise and verdict, on sites whose true losses a test sets."""
 
+from functools import lru_cache
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -22,6 +24,12 @@ from parallax_walk.training.privacy.accountant import create_filter
 
 ACCOUNTANT = create_filter(8.0, 1e-7)
 NOTE_DEVIATION, CHANGE_DEVIATION = 0.8, 0.1
+
+
+@lru_cache
+def select_site_release(plan, unit_count, **spent_costs):
+    unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
+    return select_release(plan, ACCOUNTANT, spent_costs, unit_counts, 128)
 
 
 class ConsortiumModel:
@@ -91,8 +99,7 @@ class ConsortiumModel:
     def compare_at_site(self, plan, site, step, baseline_step):
         unit_count, release = self.unit_counts[site], None
         if self.manifest.training.privacy.enabled and not self.manifest.evaluation_texts:
-            unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
-            release = select_release(plan, ACCOUNTANT, self.spent_costs[site], unit_counts, 128)
+            release = select_site_release(plan, unit_count, **self.spent_costs[site])
             if release is None:
                 return None
             unit_count, (split, multiplier, rate) = release.sample_size, release.mechanism

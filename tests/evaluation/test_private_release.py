@@ -43,7 +43,7 @@ def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(un
 def test_blanking_an_example_moves_the_means_by_at_most_the_charged_sensitivity():
     release = plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, 64, 64)
     shifts = []
-    for name, (center, radius, _, _) in release.statistics.items():
+    for name, (center, radius, *_) in release.statistics.items():
         # `compare_privately` gives a blanked unit NaN, and a `scored_share` of 0.
         blanked = 0.0 if name == "scored_share" else center
         shift = max(abs(center + sign * radius - blanked) for sign in (-1, 1)) / 64
@@ -65,7 +65,7 @@ def test_large_site_clips_less():
     plan = replace(PLAN, is_plain_text=True)
     small, large = (
         plan_release(plan, ACCOUNTANT, "held_out", ACCOUNTANT.limit, count, 128)
-        for count in (200, 200_000)
+        for count in (40, 200_000)
     )
     assert small.statistics["change"].radius == 1 and large.statistics["change"].radius > 3
 
@@ -86,7 +86,13 @@ def test_examples_that_cannot_be_scored_are_left_out_of_the_means():
 
 @pytest.mark.parametrize(
     ("unit_count", "is_plain_text", "expected"),
-    [(200, True, 200), (2000, True, 32), (2000, False, 256), (2_000_000, False, 128)],
+    [
+        (200, True, 200),
+        (2000, True, 128),
+        (20_000, True, 32),
+        (2000, False, 256),
+        (2_000_000, False, 128),
+    ],
 )
 def test_sample_is_larger_only_if_that_saves_budget(unit_count, is_plain_text, expected):
     spent_costs = {"training": 0.0, "held_out": 0.0}
@@ -104,3 +110,12 @@ def test_report_of_the_smallest_site_is_valid_under_any_noise():
     for noise in generator.normal(0, 3, (200, len(columns))).tolist():
         comparison = release_comparison(release, columns, noise)
         assert EvaluationReport(0, 0, Measurement(comparison)).is_valid
+
+
+@pytest.mark.parametrize("unit_count", [250, 2000, 200_000])
+def test_rise_of_a_text_counts_up_to_five_nats_within_the_target_noise(unit_count):
+    plan = replace(PLAN, is_plain_text=True, measures_base_loss=False, target_noise=0.12)
+    release = plan_release(plan, ACCOUNTANT, "held_out", ACCOUNTANT.limit, unit_count, 128)
+    columns = dict.fromkeys(release.statistics, np.resize([5.0, -1.0], release.sample_size))
+    assert release_comparison(release, columns, [0.0] * len(columns)).change.value == 2
+    assert release.compute_noise_deviation("change") <= plan.target_noise

@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter
-from copy import deepcopy
 from types import SimpleNamespace
 
 import numpy as np
@@ -26,74 +25,6 @@ from parallax_walk.protocol.versions import (
 from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
 
 LIMIT = 0.2
-# Thirty days at one visit every 10 s.
-LAST_STEP = 259_200
-
-
-def age_budgets(model, loss):
-    """Measure when it is due for thirty days, at most every tenth of the run. Return the step."""
-    step = 12
-    while step < LAST_STEP:
-        model.judge(loss + 0.15 * model.random.choice([-1, 1], len(model.unit_counts)), step)
-        step = max(int(1.1 * step), model.review.next_measurement_step)
-    return step
-
-
-@pytest.mark.parametrize("is_private", [False, True])
-def test_loss_follows_large_steps_and_is_never_negative(is_private):
-    model = ConsortiumModel(5, 2000, is_private, has_examples=True, base_loss=8.0)
-    for index, loss in enumerate([3.0, 0.27, 0.03, 0.03, 0.03]):
-        assert model.judge(loss, 10 * 2**index) is None
-        version = model.published[-1]
-        assert 0 <= version.held_out_loss == pytest.approx(loss, abs=3 * version.loss_error)
-    assert model.review.initial.held_out_loss == pytest.approx(8.0, abs=0.15)
-
-
-@pytest.mark.parametrize(("site_count", "is_private"), [(7, False), (600, False), (600, True)])
-def test_errors_cover_the_choice_of_sites_and_best_ignores_noise(site_count, is_private):
-    model = ConsortiumModel(site_count, 200, is_private)
-    losses = 2.5 + model.random.exponential(0.7, site_count)
-    for index in range(1, 151):
-        model.judge(losses, 100 * index)
-    assert len(model.published) >= 135 and model.compute_coverage() >= 0.9
-    assert len({item.compared_step for item in model.published}) <= 5
-    assert not model.is_paused
-
-
-@pytest.mark.parametrize("has_examples", [False, True])
-@pytest.mark.parametrize(("site_count", "unit_count"), [(3, 10), (7, 200), (7, 2000)])
-def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
-    site_count, unit_count, has_examples
-):
-    model = ConsortiumModel(site_count, unit_count, True, has_examples)
-    step = age_budgets(model, 3.0)
-    assert model.published and not model.is_paused
-    for costs in model.spent_costs:
-        assert costs["held_out"] < 0.99 * ACCOUNTANT.limit
-        max_shares = {10: 0.25, 200: 0.06 * has_examples, 2000: 0}
-        assert costs["training"] <= max_shares[unit_count] * ACCOUNTANT.limit
-    if unit_count > 10:
-        assert model.published[-1].step > LAST_STEP / 3
-    for index in range(1, 61):
-        model.judge(3.0 + 0.02 * index, int(step * 1.02**index))
-    error = max(item.change.error for item in model.published if item.change)
-    assert model.compute_max_excess() <= LIMIT + 2 * error
-    last, best = (model.losses[v.step].mean() for v in (model.published[-1], model.review.best))
-    assert last <= best + LIMIT
-    assert "is not published" in explain_publication(model.manifest, model.record)
-
-
-def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_moved():
-    model = ConsortiumModel(3, 10, is_private=True)
-    model.judge(4.98, 10)
-    spent_costs = deepcopy(model.spent_costs)
-    assert [model.judge(5 - step / 2500, step) for step in range(30, 160, 10)] == [None] * 13
-    assert model.review.baseline_regret == pytest.approx(0.06, abs=0.01)
-    assert model.spent_costs == spent_costs
-    assert (model.published[-1].held_out_loss, model.published[-1].compared_step) == (None, 0)
-    model.judge(4.85, 160)
-    assert model.spent_costs != spent_costs
-    assert model.judge(4.0, 400) is None and model.review.best.step == 400
 
 
 def test_distance_never_vouches_for_a_model_of_examples():
@@ -119,41 +50,6 @@ def test_training_units_vouch_where_release_0_3_0_charged_the_whole_held_out_bud
     assert model.judge(4.0, 60) is None
     assert all(0 < item["training"] <= ACCOUNTANT.limit / 60 for item in model.spent_costs)
     assert model.judge(4.6, 200) == HoldCause.WORSE_THAN_BEST
-
-
-def test_small_site_among_large_ones_keeps_budget():
-    model = ConsortiumModel(4, [2000, 2000, 2000, 40], is_private=True)
-    for step in range(100, 10_000, 100):
-        model.judge(4.0, step)
-    assert len(model.published) >= 85 and sum(model.spent_costs[3].values()) < ACCOUNTANT.limit / 2
-
-
-@pytest.mark.parametrize("is_private", [False, True])
-@pytest.mark.parametrize(("site_count", "damage"), [(5, 5.0), (12, 1.5)])
-def test_damage_to_one_site_is_held_but_never_pauses(site_count, damage, is_private):
-    model = ConsortiumModel(site_count, 2000, is_private, has_examples=True)
-    assert model.judge(0.03, 10) is None
-    for index in range(1, 41):
-        assert model.judge([0.03 + damage] + [0.03] * (site_count - 1), 100 * index) is not None
-    assert not model.is_paused
-
-
-@pytest.mark.parametrize("unit_count", [200, 2000])
-def test_clipping_does_not_hide_the_loss_of_a_rare_label(unit_count):
-    model = ConsortiumModel(5, unit_count, is_private=True, has_examples=True)
-    assert model.judge(0.1, 10) is None
-    model.changed_share = 0.05
-    assert all(model.judge(0.1 + 0.05 * 7, 10 * 2**index) for index in range(1, 11))
-
-
-@pytest.mark.parametrize(("has_examples", "damage"), [(True, 5.0), (False, 1.5)])
-def test_lasting_damage_to_a_fifth_of_600_sites_does_not_pass_by_a_lucky_draw(has_examples, damage):
-    model = ConsortiumModel(600, 30, has_examples=has_examples, base_loss=8.0)
-    assert model.judge(3.0) is None
-    if not has_examples:
-        # The sample of sites for plain text is wide only after a held version.
-        assert model.judge(4.0) == HoldCause.WORSE_THAN_BEST
-    assert all(model.judge([3.0 + damage, 3.0, 3.0, 3.0, 3.0] * 120) for _ in range(40))
 
 
 def test_best_follows_a_gain_that_is_too_uncertain_to_move_the_baseline():

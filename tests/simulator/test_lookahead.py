@@ -3,6 +3,7 @@
 from collections import Counter
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine.messages import Advertisements
@@ -54,8 +55,8 @@ def test_automatic_depth_rises_as_the_rate_falls():
     assert sum(ancestor.max_age >= 3 for ancestor in list_ancestors(simulation, 30)) >= 24
 
 
-def create_simulation_with_slow_site(slowdown, depth=2):
-    simulation = ScriptedSimulation(24, lookahead_depth=depth)
+def create_simulation_with_slow_site(slowdown, depth=2, seed=0):
+    simulation = ScriptedSimulation(24, seed, lookahead_depth=depth)
     scenario = simulation.schedule.scenario
     sites = (replace(scenario.sites[0], slowdown=slowdown), *scenario.sites[1:])
     simulation.schedule = replace(simulation.schedule, scenario=replace(scenario, sites=sites))
@@ -83,8 +84,9 @@ def test_slow_site_is_overtaken_and_still_trains_once_a_round():
     assert counts["early_visit_dropped"] == 0
 
 
-def test_site_known_to_be_slow_starts_early_instead_of_yielding():
-    simulation = create_simulation_with_slow_site(2.0, depth=6)
+@pytest.mark.parametrize("seed", [0, 4])
+def test_site_known_to_be_slow_starts_early_instead_of_yielding(seed):
+    simulation = create_simulation_with_slow_site(2.0, depth=6, seed=seed)
     simulation.wait_for_saves(72)
     first_slot = len(simulation.checker.chosen)
     simulation.wait_for_saves(192)

@@ -10,7 +10,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS, EvaluationPlan
+from parallax_walk.evaluation.types import (
+    MIN_EXAMPLE_RADIUS,
+    MIN_TEXT_RADIUS,
+    TEXT_RISE_LIMIT,
+    EvaluationPlan,
+)
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.versions import MAX_LOSS, Comparison, Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
@@ -21,6 +26,10 @@ MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
 # a larger sample is taken if it gives the same noise for half of the cost.
 SMALL_SAMPLE_BUDGET_SHARE, LARGER_SAMPLE_SIZES = 0.005, (MAX_SAMPLE_SIZE, 2 * MAX_SAMPLE_SIZE)
 MAX_RADIUS = 12.0
+# A site spends up to this share so that a rise of a text's loss counts up to TEXT_RISE_LIMIT.
+WIDE_CLIP_BUDGET_SHARE = 0.05
+# That spending goes to the change, whose weight in the release grows by up to this factor.
+MAX_CHANGE_WEIGHT_FACTOR = 5.0
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
 # Above this multiple of `plan.target_noise`, the error takes up most of the limit. The training
@@ -40,6 +49,9 @@ class Statistic(NamedTuple):
     weight: float
     # The assumed standard deviation between units. Measuring it would cost privacy.
     unit_deviation: float
+    # Moves the clipping range up, by less than `radius`. Its width alone bounds the sensitivity
+    # only in a sample, where one unit displaces another.
+    shift: float = 0.0
 
 
 class Release(NamedTuple):
@@ -112,26 +124,36 @@ def plan_release(
         sample_rate = round_significant(sample_size / public_count, 2, math.ceil)
         sensitivity = 2 / sample_size
     min_radius = MIN_TEXT_RADIUS if plan.is_plain_text else MIN_EXAMPLE_RADIUS
-    statistics = _select_statistics(plan, min_radius)
-    unit_noise = sensitivity * _compute_weight_factor(statistics, "change")
+
+    def compute_unit_noise(weight_factor: float) -> float:
+        statistics = _select_statistics(plan, min_radius, 0.0, weight_factor)
+        return sensitivity * _compute_weight_factor(statistics, "change")
 
     def find_multiplier(budget_share: float) -> float:
         return accountant.find_noise_multiplier(sample_rate, budget_share * remaining_cost)
 
+    unit_noise = compute_unit_noise(1.0)
     sufficient = plan.target_noise / (unit_noise * min_radius)
     ideal = plan.target_noise / (2 * unit_noise * MAX_RADIUS)
     multiplier = min(sufficient, max(ideal, find_multiplier(NEGLIGIBLE_BUDGET_SHARE)))
+    # In a sample, only the upper end of the range has to move.
+    wide_radius = (TEXT_RISE_LIMIT + min_radius) / 2 if sample_rate < 1 else TEXT_RISE_LIMIT
+    if plan.is_plain_text:
+        wide_noise = wide_radius * compute_unit_noise(MAX_CHANGE_WEIGHT_FACTOR)
+        wide = round_significant(plan.target_noise / wide_noise, 2, math.floor)
+        multiplier = min(multiplier, max(wide, find_multiplier(WIDE_CLIP_BUDGET_SHARE)))
     multiplier = max(multiplier, find_multiplier(plan.max_budget_share))
     multiplier = round_significant(multiplier, 2, math.ceil)
     if multiplier * unit_noise > 1:
         return None
-    radius = float(
-        np.clip(plan.target_noise / (2 * multiplier * unit_noise), min_radius, MAX_RADIUS)
-    )
+    weight_factor = min(MAX_CHANGE_WEIGHT_FACTOR, max(1.0, sufficient / multiplier) ** 2)
+    target_radius = plan.target_noise / (multiplier * compute_unit_noise(weight_factor))
+    radius = max(min_radius, min(target_radius, wide_radius), min(target_radius / 2, MAX_RADIUS))
+    shift = max(0.0, min(TEXT_RISE_LIMIT - radius, radius - min_radius)) if sample_rate < 1 else 0.0
     budget_share = accountant.compute_cost(sample_rate, multiplier) / remaining_cost
     return Release(
         sample_size,
-        _select_statistics(plan, radius),
+        _select_statistics(plan, radius, shift, weight_factor),
         multiplier * sensitivity,
         Mechanism(split, multiplier, sample_rate),
         round_significant(budget_share, 2, math.ceil),
@@ -148,8 +170,8 @@ def release_comparison(
     """
     estimates = {}
     for (name, statistic), draw in zip(release.statistics.items(), noise, strict=True):
-        center, radius = statistic.center, statistic.radius
-        offsets = np.nan_to_num(columns[name] - center).clip(-radius, radius)
+        center, radius, shift = statistic.center, statistic.radius, statistic.shift
+        offsets = np.nan_to_num(columns[name] - center).clip(shift - radius, shift + radius)
         deviation = release.compute_noise_deviation(name)
         mean = center + float(offsets.mean()) + deviation * draw
         sampling_error = statistic.unit_deviation / math.sqrt(round_unit_count(len(offsets)))
@@ -166,7 +188,11 @@ def release_comparison(
         offset = float(np.clip(offset, -MAX_LOSS, MAX_LOSS))
         # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
         estimates[name] = Estimate(round(center + offset, 4), round(error, 4))
-    return Comparison(budget_share=release.budget_share, unit_count=None, **estimates)
+    change = release.statistics["change"]
+    rise_limit = round(change.radius + change.shift, 1)
+    return Comparison(
+        budget_share=release.budget_share, rise_limit=rise_limit, unit_count=None, **estimates
+    )
 
 
 def round_unit_count(unit_count: int) -> float:
@@ -180,10 +206,13 @@ def _compute_precision_cost(release: Release | None) -> float:
     return release.budget_share * release.noise_scale**2 if release else math.inf
 
 
-def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statistic]:
+def _select_statistics(
+    plan: EvaluationPlan, radius: float, shift: float, weight_factor: float
+) -> dict[str, Statistic]:
     half_cap = plan.loss_cap / 2
+    weight, deviation = (4.0 * weight_factor, 0.25) if plan.is_plain_text else (8.0, 0.8)
     statistics = {
-        "change": Statistic(0.0, radius, *((4.0, 0.25) if plan.is_plain_text else (8.0, 0.8))),
+        "change": Statistic(0.0, radius, weight, deviation, shift),
         "loss": Statistic(half_cap, half_cap, 3.0, 0.9),
         "example_share": Statistic(0.5, 0.5, 0.5 if plan.is_plain_text else 1.0, 0.0),
     }

@@ -15,6 +15,8 @@ SITE_SAMPLE_NOTE_COUNT = 32
 # text is a mean over many tokens. That of an example must hold a whole wrong answer, or the loss
 # of a rare label would be understated.
 MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS = 1.0, 5.0
+# A rise of a text's loss should count up to this, or damage to a few notes would read too small.
+TEXT_RISE_LIMIT = 5.0
 
 
 class EvaluationPlan(msgspec.Struct, frozen=True):
@@ -24,7 +26,7 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     # Whether the version's loss is measured, on notes or on pinned texts.
     measures_loss: bool = True
     measures_base_loss: bool = False
-    # Whether only some sites evaluate, so that their choice limits the precision.
+    # Whether a verdict needs only some sites, so that their choice limits the precision.
     is_site_sample: bool = False
     # Whether the version is also compared with the best version.
     measures_best_change: bool = False

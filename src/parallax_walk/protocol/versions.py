@@ -136,6 +136,8 @@ class Review(Extensible, frozen=True):
     is_best_unranked: bool = False
     # The step of the last rollback or import.
     rollback_step: int = 0
+    # Counts the measurements since the last publication that pointed to damage.
+    failed_check_count: int = 0
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""
@@ -167,6 +169,8 @@ class Comparison(Extensible, frozen=True):
     pinned_repetitive_share: Estimate | None = None
     # As `change`, from the best version. Given if the plan has `measures_best_change`.
     best_change: Estimate | None = None
+    # With privacy: the upper end of the range to which a unit's change was clipped.
+    rise_limit: float | None = None
 
 
 class Measurement(Extensible, frozen=True):

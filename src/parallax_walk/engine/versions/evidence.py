@@ -15,10 +15,13 @@ from parallax_walk.engine.versions.pooling import (
     pool_estimates,
 )
 from parallax_walk.engine.versions.review import count_members
+from parallax_walk.evaluation.types import TEXT_RISE_LIMIT
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, EvaluationReport
 
 # A string that two sites each have in this share of their notes is a template, not damage.
 MIN_REPETITIVE_SHARE = 0.1
+# Up to this share of the clip, a site's mean change is taken as it is.
+UNCLIPPED_MEAN_SHARE = 0.25
 
 
 class Evidence(NamedTuple):
@@ -39,6 +42,8 @@ class Evidence(NamedTuple):
     outlier_site: int | None = None
     # The change from the best version, if that was measured.
     best_change: Estimate | None = None
+    # How much clipping below TEXT_RISE_LIMIT may have taken from `change`.
+    clipped_rise: float = 0.0
 
 
 def pool_reports(
@@ -83,6 +88,7 @@ def pool_reports(
         worst_change=changes[-1].change,
         is_repetition_normal=_is_repetition_normal(items, site_count),
         outlier_site=find_outlier_site(losses, has_examples),
+        clipped_rise=statistics.fmean(map(_estimate_clipped_rise, changes)),
     )
 
 
@@ -97,6 +103,13 @@ def compute_upper_bound(estimate: Estimate) -> float:
 def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
     error = math.hypot(first.error, second.error)
     return Estimate(round(first.value - second.value, 4), round(error, 4))
+
+
+def _estimate_clipped_rise(comparison: Comparison) -> float:
+    """Assume that a mean near the clip comes from units that rose by TEXT_RISE_LIMIT."""
+    limit = min(comparison.rise_limit or TEXT_RISE_LIMIT, TEXT_RISE_LIMIT)
+    excess = compute_lower_bound(comparison.change) - UNCLIPPED_MEAN_SHARE * limit
+    return max(0.0, excess) * (TEXT_RISE_LIMIT / limit - 1)
 
 
 def _pool_comparisons(

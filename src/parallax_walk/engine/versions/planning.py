@@ -25,8 +25,8 @@ from parallax_walk.walk.view import NetworkView
 
 # A limit counts as exceeded, or as met, only by this many standard errors.
 ERROR_MARGIN = 2.0
-# This many times as many sites evaluate examples, whose damage can fall on the few sites of one
-# label, and the version after a held one, so that lasting damage does not pass by a lucky draw.
+# This multiple of `evaluation.site_count` evaluates, because damage can fall on a few sites. It
+# applies twice after a failed check, so that lasting damage does not pass by a lucky draw.
 WIDE_SAMPLE_FACTOR = 4
 # The noise of the pooled change should be this share of the limit, and at most this many nats.
 NOISE_LIMIT_SHARE, MAX_POOLED_NOISE = 0.2, 0.1
@@ -49,20 +49,26 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
     has_best = get_unranked_best(manifest, review) is not None
     if manifest.evaluation_texts:
         return EvaluationPlan(MIN_SITE_COUNT, True, is_first, measures_best_change=has_best)
-    narrow_count = min(manifest.evaluation.site_count, member_count)
-    wide_count = min(WIDE_SAMPLE_FACTOR * narrow_count, member_count)
-    site_count = wide_count if not is_first and _may_have_examples(review) else narrow_count
-    evaluator_count = wide_count if get_current_hold(record) else site_count
-    is_site_sample = evaluator_count < member_count
+    site_count = min(WIDE_SAMPLE_FACTOR * manifest.evaluation.site_count, member_count)
+    wide_count = min(WIDE_SAMPLE_FACTOR * site_count, member_count)
+    evaluator_count = wide_count if review.failed_check_count else site_count
+    # One site can be the only one with a label, or with the damage that held a version.
+    needs_each_site = get_current_hold(record) or (not is_first and _may_have_examples(review))
+    required_count = evaluator_count if needs_each_site else manifest.evaluation.site_count
+    is_site_sample = required_count < member_count
     if not is_private_source(review.loss_source):
         return EvaluationPlan(evaluator_count, True, is_first, is_site_sample, has_best)
     if record.staged.step < review.next_measurement_step:
         return EvaluationPlan(MIN_SITE_COUNT, measures_loss=False, measures_distance=True)
     noise = min(MAX_POOLED_NOISE, NOISE_LIMIT_SHARE * manifest.evaluation.max_loss_increase)
     share = MAX_BUDGET_SHARE if review.budget_share is None else review.budget_share
-    if is_evidence_missing(record) and share < EXPENSIVE_BUDGET_SHARE:
+    if (
+        is_evidence_missing(record)
+        and share < EXPENSIVE_BUDGET_SHARE
+        and evaluator_count == site_count
+    ):
         noise /= 2
-        share *= 2
+        share *= 4
     saves_budget = (
         review.is_plain_text and share * site_count / member_count > EXPENSIVE_BUDGET_SHARE
     )

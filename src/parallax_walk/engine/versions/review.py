@@ -96,7 +96,13 @@ def forget_measurements(review: Review) -> Review:
 
 
 def forget_damage(review: Review) -> Review:
-    return replace(review, consecutive_held_count=0, severe_damage_count=0, overdue_damage_count=0)
+    return replace(
+        review,
+        consecutive_held_count=0,
+        severe_damage_count=0,
+        overdue_damage_count=0,
+        failed_check_count=0,
+    )
 
 
 def is_verdict_pending(record: Record) -> bool:

@@ -18,7 +18,11 @@ from parallax_walk.engine.versions.evidence import (
     compute_upper_bound,
     subtract_estimates,
 )
-from parallax_walk.engine.versions.planning import compute_next_measurement_step, get_max_distance
+from parallax_walk.engine.versions.planning import (
+    ERROR_MARGIN,
+    compute_next_measurement_step,
+    get_max_distance,
+)
 from parallax_walk.engine.versions.references import select_reference
 from parallax_walk.engine.versions.review import (
     count_members,
@@ -86,7 +90,8 @@ def judge_version(
         if damage := _find_damage(manifest, review, evidence, repetition, held):
             return _hold_damaged_version(manifest, review, evidence, damage, record.published.step)
         limit = manifest.evaluation.max_loss_increase - review.baseline_regret
-        if max(compute_upper_bound(evidence.change), evidence.change_without_best.value) <= limit:
+        bound = evidence.change.value + _compute_publication_margin(review) * evidence.change.error
+        if max(bound + evidence.clipped_rise, evidence.change_without_best.value) <= limit:
             version = replace(
                 version,
                 compared_step=baseline_step,
@@ -94,11 +99,28 @@ def judge_version(
                 outlier_site=evidence.outlier_site,
             )
             return _publish_version(_select_best(manifest, review, version, evidence), version)
+        review = _count_failed_check(review, evidence.change, limit)
     distances = [item.distance for item in measurements if item.distance is not None]
     if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
         version = replace(version, compared_step=baseline_step)
         return _publish_close_version(review, version, statistics.median_high(distances))
     return _hold_version(review, held)
+
+
+def _compute_publication_margin(review: Review) -> float:
+    """Return a number of standard errors whose tail probability falls with each failed check.
+
+    The probabilities then have a bounded sum, however often lasting damage is measured.
+    """
+    normal = statistics.NormalDist()
+    return -normal.inv_cdf(normal.cdf(-ERROR_MARGIN) / (1 + review.failed_check_count) ** 2)
+
+
+def _count_failed_check(review: Review, change: Estimate, limit: float) -> Review:
+    """A change that only the wider margin holds halves the count, so that a healed walk resumes."""
+    if compute_upper_bound(change) <= limit:
+        return replace(review, failed_check_count=review.failed_check_count // 2)
+    return replace(review, failed_check_count=review.failed_check_count + (change.value > limit))
 
 
 def _publish_close_version(
@@ -145,7 +167,11 @@ def _record_first_evidence(manifest: Manifest, review: Review, evidence: Evidenc
         review = replace(review, initial=initial, best=review.best or initial)
     if (share := evidence.example_share) is not None:
         is_plain_text = review.is_plain_text or share.value + share.error < 0.5
-        review = replace(review, is_plain_text=is_plain_text and share.value <= 3 * share.error)
+        is_plain_text = is_plain_text and share.value <= 3 * share.error
+        if review.is_plain_text and not is_plain_text:
+            # Examples cost more. The share for text as a cap would force sites onto training units.
+            review = replace(review, budget_share=None)
+        review = replace(review, is_plain_text=is_plain_text)
     return review
 
 
@@ -199,6 +225,7 @@ def _hold_damaged_version(
     review = replace(
         review,
         consecutive_held_count=review.consecutive_held_count + 1,
+        failed_check_count=review.failed_check_count + (held.cause != HoldCause.REPETITION),
         severe_damage_count=review.severe_damage_count + 1 if is_severe else 0,
         overdue_damage_count=review.overdue_damage_count + is_overdue,
     )
