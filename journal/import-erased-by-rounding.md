@@ -24,4 +24,8 @@ warmup or a lower rate, the weights stay on the finer grid, so versions and full
 4 bytes a weight. The header of an encoded update has a new optional last field; streams without it
 are unchanged. A ledger of 0.4.0 whose rate changed replays only with 0.4.0.
 
+**Side effect.** A huge rate used to round the whole model to zero, which paused the walk as severe
+damage, and a cluster test relied on that. Such a rate now lets the weights diverge until every visit fails,
+possibly after one held version. The status then names the step to return to, and the test damages the model with one visit.
+
 **Test.** `tests/training/test_update_grid.py`.

@@ -28,13 +28,26 @@ async def damage_until_paused(cluster):
     """Return the versions that are listed during the pause, and the step that `status` names."""
     rate = json.loads(cluster.authority_directory.joinpath("manifest.json").read_text())
     rate = rate["manifest"]["training"]["learning_rate"]
-    await cluster.apply_change("set", "training.learning_rate=0.5")
+    await cluster.apply_change("pause")
+    status = await cluster.wait_for_status("s000", lambda s: s.commit_age_s > 2)
+    # One visit at a huge rate, and then a rate at which the model neither heals nor diverges.
+    schedule = {
+        "learning_rate": 0.3,
+        "steps_per_visit": 1,
+        "warmup_steps": status.step,
+        "decay_steps": 1,
+        "final_learning_rate_ratio": 0.001,
+    }
+    assignments = [f"training.{name}={value}" for name, value in schedule.items()]
+    await cluster.apply_change("set", *assignments, "walk.paused=false")
+    await cluster.wait_for_status("s000", lambda s: s.step > status.step)
+    await cluster.apply_change("set", "training.learning_rate=0.003")
     status = await cluster.wait_for_status("s000", lambda s: s.pause_cause == "damaged_versions")
     versions = await cluster.run_command("versions", "--url", cluster.get_api_url("s000"))
     assert {item["step"] for item in versions}.isdisjoint(
         item.step for item in status.held_versions
     )
-    await cluster.sign_change("set", f"training.learning_rate={rate}")
+    await cluster.sign_change("set", f"training.learning_rate={rate}", "training.decay_steps=0")
     return versions, int(re.search(r"rollback (\d+)", status.pause_reason)[1])
 
 

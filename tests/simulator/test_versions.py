@@ -297,3 +297,22 @@ def test_rollback_to_a_version_that_one_site_retains_is_published_at_once(monkey
     assert len(records) == 5
     assert all(item.published.step == item.step for item in records)
     assert all(item.review.baseline == item.published for item in records)
+
+
+def test_status_names_the_step_to_return_to_if_damage_leaves_no_trainer(monkeypatch):
+    simulation = VersionSimulation(monkeypatch)
+    simulation.wait_for_publication()
+    first_step = simulation.head.step + 1
+    simulation.get_loss = lambda step, site: 4 - step / 1000 if step < first_step else 9.0
+    simulation.wait_until(lambda: simulation.head.step > first_step)
+    for machine in simulation.machines:
+        machine.is_trainer_hung = True
+
+    def has_advice():
+        status = simulation.get_status(0)
+        return (
+            status.pause_cause in ("no_trainer", "skipped_visits")
+            and "consortium rollback" in status.pause_reason
+        )
+
+    simulation.wait_until(has_advice, 300)

@@ -9,7 +9,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PauseNotice
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
-from parallax_walk.engine.versions.review import is_damage_lasting
+from parallax_walk.engine.versions.review import get_review, is_damage_lasting
 from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.protocol.resumption import get_witness_count
 from parallax_walk.status import PauseCause
@@ -165,15 +165,20 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
         )
         missing_count = start_site_count - len(view.trainable)
         return Pause(PauseCause.NO_TRAINER, reason, untrainable, missing_count)
+    advice = ""
+    # Diverged weights fail every visit, so no further version can pause the walk.
+    if get_review(context.manifest, anchor).consecutive_held_count:
+        advice = f"; {explain_damage_pause(context.manifest, anchor)}"
     if not view.trainable:
-        return Pause(PauseCause.NO_TRAINER, "no reachable site is ready to train", untrainable, 1)
+        reason = f"no reachable site is ready to train{advice}"
+        return Pause(PauseCause.NO_TRAINER, reason, untrainable, 1)
     record_count = anchor.slot - site.replica.step_slot
     if anchor.kind is Kind.SKIP and record_count >= MIN_REPORTED_SKIP_COUNT:
         reason = (
             f"sites skip their visits, and the last {record_count} records hold no update; "
             f"see the visit_failed log event of {context.get_site_id(anchor.author)}"
         )
-        return Pause(PauseCause.SKIPPED_VISITS, reason)
+        return Pause(PauseCause.SKIPPED_VISITS, reason + advice)
     transfer_s = timeouts.MAX_WAIT_TRANSFER_COUNT * site.weights.get_stall_timeout_s()
     idle_s = context.get_time() - site.replica.committed_at
     if idle_s > settings.visit_deadline_s + transfer_s + timeouts.STALL_MARGIN_S:

@@ -60,11 +60,13 @@ def explain_abstention(subject: str, cause: str) -> str:
 
 def explain_damage_pause(manifest: Manifest, record: Record) -> str:
     review = get_review(manifest, record)
+    count = review.consecutive_held_count
+    subject = "the last version was" if count == 1 else f"{count} versions in a row were"
     # After a rollback the baseline is the newer one.
     candidates = filter(None, [review.baseline, review.best, manifest.genesis.published])
     held, target = review.held[-1], max(candidates, key=lambda item: item.step)
     return (
-        f"{review.consecutive_held_count} versions in a row were damaged and are not served (step "
+        f"{subject} damaged and not served (step "
         f"{held.step}: {explain_hold(manifest, held)}); correct the training settings or the notes "
         f"that caused it, then run `parallax consortium rollback {target.step}` and "
         "`parallax consortium push`"
