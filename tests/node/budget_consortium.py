@@ -85,9 +85,21 @@ class BudgetConsortium(ScriptedSimulation):
 
     def restore_machine(self, backup, method="file_copy_and_reboot"):
         self.reboot_machine()
-        self.restore_sites([0], backup[1], method)
+        if method == "empty_state":
+            self.machines[0].wipe_disk(self.create_disk(), self.loop.now)
+        else:
+            self.restore_sites([0], backup[1], method)
         shutil.rmtree(self.directory / "site")
         shutil.copytree(backup[0], self.directory / "site")
+
+    def run_node_without_budget_files(self, fault):
+        """Start and stop a process of site 0 that completes no write of its budget files."""
+        self.hung_jobs = [] if fault == "hung" else None
+        self.set_share_mounted(fault != "unmounted")
+        self.start_node()
+        self.stop_sites([0])
+        self.hung_jobs = None
+        self.set_share_mounted(True)
 
     def forget_releases(self, sites, backup):
         """Restart each of `sites` as if no release since `backup` had reached it."""

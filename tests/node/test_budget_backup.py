@@ -1,15 +1,20 @@
 """No restore of whole machines refunds a release, and no restart or restore is charged for one."""
 
+from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 
 from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
+from parallax_walk.node import asyncio_host
 from parallax_walk.node.budget_backup import EXCHANGE_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
+from parallax_walk.storage.layout import PENDING_RESTORE_KEY
+from parallax_walk.storage.state_directory import ensure_store_id
 from parallax_walk.training.privacy.budget import Mechanism
 from tests.node.budget_consortium import REPORT, SITE_COUNT, STEP, BudgetConsortium
 
@@ -142,6 +147,47 @@ def test_restored_site_needs_a_declaration_after_a_recovery(consortium, is_decla
         consortium.loop.run_for(2)
     assert consortium.release_result(STEP)
     assert consortium.backup.get_status().spent_share > 0.3
+
+
+@pytest.mark.parametrize("fault", [None, "unmounted", "hung"])
+@pytest.mark.parametrize("method", ["file_copy_and_reboot", "empty_state"])
+def test_restore_needs_a_declaration_whatever_its_first_process_stored(
+    tmp_path, monkeypatch, method, fault
+):
+    consortium = BudgetConsortium(tmp_path, monkeypatch, has_share=True)
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(STEP)
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup, method)
+    (tmp_path / "share" / "copy").unlink()
+    consortium.start_sites(consortium.sites[1:])
+    if fault:
+        consortium.run_node_without_budget_files(fault)
+    consortium.start_node()
+    consortium.expect_recovery()
+    consortium.loop.run_for(3)
+    assert not consortium.release_result(STEP)
+    assert "was recovered" in consortium.backup.get_status().error
+    consortium.budget.declare_spending({"training": 0.3}, consortium.settings)
+    consortium.loop.run_for(2)
+    consortium.stop_sites([LAST_SITE])
+    consortium.reboot_machine()
+    consortium.start_node()
+    assert consortium.release_result(STEP)
+
+
+@pytest.mark.parametrize("is_enrolment_state_kept", [False, True])
+def test_missing_database_is_recorded_as_a_restore(tmp_path, monkeypatch, is_enrolment_state_kept):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
+    monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
+    config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
+    config.notes.privacy_budget_file = tmp_path / "budget"
+    if is_enrolment_state_kept:
+        ensure_store_id(config.state_directory)
+    for _ in range(2):
+        with closing(asyncio_host.open_store(config, b"")) as store:
+            assert bool(store.read_value(PENDING_RESTORE_KEY)) != is_enrolment_state_kept
+            assert store.continuity is Continuity.REBOOTED
 
 
 def test_restart_leaves_the_files_as_they_are(consortium):

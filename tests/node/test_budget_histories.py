@@ -14,6 +14,7 @@ MECHANISMS = (
     Mechanism("held_out", 6.0, 1.0),
 )
 ABSENT_SITE = SITE_COUNT - 1
+EVIDENT_RESTORE_METHODS = ("file_copy_and_reboot", "empty_state")
 
 
 class RandomHistory:
@@ -47,10 +48,10 @@ class RandomHistory:
         self.consortium.start_node()
 
     def restore_machine(self):
-        method = self.random.choice(["file_copy_and_reboot", "block_and_reboot"])
+        method = self.random.choice([*EVIDENT_RESTORE_METHODS, "block_and_reboot"])
         if not self.consortium.hosts[ABSENT_SITE].is_alive:
             # The reserve after an undetected restore is smaller than these releases.
-            method = "file_copy_and_reboot"
+            method = self.random.choice(EVIDENT_RESTORE_METHODS)
         self.consortium.restore_machine(self.random.choice(self.backups), method)
         self.consortium.set_share_mounted(self.random.random() < 0.6)
         self.consortium.start_node()
@@ -61,11 +62,14 @@ class RandomHistory:
         backup = consortium.back_up_machine()
         self.release_results()
         consortium.stop_sites([ABSENT_SITE])
-        consortium.restore_machine(backup)
+        consortium.restore_machine(backup, self.random.choice(EVIDENT_RESTORE_METHODS))
         (consortium.directory / "share" / "copy").unlink(missing_ok=True)
         if consortium.releases:
             consortium.forget_releases(range(1, ABSENT_SITE), backup)
+        if fault := self.random.choice([None, "hung", "unmounted"]):
+            consortium.run_node_without_budget_files(fault)
         consortium.start_node()
+        assert consortium.backup.get_refusal()
 
     def return_absent_member(self):
         self.consortium.start_site(ABSENT_SITE)

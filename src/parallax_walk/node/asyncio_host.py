@@ -1,6 +1,7 @@
 """The engine's Host on a real event loop, network, disk and trainer."""
 
 import logging
+import os
 import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +21,8 @@ from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.last_run import get_last_run_name
-from parallax_walk.storage.state_directory import StateDirectory
+from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
+from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
 from parallax_walk.storage.store import Store
 
 logger = logging.getLogger(__name__)
@@ -35,7 +37,13 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
     manifest = verify_manifest(signed_manifest, Path(config.ca_file).read_bytes())
     name = get_last_run_name(manifest.genesis.hash, config.site_id)
     paths = (Path(config.notes.privacy_budget_file).with_name(name), get_runtime_directory() / name)
-    return StateDirectory(Path(config.state_directory), config.ledger_retention_slots, paths)
+    directory = Path(config.state_directory)
+    # Enrolment creates the database, so a missing one was lost.
+    is_database_lost = not os.path.exists(directory / DATABASE_NAME)
+    store = StateDirectory(directory, config.ledger_retention_slots, paths)
+    if is_database_lost:
+        store.write_batch({PENDING_RESTORE_KEY: RestoreEvidence.LOST_STATE.value}, ())
+    return store
 
 
 class ThreadedDisk:

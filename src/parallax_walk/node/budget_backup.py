@@ -13,7 +13,10 @@ from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
 from parallax_walk.notes.corpus import Split
+from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
+from parallax_walk.storage.layout import ACCEPTOR_KEY, PENDING_RESTORE_KEY, RestoreEvidence
+from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.budget import PrivacyBudget
 
@@ -30,7 +33,10 @@ JobRunner = Callable[
 
 
 class BudgetBackup:
-    """`run_job(function, callback)` runs a blocking function off the event loop."""
+    """`run_job(function, callback)` runs a blocking function off the event loop.
+
+    Create it before `site` starts, whose first write replaces the evidence of a restore.
+    """
 
     def __init__(self, budget: PrivacyBudget, site: SiteEngine, run_job: JobRunner) -> None:
         self._budget = budget
@@ -38,7 +44,11 @@ class BudgetBackup:
         self._replica = site.replica
         self._table = site.spendings
         self._run_job = run_job
-        self._exchange = BudgetExchange(budget, site.context.host.disk.store.continuity)
+        store = site.context.host.disk.store
+        self._pending_restore = _detect_restore(store)
+        if self._pending_restore:
+            self._replica.writer.set_value(PENDING_RESTORE_KEY, self._pending_restore.value)
+        self._exchange = BudgetExchange(budget, store.continuity, self._pending_restore)
         self._result: ExchangeResult | None = None
         self.storage_error: str | None = None
         # How often this process has written lost releases to the files.
@@ -182,6 +192,10 @@ class BudgetBackup:
             self._set_storage_error(result.write_error)
         else:
             self._result, self.storage_error = result, None
+            if self._pending_restore:
+                self._pending_restore = None
+                self._replica.writer.set_value(PENDING_RESTORE_KEY, b"")
+                self._replica.writer.call_when_stored(lambda: None)
             self._table.announce_spending(result.changes)
             if result.has_restored_costs:
                 self.restore_count += 1
@@ -206,3 +220,12 @@ class BudgetBackup:
         callbacks, self._running_callbacks = self._running_callbacks, []
         for callback in callbacks:
             callback()
+
+
+def _detect_restore(store: Store) -> RestoreEvidence | None:
+    """Return the evidence, from this process or an earlier one, that the budget files lack."""
+    if store.continuity is Continuity.RESTORED:
+        return RestoreEvidence.LOST_STATE
+    if value := store.read_value(PENDING_RESTORE_KEY):
+        return RestoreEvidence(value)
+    return RestoreEvidence.UNUSED_STATE if store.read_value(ACCEPTOR_KEY) is None else None

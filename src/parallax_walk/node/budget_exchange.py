@@ -9,6 +9,7 @@ from parallax_walk.evaluation.private_release import TRAINING_BUDGET_SHARE
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
+from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
@@ -45,7 +46,10 @@ class ExchangeResult(NamedTuple):
 class BudgetExchange:
     """`continuity` is that of the state directory. Use an instance in one thread at a time."""
 
-    def __init__(self, budget: PrivacyBudget, continuity: Continuity) -> None:
+    def __init__(
+        self, budget: PrivacyBudget, continuity: Continuity, evidence: RestoreEvidence | None
+    ) -> None:
+        self._evidence = evidence
         self._budget = budget
         self._continuity = continuity
         self._has_started = False
@@ -87,7 +91,10 @@ class BudgetExchange:
     def _start_process(self, history: History) -> None:
         """Only the copy in memory, which no backup has, shows that the files have not gone back."""
         has_runtime_copy = self._budget.has_runtime_copy()
-        if self._continuity is Continuity.RESTORED and not has_runtime_copy:
+        is_restored = self._evidence is RestoreEvidence.LOST_STATE or (
+            self._evidence is RestoreEvidence.UNUSED_STATE and history != History()
+        )
+        if is_restored and not has_runtime_copy:
             history.restored_run_id = history.start_run()
         elif not (
             history.run_id and has_runtime_copy and self._continuity is Continuity.CONTINUOUS

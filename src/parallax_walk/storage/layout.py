@@ -1,5 +1,6 @@
 """The keys of stored values and the names of weight files."""
 
+from enum import Enum
 from typing import TypeVar
 
 import msgspec
@@ -16,10 +17,19 @@ FORK_KEY = "fork"
 VERSIONS_KEY = "versions"
 INVENTORY_KEY = "weight_inventory"
 MANIFEST_KEY = "manifest"
+# A RestoreEvidence, or no bytes once the privacy budget files have recorded it.
+PENDING_RESTORE_KEY = "pending_restore"
 CONFLICTING_MANIFESTS_KEY = "rival_manifests"
 MANIFEST_HISTORY_PREFIX = "manifest/"
 # Up to release 0.2.0, the key of a manifest had no digest.
 FIRST_MANIFEST_KEY_0_2_0 = f"{MANIFEST_HISTORY_PREFIX}{1:012d}"
+
+
+class RestoreEvidence(Enum):
+    # The state directory was restored or deleted.
+    LOST_STATE = b"lost"
+    # No node had run on the state directory, which is also true of a new site.
+    UNUSED_STATE = b"unused"
 
 
 def get_manifest_key(serial: int, digest: bytes) -> str:
