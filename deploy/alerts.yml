@@ -69,7 +69,13 @@ groups:
         annotations:
           summary: "This site cannot train. `parallax status` shows the trainer's error."
       - alert: ParallaxPrivacyBudgetLow
-        expr: parallax_privacy_spent_share > 0.9 or parallax_privacy_held_out_spent_share > 0.9
+        # Reports are paced to approach the held-out limit without reaching it, so that share
+        # alerts for one day when it passes 90%, and again if it reaches 100%.
+        expr: >-
+          parallax_privacy_spent_share > 0.9
+          or parallax_privacy_held_out_spent_share >= 1
+          or (parallax_privacy_held_out_spent_share > 0.9
+          unless max_over_time(parallax_privacy_held_out_spent_share[7d] offset 1d) > 0.9)
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of a privacy budget of this site is spent."
