@@ -68,3 +68,16 @@ def test_totals_that_release_0_4_0_announced_are_counted_once(tmp_path, suffixes
     shutil.copy(source.with_suffix(".copy"), path.with_suffix(".copy"))
     check_costs(8.0)
     check_costs(4.0)
+
+
+@pytest.mark.xfail(strict=True, reason="format 2 stores a duplicate cost like a declaration")
+def test_cost_that_release_0_4_0_counted_twice_is_counted_once(tmp_path):
+    """The copy has a step, and that step's cost as the members reported it before a late copy."""
+    privacy, step = PrivacySettings(), Mechanism("training", 2.0, 1.0)
+    accountant = create_filter(privacy.epsilon, privacy.delta)
+    cost = accountant.compute_cost(step.sample_rate, step.noise_multiplier)
+    declarations = {("training", accountant.order): cost}
+    history = {"charges": {step: 1}, "declarations": declarations, "data_position": 1}
+    (tmp_path / "copy").write_bytes(msgspec.msgpack.encode(history))
+    budget = PrivacyBudget(tmp_path / "budget", [tmp_path / "copy"])
+    assert budget.get_spent_cost("training", privacy) == pytest.approx(cost)

@@ -7,11 +7,13 @@ from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
+from opacus.accountants.analysis import rdp
 
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError, StorageError
 from parallax_walk.protocol.spending import Spending
+from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from parallax_walk.training.privacy.lost_costs import restore_costs
 from parallax_walk.training.privacy.plan import plan_step
@@ -101,6 +103,33 @@ def test_declared_share_bounds_no_lower_epsilon(budget):
     budget.declare_spending({"training": 0.1}, LONG_PLAN)
     assert budget.read_status(replace(LONG_PLAN, epsilon=12)).spent_share < 0.1
     assert budget.read_status(replace(LONG_PLAN, epsilon=4)).spent_share >= 1
+
+
+@pytest.mark.parametrize(("epsilon", "expected_share"), [(7.5, 0.481), (7.0, 0.582)])
+def test_declaration_stays_usable_under_a_slightly_lower_epsilon(budget, epsilon, expected_share):
+    budget.declare_spending({"training": 0.41}, LONG_PLAN)
+    settings, declared = replace(LONG_PLAN, epsilon=epsilon), create_filter(8.0, LONG_PLAN.delta)
+    assert budget.read_status(settings).spent_share == pytest.approx(expected_share, abs=0.001)
+    step_count = 0
+    with pytest.raises(PrivacyBudgetError, match="budget is spent"):
+        while budget.charge_release(Mechanism("training", 2.0, 0.25), settings):
+            step_count += 1
+    cost = rdp.compute_rdp(q=0.25, noise_multiplier=2.0, steps=step_count, orders=[declared.order])
+    true_epsilon, _ = rdp.get_privacy_spent(
+        orders=[2, declared.order, 256],
+        rdp=[1e9, cost[0] + 0.41 * declared.limit, 1e9],
+        delta=settings.delta,
+    )
+    assert epsilon - 0.1 < true_epsilon <= epsilon
+    assert budget.read_status(settings).epsilon == pytest.approx(true_epsilon)
+
+
+@pytest.mark.xfail(strict=True, reason="the plan reserves nothing for reports or dropped visits")
+def test_budget_lasts_the_planned_visits_beside_a_report_on_training_patients(budget):
+    budget.charge_release(Mechanism("training", 1.7, 1.0), SHORT_PLAN)
+    for position in range(SHORT_PLAN.planned_visit_count + 1):
+        # The first charge stands for the length survey.
+        charge_step(budget, position)
 
 
 def test_steps_without_privacy_are_not_missing(budget, tmp_path):

@@ -6,7 +6,7 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.versions.planning import MAX_BUDGET_SHARE
 from parallax_walk.errors import StorageError
 from parallax_walk.evaluation.private_release import TRAINING_BUDGET_SHARE
-from parallax_walk.notes.corpus import Split
+from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
 from parallax_walk.storage.layout import RestoreEvidence
@@ -133,7 +133,8 @@ def _list_reserved_splits(history: History, settings: PrivacySettings) -> tuple[
     if history.is_verified:
         return ()
     accountant = create_filter(settings.epsilon, settings.delta)
-    costs = history.compute_run_costs("held_out", accountant)
+    filters = {split: history.select_filter(split, accountant) for split in SPLITS}
+    costs = history.compute_run_costs("held_out", filters["held_out"])
     verified_cost = sum(cost for run_id, cost in costs.items() if run_id <= history.verified_run_id)
     training_share = get_spent_share(settings.planned_visit_count, visit_count=2)
     training_share += TRAINING_BUDGET_SHARE * MAX_BUDGET_SHARE
@@ -144,5 +145,5 @@ def _list_reserved_splits(history: History, settings: PrivacySettings) -> tuple[
     return tuple(
         split
         for split, reserve in reserves.items()
-        if 0 < accountant.limit - history.compute_cost(split, accountant) < reserve
+        if 0 < filters[split].limit - history.compute_cost(split, filters[split]) < reserve
     )

@@ -46,6 +46,12 @@ class RenyiFilter(NamedTuple):
         """Return the epsilon of `total_cost`. Any cost above 0 starts at a constant."""
         return self.epsilon - self.limit + total_cost if total_cost else 0.0
 
+    def convert_to_order(self, order: int) -> "RenyiFilter":
+        """Return the filter of the same epsilon and delta at `order`. Its limit may be negative."""
+        offset = self.limit - self.epsilon + math.log1p(-1 / self.order)
+        delta = math.exp(offset * (self.order - 1)) / self.order
+        return RenyiFilter(order, _compute_limit(self.epsilon, delta, order), self.epsilon)
+
     def find_noise_multiplier(self, sample_rate: float, max_cost: float) -> float:
         """Return the lowest noise multiplier, of 3 significant digits, within `max_cost`."""
         noise = find_threshold(
@@ -56,14 +62,15 @@ class RenyiFilter(NamedTuple):
 
 @functools.cache
 def create_filter(epsilon: float, delta: float) -> RenyiFilter:
-    # The conversion from Renyi DP is the one that Opacus uses.
-    limits = {
-        order: epsilon + math.log(delta * order) / (order - 1) - math.log1p(-1 / order)
-        for order in ORDERS
-    }
+    limits = {order: _compute_limit(epsilon, delta, order) for order in ORDERS}
     best = max(limit / order for order, limit in limits.items())
     order = next(order for order in ORDERS if limits[order] / order >= _ORDER_TOLERANCE * best)
     return RenyiFilter(order, limits[order], epsilon)
+
+
+def _compute_limit(epsilon: float, delta: float, order: int) -> float:
+    """The conversion from Renyi DP is the one that Opacus uses."""
+    return epsilon + math.log(delta * order) / (order - 1) - math.log1p(-1 / order)
 
 
 def find_threshold(is_sufficient: Callable[[float], bool], low: float, high: float) -> float:

@@ -57,10 +57,11 @@ class PrivacyBudget:
             return BudgetStatus(None, None, None, settings.epsilon, error)
         accountant = create_filter(settings.epsilon, settings.delta)
         training, held_out = (history.compute_cost(split, accountant) for split in SPLITS)
+        selected = history.select_filter("training", accountant)
         return BudgetStatus(
             training / accountant.limit,
             held_out / accountant.limit,
-            accountant.convert_to_epsilon(training),
+            selected.convert_to_epsilon(training * (selected.limit / accountant.limit)),
             settings.epsilon,
             error,
         )
@@ -106,6 +107,7 @@ class PrivacyBudget:
                 (run_id, Account(accountant.order, split)): share * accountant.limit
                 for split, share in shares.items()
                 if share * accountant.limit > history.compute_cost(split, accountant)
+                or history.select_filter(split, accountant) != accountant
             }
             history.spending = history.spending.merge_copy(Spending(declarations=declarations))
             if history.missing_step_count:

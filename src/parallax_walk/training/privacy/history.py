@@ -98,7 +98,25 @@ class History(msgspec.Struct):
             counts[run_id, mechanism.split] += count
         return counts
 
+    def select_filter(self, split: Split, accountant: RenyiFilter) -> RenyiFilter:
+        """Return the filter that enforces the epsilon and delta of `accountant` for `split`.
+
+        A cost that is known at one order bounds no higher one, so the filter stays at that order.
+        """
+        accounts = [account for _, account in self.spending.declarations]
+        accounts += self.compute_missing_legacy_costs()
+        orders = [order for order, other_split in accounts if other_split == split]
+        if not orders or min(orders) >= accountant.order:
+            return accountant
+        converted = accountant.convert_to_order(min(orders))
+        return converted if converted.limit > 0 else accountant
+
     def compute_cost(self, split: Split, accountant: RenyiFilter) -> float:
+        """Return the spent share of the selected filter, times `accountant.limit`."""
+        selected = self.select_filter(split, accountant)
+        return self._compute_total_cost(split, selected) * (accountant.limit / selected.limit)
+
+    def _compute_total_cost(self, split: Split, accountant: RenyiFilter) -> float:
         run_costs = self.compute_run_costs(split, accountant)
         declared_totals = [
             _get_bound(cost, account, accountant)
