@@ -11,7 +11,7 @@ survey and the step's reading are fitted to the deadline, and a step that would 
 charged. A first version matched a smaller survey's cost
 at order 2, which gave it too little noise for higher orders; it now has at least the step's noise.
 
-**Cost.** After correcting notes without changing their number of units, the operator deletes the survey's file.
+**Cost.** After [three failed surveys](corrected-notes-stayed-untrainable.md), the operator deletes the survey's file.
 
 **Test.** The three survey tests after `test_survey_reports_an_unreadable_store` in
 `tests/training/test_private_step.py`.

@@ -3,6 +3,7 @@
 import itertools
 import math
 import sys
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -10,7 +11,12 @@ import scipy.stats
 import torch
 from opacus.accountants.analysis import rdp
 
-from parallax_walk.errors import ConfigurationError, PrivacyBudgetError, StorageError
+from parallax_walk.errors import (
+    ConfigurationError,
+    PrivacyBudgetError,
+    StorageError,
+    UntrainableNotesError,
+)
 from parallax_walk.model.tokenizer import ByteTokenizer
 from parallax_walk.notes import store
 from parallax_walk.notes.corpus import Corpus
@@ -322,17 +328,44 @@ def test_survey_fits_its_time_limit_and_has_the_noise_that_was_charged(clock):
     assert histogram.noise_deviation * rate * 20_000 == pytest.approx(2**0.5 * noise)
 
 
-def test_longer_notes_of_known_patients_get_rows_at_once_and_a_survey_later():
+def test_longer_notes_of_known_patients_get_rows_at_once_and_a_survey_later(monkeypatch):
+    monkeypatch.setattr(survey, "_REPEAT_STEP_COUNT", 100)
     corpus, charges = ListCorpus(["ok"] * 3000), []
     notes, surveys = NoteDataset(corpus), survey.LengthSurveys(lambda *item: charges.append(item))
     steps = PrivateSteps(create_model(), notes, surveys, corpus.clock.wait_until)
     assert steps.plan_layout(PLAN).shapes[-1].row_count < 75
     corpus.notes, corpus.notes_per_unit = ["ok", "x" * 32] * 3000, 2
     notes.refresh_counts()
-    for _ in range(25):
+    for _ in range(100):
         assert steps.plan_layout(PLAN).shapes[-1].row_count > 150 and len(charges) == 1
         surveys.record_step()
     assert steps.plan_layout(PLAN).shapes[-1].row_count > 75 and len(charges) == 2
+
+
+def test_import_keeps_several_notes_in_a_row():
+    corpus, plan = ListCorpus(["ok"] * 30_000, notes_per_unit=10), PLAN._replace(note_count=4)
+    notes = NoteDataset(corpus)
+    steps = PrivateSteps(create_model(), notes, None)
+    expected_count = steps.plan_layout(plan).note_count
+    corpus.notes, corpus.notes_per_unit = ["ok"] * 33_000, 11
+    notes.refresh_counts()
+    layout = steps.plan_layout(plan)
+    assert layout.note_count == expected_count and layout.packed_length is not None
+    [shape] = layout.shapes
+    assert shape.width >= plan.sequence_length and shape.row_count > 150
+
+
+@pytest.mark.parametrize(("note", "expected_survey_count"), [("cough", 2), (None, 3)])
+def test_import_repeats_a_failed_survey_a_bounded_number_of_times(note, expected_survey_count):
+    corpus, charges = ListCorpus([None] * 5000), []
+    notes, surveys = NoteDataset(corpus), survey.LengthSurveys(lambda *item: charges.append(item))
+    steps = PrivateSteps(create_model(), notes, surveys, corpus.clock.wait_until)
+    for note_count in range(2, 8):
+        with nullcontext() if corpus.notes[0] else pytest.raises(UntrainableNotesError):
+            steps.plan_layout(PLAN)
+        corpus.notes, corpus.notes_per_unit = [note] * 5000 * note_count, note_count
+        notes.refresh_counts()
+    assert len(charges) == expected_survey_count
 
 
 def test_sample_whose_reading_overran_is_not_used(clock):

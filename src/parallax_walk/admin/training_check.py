@@ -1,5 +1,6 @@
 """Predicts what a site's next visit contributes, from its files and without its node."""
 
+import contextlib
 import os
 import threading
 from pathlib import Path
@@ -16,6 +17,7 @@ from parallax_walk.training.contribution import (
 )
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget, add_budget_copies, open_budget
+from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.plan import describe_plan, plan_step
 from parallax_walk.training.privacy.step_size import select_step_size
 
@@ -30,7 +32,7 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
     """Return the status, or raise if the node could not write the budget file or a copy."""
     budget = open_site_budget(config, manifest)
     for path in (budget.path, *map(Path, config.notes.privacy_budget_copies)):
-        probe = threading.Thread(target=os.path.exists, args=(path,), daemon=True)
+        probe = threading.Thread(target=_probe_file, args=(path,), daemon=True)
         probe.start()
         probe.join(FILE_TIMEOUT_S)
         if probe.is_alive():
@@ -43,6 +45,12 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
     return budget.read_status(manifest.training.privacy)
 
 
+def _probe_file(path: Path) -> None:
+    """Read `path`, because a share that hangs can still answer `stat` from a cache."""
+    with contextlib.suppress(OSError):
+        path.read_bytes()
+
+
 def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
     """Create no file, which might get another owner than the node's user."""
     privacy = manifest.training.privacy
@@ -51,12 +59,18 @@ def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
 
 
 def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution:
-    """Raise PrivacyBudgetError if the budget is spent."""
+    """Raise PrivacyBudgetError if the budget is spent, or UntrainableNotesError."""
     settings, notes = manifest.training, open_notes(config.notes)
     if not settings.privacy.enabled:
         return describe_plain_visit(settings, notes.training_note_count)
+    # The survey module imports torch.
+    from parallax_walk.training.privacy.survey import SURVEY_SUFFIX, LengthSurveys
+
     spent = read_spent_cost(config, manifest)
     plan = plan_step(settings, max(1, notes.training_unit_count), spent)
+    survey_path = Path(config.notes.privacy_budget_file).with_suffix(SURVEY_SUFFIX)
+    step = StepPlan(plan.sample_rate, plan.noise_multiplier, settings.sequence_length)
+    LengthSurveys(lambda *_: None, survey_path).check_stored_survey(step, notes)
     size = select_step_size(settings, manifest.model.parameter_count, plan.signal)
     slow = load_slow_contribution(Path(config.notes.privacy_budget_file))
     return slow or describe_plan(settings, plan, size.scale, spent)

@@ -54,6 +54,8 @@ class LengthHistogram(NamedTuple):
     noise_deviation: float
     # The sample rate of the survey.
     sample_rate: float
+    # Whether any unit may have got longer notes since the survey.
+    is_stale: bool = False
 
 
 class Shape(NamedTuple):
@@ -130,7 +132,9 @@ def plan_layout(
                 for (cost, shapes), shape in zip(solutions, last_shapes, strict=True)
             )
         )
-    layout = Layout(solutions[-1][1], ratio, packed_length, note_count)
+    # One shape holds the units whatever their lengths are.
+    shapes = (create_shape(0, len(widths)),) if histogram.is_stale else solutions[-1][1]
+    layout = Layout(shapes, ratio, packed_length, note_count)
     if layout.token_count >= unit_count * widths[-1]:
         return layout._replace(shapes=(Shape(unit_count, widths[-1]),), overflow_ratio=None)
     return layout

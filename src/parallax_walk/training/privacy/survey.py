@@ -17,11 +17,14 @@ from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.privacy.randomness import sample_gaussian_noise
 from parallax_walk.training.privacy.sampling import UnitSampler
 
+SURVEY_SUFFIX = ".lengths.json"
 # A survey reads as many units as this many steps, and at most this many unless one step has more.
 _SURVEY_STEP_COUNT, _MAX_SURVEY_SIZE = 8, 2048
-# A survey is repeated after the first number of steps, or after the second if an import or a
-# removal has changed the notes. Until then, changed notes get rows of the full width.
-_REPEAT_STEP_COUNT, _CHANGED_REPEAT_STEP_COUNT = 100, 25
+# A survey is repeated after this many steps, for which the plan reserves budget. Until then, an
+# import or a removal gives all rows the full width.
+_REPEAT_STEP_COUNT = 100
+# A failed survey is repeated after an import, unless this many in a row have failed.
+_MAX_FAILURE_COUNT = 3
 # It is also repeated after this relative change of the unit count.
 _MAX_UNIT_CHANGE = 0.02
 
@@ -36,6 +39,8 @@ class _Survey(msgspec.Struct, frozen=True):
     # The numbers of training notes and of deleted notes. Only a change of them is used.
     note_counts: tuple[int, int] | None = None
     step_count: int = 0
+    # The number of failed surveys directly before this one.
+    retry_count: int = 0
 
 
 class LengthSurveys:
@@ -65,28 +70,41 @@ class LengthSurveys:
             sample_rate, noise_multiplier = plan_survey(plan, unit_count, max_rate)
             self._charge_survey(sample_rate, noise_multiplier)
             planned_rate, _ = plan_survey(plan, unit_count)
-            survey = _Survey(None, unit_count, plan.sequence_length, planned_rate, note_counts)
+            retry_count = survey.retry_count + 1 if survey and _has_too_few_rows(survey) else 0
+            survey = _Survey(
+                None, unit_count, plan.sequence_length, planned_rate, note_counts, 0, retry_count
+            )
             self._store_survey(survey)
             sizes = sampler.sample_lengths(sample_rate)
             survey = replace(
                 survey, histogram=_release_histogram(sizes, plan, unit_count, max_rate)
             )
             self._store_survey(survey)
-        if _has_too_few_rows(survey):
-            raise UntrainableNotesError(
-                "most training notes cannot be read, or have answers that exceed "
-                f"training.sequence_length = {plan.sequence_length}; run `parallax doctor`, "
-                f"correct the notes, and delete {self._path} to repeat the length survey"
-            )
-        if survey.histogram is None or survey.note_counts != note_counts:
+        self._check_rows(survey)
+        if survey.histogram is None:
             widths = list_widths(plan.sequence_length)
             shares = [float(width == plan.sequence_length) for width in widths]
             return LengthHistogram(shares, shares, noise_deviation=0.0, sample_rate=1.0)
-        return survey.histogram
+        return survey.histogram._replace(is_stale=survey.note_counts != note_counts)
+
+    def check_stored_survey(self, plan: StepPlan, notes: NoteDataset) -> None:
+        """Raise UntrainableNotesError if the stored survey would refuse the next step."""
+        note_counts = (notes.training_note_count, notes.deleted_note_count)
+        survey = self._load_survey()
+        if survey and not _is_outdated(survey, plan, notes.training_unit_count, note_counts):
+            self._check_rows(survey)
 
     def record_step(self) -> None:
         if survey := self._load_survey():
             self._store_survey(replace(survey, step_count=survey.step_count + 1))
+
+    def _check_rows(self, survey: _Survey) -> None:
+        if _has_too_few_rows(survey):
+            raise UntrainableNotesError(
+                "most training notes cannot be read, or have answers that exceed "
+                f"training.sequence_length = {survey.sequence_length}; run `parallax doctor`, "
+                f"correct the notes, and delete {self._path} to repeat the length survey"
+            )
 
     def _load_survey(self) -> _Survey | None:
         if self._survey is None and self._path is not None:
@@ -113,7 +131,10 @@ def _is_outdated(
         survey.sequence_length != plan.sequence_length
         or survey.planned_rate < plan_survey(plan, unit_count)[0] / 2
         or abs(unit_count - survey.unit_count) > _MAX_UNIT_CHANGE * survey.unit_count
-        or survey.step_count >= (_CHANGED_REPEAT_STEP_COUNT if is_changed else _REPEAT_STEP_COUNT)
+        or survey.step_count >= _REPEAT_STEP_COUNT
+        or (
+            is_changed and _has_too_few_rows(survey) and survey.retry_count + 1 < _MAX_FAILURE_COUNT
+        )
     )
 
 

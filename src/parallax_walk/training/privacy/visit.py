@@ -24,7 +24,7 @@ from parallax_walk.training.privacy.layout import StepPlan
 from parallax_walk.training.privacy.plan import BASE_BATCH_SIZE, SitePlan, describe_plan, plan_step
 from parallax_walk.training.privacy.speed import get_token_s
 from parallax_walk.training.privacy.step import PrivateSteps
-from parallax_walk.training.privacy.survey import LengthSurveys
+from parallax_walk.training.privacy.survey import SURVEY_SUFFIX, LengthSurveys
 from parallax_walk.training.rounding import round_change
 from parallax_walk.training.trainer import VisitRequest, VisitResult, count_planned_steps
 
@@ -33,7 +33,7 @@ _DEADLINE_UTILIZATION = 0.6
 # The shares for a step with its reading, and for a length survey.
 _READ_DEADLINE_UTILIZATION, _SURVEY_DEADLINE_UTILIZATION = 0.8, 0.3
 _MAX_BATCH_REDUCTION_FACTOR = 0.95
-_SURVEY_SUFFIX, _SPEED_SUFFIX = ".lengths.json", ".speed.json"
+_SPEED_SUFFIX = ".speed.json"
 # Entries of the noisy sum are clamped to this many standard deviations of the noise. Larger ones
 # belong to the few weights to which the model is most sensitive, and made steps overshoot.
 _MAX_ENTRY_DEVIATIONS = 2.5
@@ -77,7 +77,7 @@ class PrivateTrainer:
         self._model = model
         self._notes = notes
         self._budget = budget
-        surveys = LengthSurveys(self._charge_survey, budget.path.with_suffix(_SURVEY_SUFFIX))
+        surveys = LengthSurveys(self._charge_survey, budget.path.with_suffix(SURVEY_SUFFIX))
         self._surveys = surveys
         self._steps = PrivateSteps(model, notes, surveys, hides_timing=hides_timing)
         self._settings = TrainingSettings()
