@@ -12,6 +12,7 @@ is pickled or in another directory. Models and tokenizers load from a temporary 
 the pinned files. A list of forbidden names was rejected: each release of transformers can add one.
 
 **Cost.** Loading needs a writable temporary directory. A consortium whose manifest lacks the hash of a
-shard can no longer load its model, and must start again from an export.
+shard or a tokenizer file must run `consortium pin-model` once. The first fix had no such command, and pinned no
+tokenizer file with an unusual name; an independent test of upgrades showed that such consortia stopped for good.
 
 **Test.** `tests/model/test_pinned_files.py`.

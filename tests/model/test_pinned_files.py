@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from peft import LoraConfig, get_peft_model
 from safetensors.torch import load_file, save_file
 
+from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.chat import ChatMessage
-from parallax_walk.model.pinning import pin_model
+from parallax_walk.model.pinning import add_file_hashes, pin_model
+from tests.admin.consortia import create_consortium
 from tests.model.checkpoints import save_model
 
 
@@ -62,3 +64,28 @@ def test_pickled_or_external_shard_is_refused(tmp_path, name, save_shard):
     save_sharded_model(tmp_path / "model", name, save_shard)
     with pytest.raises(ConfigurationError, match=f"names the shard {name}"):
         pin_model(str(tmp_path / "model"))
+
+
+def test_missing_hashes_can_be_added_to_a_manifest(tmp_path):
+    directory = tmp_path / "model"
+    save_sharded_model(directory, "head.safetensors")
+    for path in directory.glob("tokenizer*"):
+        path.unlink()
+    pieces = ["<|endoftext|>", "<|startoftext|>", "<SP>", *"Tabcdefghijklmnopqrstuvwxyz,."]
+    (directory / "vocab.txt").write_text("\n".join(pieces))
+    (directory / "emoji.json").write_text('{"emoji": {}, "emoji_inv": {}}')
+    (directory / "tokenizer_config.json").write_text(
+        '{"tokenizer_class": "GPTNeoXJapaneseTokenizer"}'
+    )
+    spec = pin_model(str(directory)).spec
+    assert "emoji.json" in spec.file_hashes
+    manifest = create_consortium(tmp_path).load_manifest()
+    for name in ("emoji.json", "head.safetensors"):
+        hashes = {other: digest for other, digest in spec.file_hashes.items() if other != name}
+        earlier = replace(manifest, model=replace(spec, file_hashes=hashes))
+        with pytest.raises(ConfigurationError, match="consortium pin-model"):
+            AdapterModel(earlier.model, WorkerConfig())
+        assert add_file_hashes(earlier.model, None) == spec
+        check_successor(earlier, replace(manifest, serial=2, model=spec))
+        with pytest.raises(ConfigurationError, match="changes the model"):
+            check_successor(replace(manifest, model=spec), replace(earlier, serial=2))

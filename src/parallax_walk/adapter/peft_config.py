@@ -88,7 +88,9 @@ def check_base_model(directory: Path, config: AdapterConfig, model: ModelSpec) -
     """Compare the hashes of the base weights if the adapter has them, and otherwise the names."""
     name, described = config.base_model_name_or_path, read_base_model_file(directory)
     if described is not None and model.tiny is None:
-        if _list_weight_hashes(described.file_hashes) != _list_weight_hashes(model.file_hashes):
+        # An export may predate the hash of a shard.
+        hashes = set(_list_weight_hashes(described.file_hashes))
+        if not hashes or not hashes.issubset(_list_weight_hashes(model.file_hashes)):
             raise ConfigurationError(
                 f"{directory} was trained on {name}, whose weight files differ from those of the "
                 f"consortium's base model {model.name}"

@@ -214,9 +214,14 @@ def _check_model(config: NodeConfig, manifest: Manifest) -> str:
     if manifest.model.tiny is not None:
         return f"{manifest.model.name} is built in"
     from parallax_walk.model.files import find_model_directory, verify_file_hashes
+    from parallax_walk.model.pretrained import load_tokenizer
 
     directory = find_model_directory(manifest.model, config.worker.model_directory)
     verify_file_hashes(directory, manifest.model.file_hashes)
+    try:
+        load_tokenizer(manifest.model, directory)
+    except (ImportError, ValueError) as error:
+        raise ConfigurationError(f"the tokenizer in {directory} does not load: {error}") from None
     return f"{directory} matches the manifest's {len(manifest.model.file_hashes)} file hashes"
 
 

@@ -56,4 +56,6 @@ def _load_tokenizer(config: NodeConfig, manifest: Manifest) -> Tokenizer:
     from parallax_walk.model.files import find_model_directory
     from parallax_walk.model.pretrained import load_tokenizer
 
-    return load_tokenizer(find_model_directory(manifest.model, config.worker.model_directory))
+    return load_tokenizer(
+        manifest.model, find_model_directory(manifest.model, config.worker.model_directory)
+    )

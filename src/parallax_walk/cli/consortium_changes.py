@@ -191,6 +191,22 @@ def set_settings(
     sign_change(authority, manifest, as_json, model_directory=model_directory)
 
 
+def pin_model_files(
+    model_directory: ModelDirectoryOption = None,
+    authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Add the hashes of model files that the manifest lacks. Restart the nodes after the push."""
+    from msgspec.structs import replace
+
+    from parallax_walk.model.pinning import add_file_hashes
+
+    authority = open_authority(authority_directory)
+    manifest = authority.load_manifest()
+    model = add_file_hashes(manifest.model, str(model_directory) if model_directory else None)
+    sign_change(authority, replace(manifest, model=model), as_json)
+
+
 def pause_walk(
     authority_directory: AuthorityOption = DEFAULT_AUTHORITY_DIRECTORY, as_json: JsonOption = False
 ) -> None:

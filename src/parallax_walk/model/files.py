@@ -3,7 +3,7 @@
 import contextlib
 import os
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from fnmatch import fnmatch
 from pathlib import Path
 
@@ -17,7 +17,7 @@ from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 
 _INDEX_NAME = "model.safetensors.index.json"
-# With the shards that the index names, these are the only files that loading can read.
+# With the index's shards and the tokenizer's own files, these are all that loading can read.
 _PINNED_PATTERNS = (
     "config.json",
     "generation_config.json",
@@ -31,6 +31,7 @@ _PINNED_PATTERNS = (
     "merges.txt",
     "*.model",
 )
+PINNING_ADVICE = "if the model needs a file without a hash, run `parallax consortium pin-model`"
 
 
 class _ShardIndex(msgspec.Struct):
@@ -101,27 +102,27 @@ def _list_shard_names(directory: Path) -> list[str]:
     return names
 
 
-def _list_pinned_files(directory: Path) -> list[Path]:
-    shard_names = _list_shard_names(directory)
+def _list_pinned_files(directory: Path, other_names: Iterable[str]) -> list[Path]:
+    names = {*_list_shard_names(directory), *other_names}
     return [
         path
         for path in sorted(directory.iterdir())
-        if path.name in shard_names or any(fnmatch(path.name, item) for item in _PINNED_PATTERNS)
+        if path.name in names or any(fnmatch(path.name, item) for item in _PINNED_PATTERNS)
         if path.is_file()
     ]
 
 
 @contextlib.contextmanager
-def link_pinned_files(directory: Path) -> Iterator[Path]:
+def link_pinned_files(directory: Path, other_names: Iterable[str]) -> Iterator[Path]:
     """Yield a directory of links to the pinned files, so that loading can read no other file."""
     with tempfile.TemporaryDirectory(prefix="parallax-model-") as name:
-        for path in _list_pinned_files(directory):
+        for path in _list_pinned_files(directory, other_names):
             Path(name, path.name).symlink_to(path.resolve())
         yield Path(name)
 
 
-def compute_file_hashes(directory: Path) -> dict[str, str]:
-    paths = _list_pinned_files(directory)
+def compute_file_hashes(directory: Path, other_names: Iterable[str] = ()) -> dict[str, str]:
+    paths = _list_pinned_files(directory, other_names)
     for path in paths:
         check_not_lfs_pointer(path)
     return {path.name: blake3().update_mmap(path).hexdigest() for path in paths}
@@ -129,13 +130,15 @@ def compute_file_hashes(directory: Path) -> dict[str, str]:
 
 def verify_file_hashes(directory: Path, expected: dict[str, str]) -> None:
     """Raise a ConfigurationError that names each missing, additional or different file."""
-    actual = compute_file_hashes(directory)
+    actual = compute_file_hashes(directory, expected)
     differences = [f"{name} is missing" for name in expected if name not in actual]
     for name, digest in actual.items():
         if name not in expected:
             differences.append(f"{name} is not in the manifest")
         elif digest != expected[name]:
             differences.append(f"{name} has hash {digest[:12]}, expected {expected[name][:12]}")
+    if not expected.keys() >= set(_list_shard_names(directory)):
+        differences.append(PINNING_ADVICE)
     if differences:
         raise ConfigurationError(
             f"the base model in {directory} differs from the manifest: {'; '.join(differences)}"

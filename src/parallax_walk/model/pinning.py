@@ -14,9 +14,13 @@ from parallax_walk.config.model import BaseDtype, ModelSpec
 from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.adapter_model import AdapterModel, select_device
-from parallax_walk.model.files import compute_file_hashes, find_model_directory
+from parallax_walk.model.files import compute_file_hashes, find_model_directory, verify_file_hashes
 from parallax_walk.model.lora import describe_factors
-from parallax_walk.model.pretrained import PretrainedTokenizer, load_checkpoint
+from parallax_walk.model.pretrained import (
+    PretrainedTokenizer,
+    list_tokenizer_files,
+    load_checkpoint,
+)
 from parallax_walk.model.targets import list_target_names, select_target_layers
 
 _PROBE_TEXT = "The patient has no pain at rest, and walks."
@@ -43,11 +47,12 @@ def pin_model(
     alpha = float(alpha or 2 * rank)
     spec = ModelSpec(name_or_directory, rank, (), alpha, seed=seed, dtype=dtype, revision=revision)
     directory = find_model_directory(spec, None)
-    file_hashes = compute_file_hashes(directory)
+    file_hashes = compute_file_hashes(directory, list_tokenizer_files(directory))
     if not any(name.endswith(".safetensors") for name in file_hashes):
         raise ConfigurationError(
             f"{spec.name} has no model.safetensors; pickled weights are not loaded"
         )
+    spec = replace(spec, file_hashes=file_hashes)
     config = WorkerConfig()
     device = select_device(config.device)
     try:
@@ -73,7 +78,6 @@ def pin_model(
         ),
         target_modules=list_target_names(model, list(layers)),
         fan_in_fan_out=any(isinstance(layer, Conv1D) for layer in layers.values()),
-        file_hashes=file_hashes,
     )
     try:
         return AdapterModel(spec, config, (model, tokenizer))
@@ -81,6 +85,14 @@ def pin_model(
         raise ConfigurationError(
             f"PEFT rejects target_modules {spec.target_modules}: {error}"
         ) from None
+
+
+def add_file_hashes(spec: ModelSpec, model_directory: str | None) -> ModelSpec:
+    """Return `spec` with a hash for each file that loading needs. Existing hashes must match."""
+    directory = find_model_directory(spec, model_directory)
+    hashes = compute_file_hashes(directory, list_tokenizer_files(directory)) | spec.file_hashes
+    verify_file_hashes(directory, hashes)
+    return replace(spec, file_hashes=hashes)
 
 
 def _check_tokenizer(spec: ModelSpec, model: Any, tokenizer: PretrainedTokenizer) -> None:

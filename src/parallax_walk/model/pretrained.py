@@ -24,7 +24,12 @@ from parallax_walk.config.quantization import NF4_OPTIONS
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.chat_template import ChatTemplate
-from parallax_walk.model.files import find_model_directory, link_pinned_files, verify_file_hashes
+from parallax_walk.model.files import (
+    PINNING_ADVICE,
+    find_model_directory,
+    link_pinned_files,
+    verify_file_hashes,
+)
 from parallax_walk.model.hub_kernels import disable_hub_kernels
 from parallax_walk.model.tokenizer import decode_continuation, encode_continuation, join_messages
 
@@ -37,7 +42,11 @@ class PretrainedTokenizer:
     """Needs no pad token: padding is identified by position, never by token id."""
 
     def __init__(self, directory: Path, generation_stop_tokens: int | list[int] | None) -> None:
-        self._tokenizer: Any = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+        try:
+            self._tokenizer: Any = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+        except TypeError:
+            # transformers passes None as the path of a file that it does not find.
+            raise ConfigurationError(f"the tokenizer lacks a file; {PINNING_ADVICE}") from None
         if not self._tokenizer.chat_template:
             self._tokenizer.chat_template = _read_processor_template(directory)
         start, end = self._tokenizer.bos_token_id, self._tokenizer.eos_token_id
@@ -168,9 +177,19 @@ def load_pretrained_model(
     return load_checkpoint(spec, directory, device)
 
 
-def load_tokenizer(directory: Path) -> PretrainedTokenizer:
+def list_tokenizer_files(directory: Path) -> list[str]:
+    """Return the names under which the tokenizer's class looks for its files."""
+    try:
+        tokenizer = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+    except (OSError, TypeError, ValueError):
+        # Loading the checkpoint reports the cause.
+        return []
+    return list(tokenizer.vocab_files_names.values())
+
+
+def load_tokenizer(spec: ModelSpec, directory: Path) -> PretrainedTokenizer:
     """Return the tokenizer that `load_checkpoint` does, without reading the weights."""
-    with link_pinned_files(directory) as pinned_directory:
+    with link_pinned_files(directory, spec.file_hashes) as pinned_directory:
         if (pinned_directory / "generation_config.json").exists():
             generation_config = GenerationConfig.from_pretrained(pinned_directory)
         else:
@@ -183,7 +202,7 @@ def load_checkpoint(
     spec: ModelSpec, directory: Path, device: torch.device
 ) -> tuple[Any, PretrainedTokenizer]:
     """Raise a ConfigurationError unless the pinned files in `directory` determine every weight."""
-    with link_pinned_files(directory) as pinned_directory:
+    with link_pinned_files(directory, spec.file_hashes) as pinned_directory:
         return _load_directory(spec, pinned_directory, device)
 
 
