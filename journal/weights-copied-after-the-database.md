@@ -5,10 +5,10 @@
 **How it showed.** `recover` resumed from step 50 although an answering site had the saved step 65.
 
 **Cause.** No surviving record names such files, so `recover` follows their diffs from the newest named weights.
-That trail ended in three ways: at a snapshot that starts a new chain of diffs, at a diff that a snapshot of the same
-weights had replaced, and at a site whose restore looked like a reboot.
+That trail ended in four ways: at a snapshot that starts a new chain of diffs, at a diff that a snapshot of the same
+weights had replaced, at a diff whose step survived without its proposal, and at a site whose restore looked like a reboot.
 
-**Fix.** Every site reports the bases of its unnamed diffs, and remembers them after a snapshot replaces the diff.
+**Fix.** Every site reports the bases of its uncommitted diffs, and remembers them after a snapshot replaces the diff.
 A chain of diffs on an unnamed snapshot counts as the newest if the ledger has every row of the last four versions, and
 names none of its weights. Its site's database must be no older than those versions, and from after the last lossy
 recovery, which bounds the harm if the chain consists of discarded proposals. A first attempt judged that age by the

@@ -66,6 +66,14 @@ def test_recovery_takes_the_newest_weights_of_the_chain_or_of_any_site():
         assert point.parent == chain.entries[index == 0]
 
 
+@pytest.mark.parametrize(("step", "expected_hash"), [(2, b"next"), (0, WEIGHTS.weights_hash)])
+def test_diff_of_a_lost_proposal_is_chosen_unless_it_was_discarded(step, expected_hash):
+    label = WeightLabel(b"next", step, Provenance.PROPOSED)
+    inventory = Inventory((label,), successors={WEIGHTS.weights_hash: b"next"})
+    point = select_recovery_point(COMMITTED, [inventory], [], {WEIGHTS.weights_hash: 0, b"next": 0})
+    assert point.weights.weights_hash == expected_hash
+
+
 def test_unknown_file_that_a_site_wrote_before_another_is_not_chosen():
     older, newer = (WeightLabel(item, 0, Provenance.UNKNOWN) for item in (b"older", b"newer"))
     inventories, sources = (
@@ -221,6 +229,14 @@ def test_recovery_record_relies_on_no_lost_version(baseline, available, expected
     sources = {item.weights_hash: 0 for item in (WEIGHTS, *available)}
     record = create_entry(parent, WEIGHTS, sources).record
     assert record.review == expected_review
+
+
+def test_version_that_is_newer_than_the_surviving_review_becomes_the_baseline():
+    old, newer = Version(2, b"old", 0), Version(90, b"newer", 0)
+    review = Review(baseline=old, best=old, verified=old, baseline_regret=0.1)
+    parent = append_record(COMMITTED, review=review, published=old).entries[-1]
+    record = create_entry(parent, newer, {b"old": 0, b"newer": 0}, "loss", [newer]).record
+    assert record.review == Review(baseline=newer, best=old)
 
 
 def test_recovery_record_keeps_the_walk_state_and_so_every_data_position():

@@ -43,6 +43,11 @@ def check_publications(
         is_same_source = review.loss_source == record.review.loss_source
         limit += ROUNDING_TOLERANCE - review.baseline_regret * is_same_source
         baseline_step = review.baseline.step if review.baseline else 0
+        if (
+            not (review.baseline or is_same_source)
+            and parent.published.loss_source == version.loss_source
+        ):
+            baseline_step = parent.published.step
         message = f"slot {record.slot} publishes {version} after {review}"
         if (change := version.change) is not None:
             is_within = change.value + LIMIT_MARGIN * change.error <= limit

@@ -31,7 +31,7 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     labels: tuple[WeightLabel, ...] = ()
     # The published versions among them, also those that the site no longer lists.
     versions: tuple[Version, ...] = ()
-    # By their base, the diffs of unknown provenance whose records a restore may have lost.
+    # By their base, the diffs that are not known to be committed, whose records may be lost.
     successors: dict[bytes, bytes] = {}
 
 

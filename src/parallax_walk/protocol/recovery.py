@@ -82,6 +82,9 @@ def create_recovery_entry(
         merge_labels(labels, map(create_label, versions))
         source = max(versions, key=lambda item: (labels[item.weights_hash].step, item.step))
         review = _drop_lost_versions(review, source, sources)
+        if get_update_count(source.step) > get_update_count(published.step):
+            # The review predates `source`, and its baseline would admit much worse versions.
+            review = replace(review, baseline=source, verified=None, baseline_regret=0.0)
         is_paced = review.next_measurement_step and source == published
         next_step = renumber_step(review.next_measurement_step, generation) if is_paced else 0
         review = replace(review, next_measurement_step=next_step)

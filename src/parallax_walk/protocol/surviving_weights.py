@@ -58,7 +58,8 @@ def select_recovery_point(
         base: item
         for inventory in inventories
         for base, item in inventory.successors.items()
-        if item in sources and known[item].provenance is Provenance.UNKNOWN
+        if item in sources
+        and (known[item].provenance is Provenance.UNKNOWN or known[item].step > weights.step)
     }
     bases = {item: base for base, item in successors.items() if base in known}
 

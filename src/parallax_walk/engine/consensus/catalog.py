@@ -81,7 +81,7 @@ class WeightCatalog:
             {
                 base: key
                 for key, item in self._labels.items()
-                if item.provenance is Provenance.UNKNOWN
+                if item.provenance is not Provenance.COMMITTED
                 and key in bases
                 and (base := self._initial_bases.get(key))
             },
