@@ -16,7 +16,7 @@ import that names the patient asks.
 is still a merge: it is how a duplicate registration is resolved, and no export tells the two apart.
 
 **Test.** `tests/notes/test_misfiled_notes.py`.
-The next new note under that number asks, and can undo the merge. A removal before then takes both.
+The next new note under that number asks, and can undo the merge. So can a removal.
 
 The first fix recorded only the number from which a note had moved. Five of 300 random histories
 (`tests/notes/test_random_histories.py`) then lost the note or asked needlessly, because the backup had it

@@ -98,7 +98,7 @@ def measure_nights(directory: Path, arguments: argparse.Namespace) -> dict[str, 
         for night in range(arguments.night_count):
             hospital.write_night(source, arguments.night_note_count)
             # This hospital misfiles no note.
-            command = ("prepare", source, "--output", notes, "--same-text=same-patient")
+            command = ("prepare", source, "--output", notes, "--moved-notes=same-patient")
             nights.append(launcher.apply(measure_command, command))
             if night % 7 == 0:
                 request = ("remove", notes, "--patient", hospital.withdraw_patient())

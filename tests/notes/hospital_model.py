@@ -35,12 +35,12 @@ class ModelNote:
 
 
 class Export(NamedTuple):
-    """`same_text` is the true answer if the run asks why notes have moved."""
+    """`moved_notes` is the true answer if the run asks why notes have moved."""
 
     name: str
     content: bytes
     options: tuple[str, ...]
-    same_text: str | None
+    moved_notes: str | None
 
 
 class HospitalModel:
@@ -84,7 +84,7 @@ class HospitalModel:
         """A later version also brings a retracted note back."""
         note = self.generator.choice(self.notes)
         note.text, note.is_retracted = f"<{note.system} {note.note_id} {self.day + 1}>", False
-        return self._export_notes([note])
+        return self._export_notes([note], "other-patient")
 
     def retract_note(self):
         note = self._draw_note()
@@ -103,26 +103,26 @@ class HospitalModel:
         return self._export_notes(notes, "same-patient")
 
     def refile_note(self):
-        """The patient keeps a note, because moving the only one is a merge."""
-        notes = self.list_stored_notes()
-        note, other = self.generator.choices(notes, k=2)
-        if sum(item.patient_id == note.patient_id for item in notes) == 1:
-            return []
+        note, other = self.generator.choices(self.list_stored_notes(), k=2)
         note.patient_id = self.generator.choice([other.patient_id, self._add_patient()])
         return self._export_notes([note], "other-patient")
 
     def remove_patient(self):
-        """Return the arguments of `data remove`, with any number that the patient has had."""
+        """Return the arguments of `data remove`, with any number that the patient has had.
+
+        The second list answers a question: it names every number, and denies any other merge.
+        """
         patient_id = self.generator.choice(self.list_stored_notes()).patient_id
         self.removed_patient_ids.add(patient_id)
         numbers = [key for key, value in self.survivors.items() if value == patient_id]
-        return [f"--patient={self.generator.choice(numbers)}"]
+        answer = ["--moved-notes=other-patient", *(f"--patient={number}" for number in numbers)]
+        return [f"--patient={self.generator.choice(numbers)}"], answer
 
     def remove_note(self):
-        """Return the arguments of `data remove`."""
+        """Return the arguments of `data remove`, which needs no answer."""
         note = self.generator.choice(self.list_stored_notes())
         note.is_removed = True
-        return [f"--note-id={note.note_id}", f"--note-id-prefix={note.system}"]
+        return [f"--note-id={note.note_id}", f"--note-id-prefix={note.system}"], []
 
     def _list_current_notes(self):
         return [note for note in self.notes if not (note.is_retracted or note.is_removed)]
@@ -140,7 +140,7 @@ class HospitalModel:
         self.notes.append(ModelNote(system, note_id, patient_id, f"<{system} {note_id}>", self.day))
         return self.notes[-1]
 
-    def _export_notes(self, changed_notes, same_text=None, is_first=False):
+    def _export_notes(self, changed_notes, moved_notes=None, is_first=False):
         self.day += 1
         for note in changed_notes:
             note.day = self.day
@@ -149,8 +149,13 @@ class HospitalModel:
             candidates = self.notes if self.generator.random() < 0.3 else changed_notes
             notes = [note for note in candidates if note.system == system]
             self.generator.shuffle(notes)
-            options = (f"--note-id-prefix={system}", *ANSWERS[system] * is_first)
-            exports.append(Export(*self._encode_notes(system, notes), options, same_text))
+            # The job keeps the answer about templates, which must not decide any move.
+            options = (
+                f"--note-id-prefix={system}",
+                "--same-text=other-patient",
+                *ANSWERS[system] * is_first,
+            )
+            exports.append(Export(*self._encode_notes(system, notes), options, moved_notes))
         return exports
 
     def _encode_notes(self, system, notes):

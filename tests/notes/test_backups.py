@@ -125,9 +125,6 @@ def test_node_does_not_wait_for_a_long_import(tmp_path, running_node, monkeypatc
     assert read_training_notes(running_node) == []
 
 
-@pytest.mark.xfail(
-    strict=True, reason="SQLite applies an interrupted command's log to a restored file"
-)
 def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
     tmp_path, running_node, monkeypatch
 ):
@@ -135,5 +132,11 @@ def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
     prepare_export(tmp_path, b"mrn,note_id,text\n4,4," + b"long " * 20_000)
     monkeypatch.setattr(writer.StoreWriter, "checkpoint_database", lambda _: None)
     prepare_export(tmp_path, NIGHT)
-    shutil.copy(tmp_path / "out/notes.sqlite-wal", tmp_path / "backup/out")
-    assert read_all_notes(tmp_path / "backup") == ["<kept>", "<withdrawn>"]
+    subprocess.run(["cp", "-r", tmp_path / "out", tmp_path / "interrupted"], check=True)
+    directory = shutil.copytree(tmp_path / "interrupted", tmp_path / "restored/out")
+    assert run_data_command("status", tmp_path / "interrupted")["training_note_count"] == 4
+    copy_backup_files(tmp_path / "backup/out", directory)
+    with pytest.raises(StorageError, match="empty directory"):
+        read_all_notes(tmp_path / "restored")
+    (directory / "notes.sqlite-wal").unlink()
+    assert read_all_notes(tmp_path / "restored") == ["<kept>", "<withdrawn>"]

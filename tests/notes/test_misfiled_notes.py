@@ -4,7 +4,13 @@ import shutil
 
 import pytest
 
-from tests.notes.note_files import list_units, read_all_notes, run_data_command, run_remove
+from tests.notes.note_files import (
+    list_units,
+    read_all_notes,
+    run_data_command,
+    run_remove,
+    run_unanswered,
+)
 from tests.notes.test_nightly_exports import HEADER, prepare_rows
 from tests.notes.test_uncertain_identity import NO_HELD_OUT, TWO_PATIENTS
 
@@ -21,9 +27,9 @@ def test_any_row_shows_that_the_old_number_is_in_use(tmp_path, row):
 
 def test_answer_about_one_move_does_not_decide_the_next(tmp_path):
     prepare_rows(tmp_path, *TWO_PATIENTS, options=NO_HELD_OUT)
-    prepare_rows(tmp_path, (8, 1, "a"), options=["--same-text=same-patient"])
-    assert "--same-text" in prepare_rows(tmp_path, (9, 3, "c"))["error"]
-    prepare_rows(tmp_path, (9, 3, "c"), options=["--same-text=other-patient"])
+    prepare_rows(tmp_path, (8, 1, "a"), options=["--moved-notes=same-patient"])
+    assert "--moved-notes" in prepare_rows(tmp_path, (9, 3, "c"))["error"]
+    prepare_rows(tmp_path, (9, 3, "c"), options=["--moved-notes=other-patient"])
     assert list_units(tmp_path) == [["a", "b"], ["c"], ["d"]]
 
 
@@ -59,9 +65,9 @@ def test_patient_who_may_be_a_removed_one_is_unused_until_an_import_asks(
     run_remove(tmp_path, "--patient=1")
     assert run_data_command("erase", elsewhere / "out")["withheld_note_count"] == 1
     assert prepare_rows(elsewhere, (2, 3, "c"))["error"] is None
-    assert "--same-text" in prepare_rows(elsewhere, (9, 9, "y"))["error"]
+    assert "--moved-notes" in prepare_rows(elsewhere, (9, 9, "y"))["error"]
     assert read_all_notes(elsewhere) == ["c"]
-    prepare_rows(elsewhere, (9, 9, "y"), options=[f"--same-text={answer}"])
+    prepare_rows(elsewhere, (9, 9, "y"), options=[f"--moved-notes={answer}"])
     assert prepare_rows(elsewhere, (9, 9, "y"), (9, 1, "a"))["error"] is None
     assert read_all_notes(elsewhere) == ["c", *expected_notes]
 
@@ -70,7 +76,7 @@ def test_patient_who_may_be_a_removed_one_is_unused_until_an_import_asks(
 def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_path, row):
     prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"))
     run_remove(tmp_path, "--patient=1")
-    assert "--same-text" in prepare_rows(tmp_path, row)["error"]
+    assert "--moved-notes" in prepare_rows(tmp_path, row)["error"]
 
 
 @pytest.mark.parametrize(
@@ -80,17 +86,62 @@ def test_only_note_of_a_patient_does_not_withdraw_a_known_patient_unasked(tmp_pa
 def test_new_note_reopens_a_merge_that_rests_on_one_note(tmp_path, answer, expected_units):
     prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"), options=NO_HELD_OUT)
     prepare_rows(tmp_path, (2, 1, "a"))
-    assert "--same-text" in prepare_rows(tmp_path, (1, 2, "b"))["error"]
-    prepare_rows(tmp_path, (1, 2, "b"), options=[f"--same-text={answer}"])
+    assert "--moved-notes" in prepare_rows(tmp_path, (1, 2, "b"))["error"]
+    prepare_rows(tmp_path, (1, 2, "b"), options=[f"--moved-notes={answer}"])
     assert list_units(tmp_path) == expected_units
 
 
-@pytest.mark.xfail(strict=True, reason="moving a patient's only note is taken for a merge")
-def test_removal_after_refiling_an_only_note_keeps_the_other_patient(tmp_path):
-    prepare_rows(tmp_path, (1, 1, "a"), (2, 3, "c"), options=NO_HELD_OUT)
-    prepare_rows(tmp_path, (2, 1, "a"))
-    run_remove(tmp_path, "--patient=1")
-    assert "c" in read_all_notes(tmp_path)
+def refile_only_note(directory):
+    prepare_rows(directory, (1, 1, "a"), (2, 3, "c"), (3, 4, "d"), options=NO_HELD_OUT)
+    assert prepare_rows(directory, (2, 1, "a"))["merged_patient_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("patient_id", "answer", "expected_notes"),
+    [(1, "other-patient", ["a", "c"]), (2, "other-patient", ["b"]), (1, "same-patient", [])],
+)
+def test_removal_asks_about_a_merge_that_rests_on_one_note(
+    tmp_path, patient_id, answer, expected_notes
+):
+    refile_only_note(tmp_path)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup/out")
+    requests = (f"--patient={patient_id}", "--patient=3")
+    report = run_remove(tmp_path, *requests)
+    assert report["unanswered"] == ["patient 1"] and "--moved-notes" in report["error"]
+    assert read_all_notes(tmp_path) == ["a", "c"]
+    for options in ([f"--moved-notes={answer}"], []):
+        assert run_remove(tmp_path, *requests, *options)["error"] is None
+    for directory in (tmp_path, tmp_path / "backup"):
+        assert prepare_rows(directory, (2, 1, "a"), (1, 2, "b"))["error"] is None
+        assert read_all_notes(directory) == expected_notes
+
+
+def test_new_directory_keeps_a_merge_unconfirmed(tmp_path):
+    refile_only_note(tmp_path)
+    run_unanswered(tmp_path, "a.csv", None, output="new")
+    assert run_data_command("remove", tmp_path / "new", "--patient=1")["unanswered"]
+
+
+def test_answer_about_a_move_merges_no_patients_with_a_template(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "template"), options=NO_HELD_OUT)
+    rows, options = [(9, 1, "a"), (4, 6, "template")], ["--moved-notes=same-patient", *NO_HELD_OUT]
+    assert "--same-text" in prepare_rows(tmp_path, *rows, options=options)["error"]
+    prepare_rows(tmp_path, *rows, options=[*options, "--same-text=other-patient"])
+    assert list_units(tmp_path) == [["a", "b"], ["c", "d"], ["template"], ["template"]]
+
+
+def test_answer_about_templates_decides_no_move(tmp_path):
+    options = ["--same-text=other-patient", *NO_HELD_OUT]
+    prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "e"), (4, "", "x"), (4, "", "y"), options=options)
+    assert prepare_rows(tmp_path, (7, 5, "e"), options=options)["merged_patient_count"] == 1
+    for rows in ([(8, 1, "a")], [(9, "", "x"), (9, "", "y")]):
+        assert "--moved-notes" in prepare_rows(tmp_path, *rows, options=options)["error"]
+
+
+def test_question_names_every_move_that_its_answer_decides(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS, (3, 5, "e"))
+    error = prepare_rows(tmp_path, (7, 1, "a"), (8, 3, "c"), (9, 5, "e"))["error"]
+    assert all(f"line {number}" in error for number in (2, 3, 4))
 
 
 def test_backup_keeps_a_note_that_was_misfiled_repeatedly(tmp_path):

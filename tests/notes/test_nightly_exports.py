@@ -92,7 +92,7 @@ def test_retraction_erases_the_stored_copy_and_an_old_export_does_not_undo_it(
     tmp_path, fields, document_id
 ):
     document = build_document("<wrong>", subject={"reference": "Patient/1"}, **document_id)
-    prepare_resources(tmp_path, document, build_document("other"))
+    prepare_resources(tmp_path, document, build_document("other"), options=["--patient-column="])
     report = prepare_resources(tmp_path, document | fields)
     assert (report["retracted_count"], report["error"]) == (1, None)
     assert prepare_resources(tmp_path, document)["outdated_count"] == 1
@@ -172,8 +172,8 @@ def test_unreadable_row_that_may_be_a_retraction_fails_the_import(tmp_path, line
 def test_one_note_under_a_new_number_moves_the_patient_and_a_misfiled_note_only_itself(tmp_path):
     rows = [(1, 1, "a"), (1, 2, "b"), (2, 3, "c"), (2, 4, "d")]
     prepare_rows(tmp_path, *rows, options=["--held-out-fraction=0"])
-    assert "--same-text" in prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"))["error"]
-    options = ["--held-out-fraction=0.5", "--same-text=same-patient"]
+    assert "--moved-notes" in prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"))["error"]
+    options = ["--held-out-fraction=0.5", "--moved-notes=same-patient"]
     prepare_rows(tmp_path, (9, 5, "e"), (9, 1, "a"), options=options)
     assert list_units(tmp_path) == [["a", "b", "e"], ["c", "d"]]
     prepare_rows(tmp_path, (9, 3, "c"))
@@ -273,12 +273,16 @@ def prepare_night(tmp_path):
 def test_changed_table_keeps_the_roles_of_its_columns(tmp_path, prepare_night):
     rows = [(1, 7, "entered-in-error", "03/01/2026", "a", "x"), (1, 8, "final", "", "b", "x")]
     options = ["--text-column=BODY", "--ignore-other-columns"]
-    assert not prepare_night(*rows, header=(*EXPORT_HEADER, "AUTHOR"), options=options)["error"]
+    header, version_format = (*EXPORT_HEADER, "AUTHOR"), EXPORT_ANSWERS[-1]
+    assert "--version-format" in prepare_night(*rows, header=header, options=options)["error"]
+    assert not prepare_night(*rows, header=header, options=[*options, version_format])["error"]
     header = [name.lower() for name in reversed(EXPORT_HEADER)]
     assert not prepare_night(("c", "", "final", 9, 1), header=header)["error"]
     header, row = ("PATIENT_KEY", *EXPORT_HEADER[1:]), (1, 10, "final", "", "d")
     assert "had the column 'pat'" in prepare_night(row, header=header, options=options)["error"]
-    assert not prepare_night(row, header=header, options=["--patient-column=PATIENT_KEY"])["error"]
+    assert not prepare_night(
+        row, header=header, options=["--patient-column=PATIENT_KEY", version_format]
+    )["error"]
     prepare_night((1, 10, "final", "", "e"), header=header)
     assert list_units(tmp_path) == [["b", "c", "e"]]
 

@@ -94,8 +94,8 @@ def test_second_night_of_a_run_deletes_a_last_line(tmp_path, night):
 @pytest.mark.parametrize("line", [(), (1,)])
 def test_second_night_of_a_run_changes_a_record_number(tmp_path, line):
     nights = [(9, 1, *line, "a"), (9, 2, *line, "b")], [(5, 1, *line, "a")]
-    assert "--same-text" in prepare_nights(tmp_path, *nights)
-    prepare_nights(tmp_path, *nights, options=["--same-text=same-patient"])
+    assert "--moved-notes" in prepare_nights(tmp_path, *nights)
+    prepare_nights(tmp_path, *nights, options=["--moved-notes=same-patient"])
     assert list_units(tmp_path) == [["a", "b"]]
 
 
@@ -111,3 +111,11 @@ def test_note_without_a_text_in_the_second_night_of_a_run_asks(tmp_path):
 def test_lines_of_a_csv_file_are_unchanged(tmp_path):
     run_unanswered(tmp_path, "a.csv", b"text,note_id,line\nUrine,1,1\n  protein,1,2\n+++,1,3\n")
     assert read_all_notes(tmp_path) == ["Urine\n  protein\n+++"]
+
+
+def test_lines_from_zero_with_separate_versions_are_not_stored_in_part(tmp_path):
+    rows, header = [(1, 1, 0, "a", 7), (1, 1, 1, "b", 8)], (*LINE_HEADER, "changed")
+    report = prepare_rows(tmp_path, *rows, header=header, options=["--version-column=changed"])
+    assert "--version-column" in report["error"]
+    prepare_rows(tmp_path, *rows, header=header, options=["--ignore-other-columns"])
+    assert read_all_notes(tmp_path) == ["a\nb"]

@@ -26,8 +26,8 @@ EVENTS = (*CHANGES * 2, "remove_patient", "remove_note", "backup", "restore")
 
 def import_export(directory, export):
     report = run_unanswered(directory, export.name, export.content, *export.options)
-    if export.same_text and "--same-text" in (report["error"] or ""):
-        options = (*export.options, f"--same-text={export.same_text}")
+    if export.moved_notes and "--moved-notes" in (report["error"] or ""):
+        options = (*export.options, f"--moved-notes={export.moved_notes}")
         report = run_unanswered(directory, export.name, None, *options)
     assert report["error"] is None
 
@@ -59,7 +59,11 @@ def test_store_agrees_with_the_model_after_every_event(tmp_path, seed):
         elif event == "restore":
             restore_backup(tmp_path, later_exports)
         elif event.startswith("remove"):
-            assert run_remove(tmp_path, *getattr(model, event)())["error"] is None
+            arguments, answer = getattr(model, event)()
+            report = run_remove(tmp_path, *arguments)
+            if report["unanswered"]:
+                report = run_remove(tmp_path, *answer)
+            assert report["error"] is None
         else:
             for export in getattr(model, event)():
                 import_export(tmp_path, export)

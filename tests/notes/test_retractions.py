@@ -102,7 +102,10 @@ def test_only_a_later_version_follows_a_deletion(tmp_path, bundle):
     for resource in (build_version("a", 1), bundle, bundle, build_version("a", 1)):
         prepare_resources(tmp_path, resource)
     assert read_all_notes(tmp_path) == []
-    prepare_resources(tmp_path, build_version("b", 3))
+    report = prepare_resources(tmp_path, build_version("b", 3))
+    if bundle["type"] == "transaction":
+        assert "--deleted-notes" in report["error"]
+        prepare_resources(tmp_path, build_version("b", 3), options=["--deleted-notes=keep"])
     assert read_all_notes(tmp_path) == ["b"]
 
 
@@ -112,8 +115,29 @@ def test_history_is_read_with_its_newest_change_first(tmp_path):
     assert read_all_notes(tmp_path) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, reason="a deletion without any time cannot be ordered")
 def test_late_export_from_before_a_deletion_without_a_time_is_skipped(tmp_path):
     for resource in (build_version("a", 1), wrap_entries(DELETION), build_version("b", 2)):
-        prepare_resources(tmp_path, resource)
+        report = prepare_resources(tmp_path, resource)
+    assert "--deleted-notes" in report["error"]
+    for options in (["--deleted-notes=erase"], []):
+        assert prepare_resources(tmp_path, resource, options=options)["outdated_count"] == 1
     assert read_all_notes(tmp_path) == []
+
+
+def test_version_from_after_the_import_of_a_deletion_needs_no_answer(tmp_path):
+    recreated = build_version("b", 2, meta={"lastUpdated": "2100-01-01"})
+    for resource in (build_version("a", 1), wrap_entries(DELETION), recreated):
+        prepare_resources(tmp_path, resource)
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
+def test_repeated_deletion_keeps_a_recreated_document(tmp_path, answer, expected_notes):
+    resources = [build_version("a", 1), wrap_entries(DELETION), build_version("b", 3)]
+    for start_index in (0, 0, 1):
+        assert prepare_resources(tmp_path, *resources[start_index:])["error"] is None
+        assert read_all_notes(tmp_path) == ["b"]
+    assert "--deleted-notes" in prepare_resources(tmp_path, resources[1])["error"]
+    options = [f"--deleted-notes={answer}"]
+    assert prepare_resources(tmp_path, resources[1], options=options)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

@@ -135,3 +135,31 @@ def test_corrected_answer_leaves_no_stale_one_for_other_json_fields(tmp_path, fi
     prepare_resources(tmp_path, other, options=options)
     assert prepare_resources(tmp_path, record, other)["error"] is None
     assert read_all_notes(tmp_path) == []
+
+
+@pytest.mark.parametrize("columns", [["MODALITY"], ["AUTHOR", "MODALITY"], []])
+def test_table_with_similar_columns_inherits_no_status(tmp_path, columns):
+    options = ["--status-column=FLAG", "--ignore-other-columns"]
+    header = (*HEADER, "FLAG")
+    row = (1, 1, "ward", "Y", "x")
+    prepare_rows(tmp_path, row, header=(*header, "AUTHOR"), options=options + WARD_STATUSES)
+    row, header = (2, 2, "film", "N", *columns), (*header, *columns)
+    assert (
+        "--current-status" in prepare_rows(tmp_path, row, header=header, options=options)["error"]
+    )
+    prepare_rows(tmp_path, row, header=header, options=options + INVERTED_STATUSES)
+    assert read_all_notes(tmp_path) == ["film", "ward"]
+
+
+@pytest.mark.parametrize("runs", [["a", "b"], ["ab"], ["ba"]])
+def test_fhir_document_without_a_subject_asks_once(tmp_path, runs):
+    documents = {
+        "a": build_document("a", subject={"reference": "Patient/1"}),
+        "b": build_document("b"),
+    }
+    for texts in runs:
+        report = prepare_resources(tmp_path, *map(documents.get, texts))
+    assert "--patient-column ''" in report["error"]
+    for options in (["--patient-column="], []):
+        assert not prepare_resources(tmp_path, *documents.values(), options=options)["error"]
+    assert read_all_notes(tmp_path) == ["a", "b"]

@@ -86,9 +86,9 @@ def test_reused_identifiers_without_patients_replace_no_note(tmp_path):
 def test_one_note_shared_with_a_withdrawn_patient_asks(tmp_path, row, answer, expected_notes):
     prepare_rows(tmp_path, *TWO_PATIENTS)
     run_remove(tmp_path, "--patient=1")
-    assert "--same-text" in prepare_rows(tmp_path, row)["error"]
+    assert "--moved-notes" in prepare_rows(tmp_path, row)["error"]
     assert read_all_notes(tmp_path) == ["c", "d"]
-    prepare_rows(tmp_path, row, options=[f"--same-text={answer}"])
+    prepare_rows(tmp_path, row, options=[f"--moved-notes={answer}"])
     prepare_rows(tmp_path, *TWO_PATIENTS, row, (2, 5, "later"))
     assert read_all_notes(tmp_path) == expected_notes
     shutil.rmtree(tmp_path / "out")

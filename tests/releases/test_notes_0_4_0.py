@@ -56,9 +56,10 @@ def test_first_export_after_the_upgrade_cannot_lose_its_patient_column(sites, ou
     assert "--patient-column" in report["error"]
 
 
-def test_original_of_a_removed_double_entry_is_kept(sites):
+@pytest.mark.parametrize(("output", "field"), [("out", "duplicate_count"), ("new", "added_count")])
+def test_original_of_a_removed_double_entry_is_kept(sites, output, field):
     content = b"PAT,DOC,STATE,EDITED,WARD,BODY\n105,5,signed,12282026,x,<note 5>\n"
-    assert run_unanswered(sites["nightly"], "a.csv", content)["duplicate_count"] == 1
+    assert run_unanswered(sites["nightly"], "a.csv", content, output=output)[field] == 1
 
 
 def test_old_export_undoes_no_amendment_retraction_or_withdrawal(sites):
@@ -102,6 +103,54 @@ def test_plain_numbers_match_identifiers_in_their_earlier_forms(sites, name, sou
     assert run_unanswered(site, "b.csv", content, option)["error"] is None
     assert run_remove(site, "--patient=48214", "--note-id=70005", option)["error"] is None
     assert read_all_notes(site) == ["<note 6>", "<note 7>", "new"]
+
+
+@pytest.mark.parametrize("prefix", ["clinic1", "lab"])
+def test_prefix_takes_no_note_of_a_prefix_with_a_further_zero(sites, prefix):
+    site = sites["similar_prefixes"]
+    expected_notes = [*read_all_notes(site), "new 3", "new 4"]
+    content = (site / f"{prefix}.csv").read_bytes() + b"\n3,new 3\n4,new 4"
+    run_unanswered(site, "a.csv", content, f"--note-id-prefix={prefix}", "--trust-note-ids")
+    assert read_all_notes(site) == expected_notes
+
+
+def test_new_prefix_inherits_no_answer(sites):
+    site = sites["nightly"]
+    report = run_unanswered(site, "night.csv", None, "--note-id-prefix=radiology")
+    assert "--current-status" in report["error"]
+    assert run_unanswered(site, "night.csv", None)["error"] is None
+
+
+def test_times_that_were_stored_as_floats_keep_their_order(sites):
+    site = sites["hl7_times"]
+    content = (site / "a.csv").read_bytes()
+    for hour, field in ((b"11", "outdated_count"), (b"13", "amended_count")):
+        changed = content.replace(b"120059", hour + b"0059").replace(b"old", b"new")
+        assert run_unanswered(site, "b.csv", changed)[field] == 4
+
+
+def test_rounded_time_equals_its_exact_form(sites):
+    assert run_unanswered(sites["hl7_times"], "a.csv", None)["duplicate_count"] == 4
+
+
+def test_iso_time_after_a_stored_digit_date_asks(sites):
+    site, content = sites["digit_dates"], b"mrn,note_id,changed,text\n1,1,2027-01-06,new\n"
+    assert "--version-format" in run_unanswered(site, "b.csv", content)["error"]
+    run_unanswered(site, "b.csv", None, "--version-format=%Y%m%d%H%M%S")
+    assert read_all_notes(site) == ["new"]
+
+
+@pytest.mark.parametrize(("output", "field"), [("out", "duplicate_count"), ("new", "added_count")])
+def test_short_binary_identifiers_stay_distinct(sites, output, field):
+    site = sites["short_binary_range"]
+    assert "--earlier-id-type" in run_unanswered(site, "a.parquet", None)["error"]
+    for options in (["--earlier-id-type=binary"], []):
+        assert run_unanswered(site, "a.parquet", None, *options)["error"] is None
+    assert read_units(site) == read_expected_units(site)
+    assert run_remove(site, "--patient=31", "--note-id=33", "--patient=4")["removed_count"] == 3
+    indices = set(range(1, 41)) - {2, 4, 31, 33}
+    assert set(read_all_notes(site)) == {f"<note {index}>" for index in indices}
+    assert run_unanswered(site, "a.parquet", None, output=output)[field] == len(indices)
 
 
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 stored the binary identifier 12 as 3132")

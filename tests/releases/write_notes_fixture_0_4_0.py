@@ -37,6 +37,7 @@ def build_spelling_site(name, patient_format, note_format, options=""):
 
 
 HEADER = "PAT,DOC,STATE,EDITED,WARD,BODY"
+PREFIX_COUNTS = {"clinic10": 5, "clinic1": 3, "lab0": 5, "lab": 3}
 # The files and the commands of each site.
 SITES = {
     "nightly": (
@@ -82,6 +83,31 @@ SITES = {
     "short_binary": (
         {"a.parquet": ["mrn,text", "12,<removed>"]},
         ["prepare a.parquet -o out", "remove out --patient=3132"],
+    ),
+    "short_binary_range": (
+        {"a.parquet": ["mrn,note_id,text", *(f"{i},{i},<note {i}>" for i in range(1, 41))]},
+        ["prepare a.parquet -o out", "remove out --patient=32"],
+    ),
+    "similar_prefixes": (
+        {
+            f"{prefix}.csv": ["note_id,text", *(f"{i},<{prefix} {i}>" for i in range(1, count))]
+            for prefix, count in PREFIX_COUNTS.items()
+        },
+        [f"prepare {prefix}.csv -o out --note-id-prefix={prefix}" for prefix in PREFIX_COUNTS]
+        + [f"remove out --note-id=3 --note-id-prefix={prefix}" for prefix in ("clinic10", "lab0")],
+    ),
+    "hl7_times": (
+        {
+            "a.csv": [
+                "mrn,note_id,changed,text",
+                *(f"1,{i},20270105120059.{i:03},<old {i}>" for i in (0, 121, 123, 999)),
+            ]
+        },
+        ["prepare a.csv -o out --version-column=changed --version-format=%Y%m%d%H%M%S.%f"],
+    ),
+    "digit_dates": (
+        {"a.csv": ["mrn,note_id,changed,text", "1,1,20270105120000,<old>"]},
+        ["prepare a.csv -o out --version-column=changed"],
     ),
     "decimal": build_spelling_site("a.csv", "{}.00", "{}.00"),
     "binary": build_spelling_site("a.parquet", "{}", "{}"),

@@ -75,6 +75,9 @@ def prepare_data(
     ignores_other_columns: options.IgnoresOtherColumns = False,
     trusts_note_ids: options.TrustsNoteIds = False,
     same_text: options.SameTextOption = None,
+    moved_notes: options.MovedNotes = None,
+    deleted_notes: options.DeletedNotesOption = None,
+    earlier_id_type: options.EarlierIdTypeOption = None,
     has_complete_notes: options.HasCompleteNotes = False,
     ignores_versions: options.IgnoresVersions = False,
     replaces_answers: options.ReplacesAnswers = False,
@@ -171,6 +174,8 @@ def remove_data(
     header_line: options.HeaderLine = None,
     encoding: options.Encoding = ReadOptions.encoding,
     skips_bad_rows: options.SkipsBadRows = False,
+    moved_notes: options.MovedNotes = None,
+    earlier_id_type: options.EarlierIdTypeOption = None,
     config_file: ConfigFile = None,
     as_json: JsonOption = False,
 ) -> None:

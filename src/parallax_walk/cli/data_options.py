@@ -8,7 +8,7 @@ import typer
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
 from parallax_walk.notes.note import NoteStatus
-from parallax_walk.notes.source_answers import Question, SameText
+from parallax_walk.notes.source_answers import DeletedNotes, EarlierIdType, Question, SameText
 
 
 def _create_option(name: str, description: str, **settings: Any) -> Any:
@@ -83,6 +83,18 @@ SameTextOption = Annotated[
     SameText | None,
     _create_option("--same-text", "Who a patient is whose texts are stored for another patient."),
 ]
+MovedNotes = Annotated[
+    SameText | None,
+    _create_option("--moved-notes", "Whether notes moved between the numbers of one patient."),
+]
+DeletedNotesOption = Annotated[
+    DeletedNotes | None,
+    _create_option("--deleted-notes", "Decides FHIR deletions whose order is not known."),
+]
+EarlierIdTypeOption = Annotated[
+    EarlierIdType | None,
+    _create_option("--earlier-id-type", "The type that a binary column had before release 0.5.0."),
+]
 HasCompleteNotes = Annotated[
     bool, _create_option("--complete-notes", "The export has every line of a changed note.")
 ]
@@ -129,4 +141,6 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
     }
     if values["note_id_column"] in ("", "id"):
         given[Question.FHIR_NOTE_ID] = values["note_id_column"]
+    if values["patient_column"] == "":
+        given[Question.ALLOWS_MISSING_SUBJECT] = "True"
     return ReadOptions(**values, answers=Answers(given, parameters.get("replaces_answers", False)))

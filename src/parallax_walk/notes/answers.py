@@ -5,7 +5,12 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from parallax_walk.errors import ParallaxError
-from parallax_walk.notes.source_answers import SourceAnswers, SourceKey, StoredSource
+from parallax_walk.notes.source_answers import (
+    TRANSIENT_QUESTIONS,
+    SourceAnswers,
+    SourceKey,
+    StoredSource,
+)
 
 MAX_TABLE_COUNT = 1024
 
@@ -54,20 +59,21 @@ class Answers:
     ) -> None:
         self.given, self._replaces_stored = given or {}, replaces_stored
         self.stored = StoredAnswers()
-        # The questions whose answer was about particular patients, and not about a source.
-        self.transient_questions: set[str] = set()
         self._open_sources: dict[SourceKey, SourceAnswers] = {}
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
 
-    def open_source(self, key: SourceKey) -> SourceAnswers:
+    def open_source(self, key: SourceKey, may_omit_names: bool = False) -> SourceAnswers:
         if key not in self._open_sources:
             stored = next((source for source in self.stored.sources if source.key == key), None)
             source = SourceAnswers(stored or self._create_source(key), self.given)
             if stored is None and any(map(source.is_contradicted, self.given)):
                 # The similar table is from another system.
                 source.stored.values.clear()
+            elif stored is None and not self._is_known_source(key, may_omit_names):
+                # An empty list raises the question again, and disables its default.
+                source.stored.values = {question: [] for question in source.stored.values}
             others = [other for other in self.stored.sources if other is not stored]
             self.stored.sources = [*others, source.stored][-MAX_TABLE_COUNT:]
             self._open_sources[key] = source
@@ -76,6 +82,8 @@ class Answers:
     def encode_answers(self, last_unit_id: int) -> bytes:
         """Add this run's answers to the sources that they were given for, and return all."""
         for question, answer in self.given.items():
+            if question in TRANSIENT_QUESTIONS:
+                continue
             sources = self._list_answered_sources(question)
             for source in [source for source in sources if source.is_contradicted(question)]:
                 # The objects of one JSON export may have several sets of fields.
@@ -144,6 +152,22 @@ class Answers:
                     values[question] = answers if values.get(question, answers) == answers else []
         return StoredSource(key, values)
 
+    def _is_known_source(self, key: SourceKey, may_omit_names: bool) -> bool:
+        """Whether the new `key` is that of a stored source, whose answers then hold for it."""
+        # Format version 3 stored no prefix. It is taken as empty until a run shows another.
+        is_default_prefix = not key.note_id_prefix and not any(
+            source.key.note_id_prefix and source.key.names == key.names
+            for source in self.stored.sources
+        )
+        name_sets = [
+            source.key.names
+            for source in self._list_similar_sources(key)
+            if source.key.note_id_prefix is not None or is_default_prefix
+        ]
+        return key.names in name_sets or (
+            may_omit_names and key.names <= frozenset().union(*name_sets)
+        )
+
     def _list_similar_sources(self, key: SourceKey) -> list[StoredSource]:
         return [
             source
@@ -163,7 +187,7 @@ class Answers:
         # The objects of one JSON export may each omit some fields.
         kinds = {(bool(key.names), key.status_column) for key in keys}
         is_one_system = len(kinds) == 1 and any(key.names == all_names for key in keys)
-        if is_one_system and question not in self.transient_questions:
+        if is_one_system:
             return sources
         sources = [source for source in sources if question in source.used_questions]
         if not is_one_system and any(source.is_contradicted(question) for source in sources):

@@ -2,12 +2,15 @@
 
 import contextlib
 import sqlite3
+import threading
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.digests import DigestKey, load_digest_key
+from parallax_walk.notes.log_revisions import check_revision
 
 DATABASE_NAME = "notes.sqlite"
 NOTES_FORMAT_VERSION = 4
@@ -23,7 +26,9 @@ NUMBER_INDICES = {
 }
 VERSION_4_SCHEMA = (
     # A patient who was merged because their only note moved, which may have been misfiled.
-    "CREATE TABLE unconfirmed_merges (digest BLOB PRIMARY KEY, id_digest BLOB) WITHOUT ROWID",
+    # It has a row for each identifier that the unit `source_id` had before.
+    """CREATE TABLE unconfirmed_merges (
+        digest BLOB PRIMARY KEY, id_digest BLOB, source_id INTEGER) WITHOUT ROWID""",
     "CREATE TABLE identifier_systems (digest BLOB PRIMARY KEY, system_digest BLOB) WITHOUT ROWID",
     # A unit that had this note of a withdrawn patient. Its notes are withheld until an import
     # settles whether it is that patient.
@@ -61,6 +66,9 @@ SCHEMA = (
     f"CREATE TABLE withdrawal_entries {WITHDRAWAL_COLUMNS}",
     *VERSION_4_SCHEMA,
 )
+# The resolved path of each open database of this process.
+_open_paths: "weakref.WeakKeyDictionary[NotesDatabase, Path]" = weakref.WeakKeyDictionary()
+_open_paths_lock = threading.Lock()
 
 
 class NotesDatabase:
@@ -77,7 +85,10 @@ class NotesDatabase:
                 f"{self.directory} has no prepared notes; "
                 f"run `parallax data prepare SOURCE --output {self.directory}`"
             )
-        with self._translate_errors():
+        with _open_paths_lock, self._translate_errors():
+            if (path := self._path.resolve()) not in _open_paths.values():
+                check_revision(self._path)
+            _open_paths[self] = path
             self._connection = sqlite3.connect(
                 self._path, timeout=BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False
             )
@@ -85,6 +96,8 @@ class NotesDatabase:
 
     def close(self) -> None:
         self._connection.close()
+        with _open_paths_lock:
+            _open_paths.pop(self, None)
 
     def read_format_version(self) -> int:
         format_version = self.read_integer("PRAGMA user_version")

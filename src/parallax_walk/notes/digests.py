@@ -3,6 +3,7 @@
 A hash is the same at every site. A digest depends on the key of one store.
 """
 
+from collections.abc import Iterable
 from pathlib import Path
 
 from blake3 import blake3
@@ -14,6 +15,7 @@ from parallax_walk.notes.identifiers import normalize_identifier
 KEY_FILE_NAME = "digest.key"
 KEY_BYTES = 32
 DIGEST_BYTES = 16
+PATIENT_ID_KIND, NOTE_ID_KIND = b"patient ", b"note "
 DEFAULT_HELD_OUT_FRACTION = 0.1
 # The split's keys are constants, so every import of a unit gives the same split, in any directory
 # and after any loss of files. Differential privacy needs a stable split, not a secret one.
@@ -49,10 +51,10 @@ class DigestKey:
         self.decrypt_hashes = cipher.decryptor().update
 
     def digest_patient_id(self, patient_id: str) -> bytes:
-        return self._digest_identifier(b"patient ", patient_id)
+        return self.digest_identifiers(PATIENT_ID_KIND, [patient_id])
 
     def digest_note_id(self, note_id: str) -> bytes:
-        return self._digest_identifier(b"note ", note_id)
+        return self.digest_identifiers(NOTE_ID_KIND, [note_id])
 
     def digest_folded_note_id(self, note_id: str) -> bytes:
         """Return the digest that format version 2 stored."""
@@ -61,9 +63,13 @@ class DigestKey:
     def digest_hash(self, value: bytes) -> bytes:
         return blake3(value, key=self.key).digest(DIGEST_BYTES)
 
-    def _digest_identifier(self, kind: bytes, identifier: str) -> bytes:
-        name = kind + normalize_identifier(identifier)
-        return self.encrypt_hashes(blake3(name).digest(DIGEST_BYTES))
+    def digest_identifiers(self, kind: bytes, identifiers: Iterable[str]) -> bytes:
+        """Return the concatenated digests. `kind` is PATIENT_ID_KIND or NOTE_ID_KIND."""
+        hashes = [
+            blake3(kind + normalize_identifier(identifier)).digest(DIGEST_BYTES)
+            for identifier in identifiers
+        ]
+        return self.encrypt_hashes(b"".join(hashes))
 
 
 def load_digest_key(directory: Path, fingerprint: bytes) -> DigestKey:

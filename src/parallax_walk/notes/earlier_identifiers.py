@@ -6,13 +6,35 @@ A digest does not reveal its identifier, so each is converted when an import or 
 import functools
 from collections.abc import Callable, Sequence
 
-from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
+from parallax_walk.notes.binary_identifiers import (
+    NOTE_ID_TYPE_SETTING,
+    PATIENT_ID_TYPE_SETTING,
+    BinaryIdentifiers,
+)
+from parallax_walk.notes.digests import (
+    DIGEST_BYTES,
+    NOTE_ID_KIND,
+    PATIENT_ID_KIND,
+    hash_folded_patient_id,
+    hash_text,
+)
 from parallax_walk.notes.identifiers import list_earlier_forms, may_be_other_identifier
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.tables import Unit
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 
 _CACHED_PATIENT_COUNT = 1 << 16
+# The index of each digest in the concatenation ?1 that occurs in the store.
+_SELECT_USED_DIGESTS = f"""
+WITH RECURSIVE forms(form_index, form) AS (
+    SELECT 0, substr(?1, 1, {DIGEST_BYTES}) UNION ALL
+    SELECT form_index + 1, substr(?1, (form_index + 1) * {DIGEST_BYTES} + 1, {DIGEST_BYTES})
+    FROM forms WHERE (form_index + 1) * {DIGEST_BYTES} < length(?1))
+SELECT form_index FROM forms WHERE form IN (SELECT digest FROM units)
+    OR EXISTS (SELECT 1 FROM notes WHERE id_digest = form)
+    OR form = (SELECT substr(min(digest), 1, {DIGEST_BYTES}) FROM retractions WHERE digest >= form)
+    OR EXISTS (SELECT 1 FROM withdrawal_entries WHERE value = form
+        AND kind IN ('{Kind.PATIENT}', '{Kind.NOTE_ID}', '{Kind.PATIENT_NOTE_ID}'))"""
 
 
 class IdentifierConverter:
@@ -32,6 +54,15 @@ class IdentifierConverter:
         self._has_earlier_data = self._last_unit_id or writer.read_integer(
             query, self._entry_end_ms
         )
+        self._has_folded_digests = self._tables.last_folded_note_id or writer.read_integer(
+            """SELECT 1 FROM withdrawal_entries WHERE kind = ?
+            UNION ALL SELECT 1 FROM units WHERE folded_digest IS NOT NULL""",
+            Kind.VERSION_2,
+        )
+        self.patient_ids = BinaryIdentifiers(writer, PATIENT_ID_TYPE_SETTING)
+        self.note_ids = BinaryIdentifiers(writer, NOTE_ID_TYPE_SETTING)
+        # The prefixes under which this run has found a stored note by a guessed form.
+        self._reformatted_prefixes: set[str] = set()
         self._convert_unit_once = functools.lru_cache(_CACHED_PATIENT_COUNT, typed=True)(
             self._convert_unit
         )
@@ -44,6 +75,10 @@ class IdentifierConverter:
         """Return whether a stored note got the record's identifier, which two may then have."""
         if not self._has_earlier_data:
             return False
+        record.patient_id = record.patient_id and self.patient_ids.read_identifier(
+            record.patient_id, record
+        )
+        record.note_id = record.note_id and self.note_ids.read_identifier(record.note_id, record)
         key, text_hash = self._tables.key, hash_text(record.text)
         text, patient = (
             key.encrypt_hashes(text_hash),
@@ -58,14 +93,26 @@ class IdentifierConverter:
             self._copy_version_2_entry(
                 NoteRecord(record.text, form), (Kind.TEXT_OF_PATIENT, text + patient)
             )
-        return record.note_id is not None and self._convert_note(record.note_id)
+        return record.note_id is not None and self._convert_note(record, record.note_id)
+
+    def _list_guessed_forms(
+        self, kind: bytes, identifier: str, own_forms: Sequence[str]
+    ) -> list[str]:
+        """Return the forms of other column types for which the store may have a row."""
+        forms: list[str] = [
+            form for form in list_earlier_forms(identifier, True) if form not in own_forms
+        ]
+        if self._has_folded_digests or not forms:
+            return forms
+        digests = self._tables.key.digest_identifiers(kind, forms)
+        return [forms[index] for (index,) in self._tables.execute(_SELECT_USED_DIGESTS, (digests,))]
 
     def _convert_unit(self, patient_id: str) -> list[str]:
         tables, key = self._tables, self._tables.key
         digest, own_forms = key.digest_patient_id(patient_id), list_earlier_forms(patient_id, False)
         is_known = tables.find_unit("digest = ? AND unit_id <= ?", digest, self._last_unit_id)
         forms: list[str] = []
-        for form in list_earlier_forms(patient_id, True):
+        for form in (*own_forms, *self._list_guessed_forms(PATIENT_ID_KIND, patient_id, own_forms)):
             if is_known and may_be_other_identifier(form):
                 continue
             digests = (key.digest_patient_id(form), key.digest_hash(hash_folded_patient_id(form)))
@@ -83,14 +130,22 @@ class IdentifierConverter:
                 forms.append(form)
         return forms
 
-    def _convert_note(self, note_id: str) -> bool:
+    def _convert_note(self, record: NoteRecord, note_id: str) -> bool:
         tables, key = self._tables, self._tables.key
         digest, converted_count = key.digest_note_id(note_id), 0
         is_known = tables.find_note("id_digest = ?", digest) is not None
-        for form in list_earlier_forms(note_id, self._last_note_id > 0 and not is_known):
+        own_forms, prefix = list_earlier_forms(note_id, False), getattr(note_id, "prefix", "")
+        forms: list[str] = [*own_forms]
+        if self._last_note_id and not is_known:
+            forms += self._list_guessed_forms(NOTE_ID_KIND, note_id, own_forms)
+        for form in forms:
             if is_known and may_be_other_identifier(form):
                 continue
             earlier_digest = key.digest_note_id(form)
+            if prefix and form not in own_forms:
+                if converted_count or not self._is_same_note(record, prefix, earlier_digest):
+                    continue
+                self._reformatted_prefixes.add(prefix)
             converted_count += tables.execute(
                 "UPDATE notes SET id_digest = ? WHERE id_digest IN (?, ?) AND +note_id <= ?",
                 (digest, earlier_digest, key.digest_folded_note_id(form), self._last_note_id),
@@ -100,6 +155,23 @@ class IdentifierConverter:
                 self._copy_entry((kind, earlier_digest), digest)
             self._copy_version_2_entry(NoteRecord(b"", note_id=form), (Kind.NOTE_ID, digest))
         return converted_count > 0
+
+    def _is_same_note(self, record: NoteRecord, prefix: str, guessed_digest: bytes) -> bool:
+        """A guess may belong to another prefix: clinic1 and 057 were stored as clinic10 and 57."""
+        tables = self._tables
+        note, is_delimited = (
+            tables.find_note("id_digest = ?", guessed_digest),
+            not prefix[-1].isdigit(),
+        )
+        if note is None:
+            return is_delimited and prefix in self._reformatted_prefixes
+        is_same_text = note.text_digest == tables.key.digest_hash(hash_text(record.text))
+        if record.patient_id is None or not tables.get_unit(note.unit_id).is_patient:
+            # An argument of `data remove --note-id` has no file, and nothing to compare.
+            return is_same_text or (is_delimited and not record.file)
+        unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id))
+        is_same_patient = unit is not None and tables.get_survivor(unit).unit_id == note.unit_id
+        return is_same_patient and (is_same_text or is_delimited)
 
     def _copy_entry(self, entry: Entry, value: bytes) -> None:
         """An existing entry for `value` prevails, because it may be a restoration."""

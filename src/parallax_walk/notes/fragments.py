@@ -71,14 +71,22 @@ class FragmentTable:
         """Yield each version of a note at the position of its first line, in the files' order."""
         rows = map(Fragment._make, self._connection.execute(_SELECT_FRAGMENTS))
         for _, fragments in itertools.groupby(rows, lambda fragment: fragment.note_key):
-            for lines in sorted(_split_versions(fragments), key=lambda lines: lines[-1].path_index):
-                yield from self._join_lines(sorted(lines, key=lambda line: line.line_number))
+            versions = sorted(_split_versions(fragments), key=lambda lines: lines[-1].path_index)
+            # In a file that counts from 0, a version that starts at 1 is incomplete.
+            zero_based_indices = {
+                line.path_index for lines in versions for line in lines if line.line_number == 0
+            }
+            for lines in versions:
+                lines.sort(key=lambda line: line.line_number)
+                yield from self._join_lines(lines, lines[0].path_index in zero_based_indices)
 
-    def _join_lines(self, lines: list[Fragment]) -> Iterator[tuple[Path, SourceNote | BadRow]]:
-        if cause := _find_defect(lines):
+    def _join_lines(
+        self, lines: list[Fragment], is_zero_based: bool
+    ) -> Iterator[tuple[Path, SourceNote | BadRow]]:
+        if cause := _find_defect(lines, 0 if is_zero_based else 1):
             reason = (
-                f"a line number of this row's note {cause}; export every line of the note, and "
-                "check --note-id-column and --line-column"
+                f"a line number of this row's note {cause}; export every line of the note with "
+                "the same version, and check --note-id-column, --line-column and --version-column"
             )
             for line in lines:
                 yield (
@@ -125,9 +133,10 @@ def _split_versions(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
         yield from [group] if any(map(_find_defect, exports)) else exports
 
 
-def _find_defect(lines: list[Fragment]) -> str | None:
+def _find_defect(lines: list[Fragment], max_first_number: int = 1) -> str | None:
     """Identical rows count once."""
     texts: dict[int, bytes] = {}
     if any(texts.setdefault(line.line_number, line.text) != line.text for line in lines):
         return "occurs with different texts"
-    return "is missing" if min(texts) > 1 or max(texts) - min(texts) >= len(texts) else None
+    has_gap = min(texts) > max_first_number or max(texts) - min(texts) >= len(texts)
+    return "is missing" if has_gap else None

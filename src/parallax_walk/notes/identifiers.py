@@ -10,12 +10,14 @@ _FHIR_PATIENT_REFERENCE = re.compile(
 _INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
 _VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
 _MAX_ZERO_COUNT = 18
+_ZEROS = ["0" * count for count in range(1, _MAX_ZERO_COUNT + 1)]
 
 
 class Identifier(str):
     """A normalized identifier. Format version 3 read it as `prefix` and `earlier_text`."""
 
     prefix = earlier_text = ""
+    is_binary = False
 
 
 def normalize_identifier(identifier: str, folds_case: bool = False) -> bytes:
@@ -30,7 +32,7 @@ def decode_identifier(value: bytes) -> str:
     if not text.isprintable():
         return value.hex()
     identifier = Identifier(_normalize_text(text))
-    identifier.earlier_text = value.hex()
+    identifier.earlier_text, identifier.is_binary = value.hex(), True
     return identifier
 
 
@@ -41,6 +43,7 @@ def add_prefix(prefix: str, note_id: str) -> str:
     separator = ":" if prefix[-1].isdigit() else ""
     identifier = Identifier(_normalize_text(prefix + separator + _normalize_text(note_id)))
     identifier.prefix, identifier.earlier_text = prefix, getattr(note_id, "earlier_text", note_id)
+    identifier.is_binary = getattr(note_id, "is_binary", False)
     return identifier
 
 
@@ -53,14 +56,16 @@ def list_earlier_forms(identifier: str, includes_other_types: bool) -> list[Iden
         getattr(identifier, "prefix", ""),
         getattr(identifier, "earlier_text", identifier),
     )
-    texts = [text]
+    texts, forms = [text], set()
     if includes_other_types:
-        value = _normalize_text(text)
         if not may_be_other_identifier(hex_text := text.encode(errors="surrogatepass").hex()):
             texts.append(hex_text)
-        for zero_count in range(1, _MAX_ZERO_COUNT + 1) if value.isdigit() else ():
-            texts += [value, f"{value}.{'0' * zero_count}", "0" * zero_count + value]
-    forms = {_normalize_text(prefix + text, _VERSION_3_INTEGER) for text in texts}
+        if (value := _normalize_text(text)).isdigit():
+            texts += [value, f"{value}.0", *(zeros + value for zeros in _ZEROS if prefix)]
+            # Further zeros do not change how it is normalized.
+            decimal = _normalize_text(f"{prefix}{value}.00", _VERSION_3_INTEGER)
+            forms = {decimal, *(decimal + zeros for zeros in _ZEROS[:-2])}
+    forms |= {_normalize_text(prefix + text, _VERSION_3_INTEGER) for text in texts}
     return [Identifier(form) for form in sorted(forms - {_normalize_text(identifier)})]
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from parallax_walk.notes.binary_identifiers import NOTE_ID_TYPE_SETTING, PATIENT_ID_TYPE_SETTING
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.database import (
     NOTES_FORMAT_VERSION,
@@ -35,6 +36,7 @@ def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> 
         for statement in VERSION_4_SCHEMA:
             writer.execute(statement)
         _convert_earlier_state(writer, writer)
+        _clear_double_entry_texts(writer, writer.load_key(), writer)
     if format_version > 2:
         return NoteTables(writer, writer.load_key())
     for statement in SCHEMA:
@@ -47,8 +49,8 @@ def open_tables(writer: StoreWriter, previous_directory: Path | None = None) -> 
             if previous.read_format_version() < NOTES_FORMAT_VERSION:
                 _convert_earlier_state(writer, previous)
             else:
-                rows = previous.read_rows("SELECT * FROM identifier_systems")
-                writer.execute_many("INSERT INTO identifier_systems VALUES (?, ?)", rows)
+                _copy_rows(writer, previous, "identifier_systems", "?, ?")
+                _copy_rows(writer, previous, "unconfirmed_merges", "?, ?, ?")
     write_file(writer.directory / KEY_FILE_NAME, key.key, mode=0o600)
     writer.execute("INSERT INTO digest_key VALUES (?)", (key.fingerprint,))
     tables = NoteTables(writer, key)
@@ -125,13 +127,36 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
         case _:
             units = previous.read_rows("SELECT * FROM units")
             writer.execute_many(_INSERT_UNIT, (unit[:6] for unit in units))
-            for table, values in (("retractions", "?, ?"), ("withdrawal_entries", "?, ?, ?, ?")):
-                rows = previous.read_rows(f"SELECT * FROM {table}")
-                writer.execute_many(f"INSERT INTO {table} VALUES ({values})", rows)
+            _copy_rows(writer, previous, "retractions", "?, ?")
+            _copy_rows(writer, previous, "withdrawal_entries", "?, ?, ?, ?")
+            if previous.read_format_version() == 3:
+                _clear_double_entry_texts(writer, key, previous)
             writer.write_setting("answers", previous.read_setting("answers", b"{}"))
-            name = "last_version_3_unit_id"
-            writer.write_setting(name, previous.read_setting(name))
+            for name in ("last_version_3_unit_id", PATIENT_ID_TYPE_SETTING, NOTE_ID_TYPE_SETTING):
+                writer.write_setting(name, previous.read_setting(name))
             _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
+
+
+def _copy_rows(writer: StoreWriter, previous: NotesDatabase, table: str, placeholders: str) -> None:
+    rows = previous.read_rows(f"SELECT * FROM {table}")
+    writer.execute_many(f"INSERT INTO {table} VALUES ({placeholders})", rows)
+
+
+def _clear_double_entry_texts(writer: StoreWriter, key: DigestKey, origin: NotesDatabase) -> None:
+    """Format version 3 withdrew the text of a removed note even if its patient kept a copy."""
+    query = "SELECT value FROM withdrawal_entries WHERE kind = ? AND is_withdrawn"
+    for (value,) in writer.execute(query, (Kind.TEXT_OF_PATIENT,)).fetchall():
+        if origin.read_integer(
+            """SELECT 1 FROM notes WHERE text_digest = ? AND id_digest IS NOT NULL
+            AND unit_id = (SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = ?)""",
+            key.digest_hash(key.decrypt_hashes(value[:KEY_BYTES])),
+            value[KEY_BYTES:],
+        ):
+            writer.execute(
+                """UPDATE withdrawal_entries SET is_withdrawn = 0, changed_ms = changed_ms + 1
+                WHERE kind = ? AND value = ?""",
+                (Kind.TEXT_OF_PATIENT, value),
+            )
 
 
 def _inherit_note_splits(writer: StoreWriter, previous: NotesDatabase, selection: str) -> None:

@@ -19,6 +19,7 @@ from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
+from parallax_walk.notes.undated_deletions import UndatedDeletions
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -64,6 +65,7 @@ class NoteImporter:
         self._withdrawal_filter = WithdrawalFilter(withdrawals, self._patients, restores_withdrawn)
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
+        self._deletions = UndatedDeletions(self._retractions)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
         # By identifier, the location of each superseded text that is not the stored one.
         self._unmatched_supersessions: dict[bytes | None, str] = {}
@@ -86,6 +88,10 @@ class NoteImporter:
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
+        for id_digest, deletion in self._deletions.pending.items():
+            stored = self._tables.find_note("id_digest = ?", id_digest)
+            if self._deletions.confirm_deletion(deletion, id_digest, stored):
+                self._retract_note(deletion, stored, id_digest, b"")
         if self._unmatched_supersessions and not self._skips_bad_rows:
             raise UncertainSourcesError(
                 min(self._unmatched_supersessions.values()),
@@ -132,6 +138,8 @@ class NoteImporter:
                     "the note with `parallax data remove --note-id`, or keep the stored text with "
                     "--skip-bad-rows",
                 )
+        elif record.status == NoteStatus.DELETED and id_digest:
+            self._deletions.add_deletion(record, id_digest)
         elif record.status in RETRACTED_STATUSES:
             self._retract_note(record, stored, id_digest, text_digest)
         elif self._withdrawal_filter.exclude_record(record, text_hash, stored):
@@ -144,7 +152,7 @@ class NoteImporter:
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
-        if self._tables.last_folded_note_id:
+        if self._tables.last_folded_note_id or id_digest in self._deletions.pending:
             return False
         retractions = self._retractions.list_digests(record, id_digest, text_digest)
         matches = self._tables.execute(_ANY_MATCH, (id_digest, text_digest, *retractions))
@@ -337,6 +345,14 @@ class NoteImporter:
         text_digest: bytes,
     ) -> bool:
         """An export that is older than a retraction or an amendment must not undo it."""
+        if (
+            id_digest
+            and not self._restores_withdrawn
+            and self._deletions.is_deleted(record, id_digest, stored)
+        ):
+            return True
+        # With `restores_withdrawn`, the later row prevails.
+        self._deletions.pending.pop(id_digest or b"", None)
         digests = self._retractions.list_digests(record, id_digest, text_digest)
         if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
             return True

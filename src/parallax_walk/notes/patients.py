@@ -9,6 +9,7 @@ from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.shared_notes import is_certain_merge
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
 from parallax_walk.notes.tables import StoredNote, Unit
+from parallax_walk.notes.unconfirmed_merges import add_unconfirmed_merge, resolve_merge
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 # With fewer, a held-out loss is mostly the variation between units.
@@ -17,6 +18,7 @@ MIN_HELD_OUT_UNIT_COUNT = 32
 _MAX_HELD_OUT_FRACTION_FACTOR = 2.5
 _WITHDRAWN_UNIT_ID = 0
 _CACHED_PATIENT_COUNT = 1 << 16
+_MAX_LISTED_MOVE_COUNT = 20
 
 _TEMPORARY_TABLES = (
     # The patients that this import names, with the last file that does.
@@ -71,7 +73,10 @@ class PatientTracker:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
         # An identifier keeps its unit until `resolve_patients`.
         self._get_unit = functools.lru_cache(_CACHED_PATIENT_COUNT)(self._register_identifier)
-        self._unconfirmed_merges = dict(self._tables.execute("SELECT * FROM unconfirmed_merges"))
+        query = "SELECT digest, source_id FROM unconfirmed_merges"
+        self._unconfirmed_merges = dict(self._tables.execute(query))
+        # The location of each move that `--moved-notes` would decide, and whether it requires it.
+        self._unanswered_moves: dict[str, bool] = {}
         self._unnamed_suspended_ids = set(self._list_suspended_units())
 
     def register_patient(self, record: NoteRecord) -> Unit | None:
@@ -86,13 +91,10 @@ class PatientTracker:
         if not self._unconfirmed_merges or record.patient_id is None:
             return
         digest = self._tables.key.digest_patient_id(record.patient_id)
-        if (id_digest := self._unconfirmed_merges.pop(digest, None)) is None:
+        if (source_id := self._unconfirmed_merges.pop(digest, None)) is None:
             return
-        self._tables.execute("DELETE FROM unconfirmed_merges WHERE digest = ?", (digest,))
-        if not self._is_move_a_merge(record.format_location()):
-            self._tables.execute("UPDATE units SET successor_id = NULL WHERE digest = ?", (digest,))
-            self._withdrawals.record_entries([(Kind.MISFILED_NOTE, id_digest + digest)])
-            self._get_unit.cache_clear()
+        resolve_merge(self._withdrawals, source_id, self._is_move_a_merge(record.format_location()))
+        self._get_unit.cache_clear()
 
     def record_skipped_row(self, record: NoteRecord) -> None:
         """A row that stores no note still shows that its record number is in use."""
@@ -238,10 +240,14 @@ class PatientTracker:
         merged_count = sum(self._merge_units(*link) for link in links)
         for row in self._list_evidence("move"):
             merged_count += self._resolve_moves(*row)
-        for row in self._list_evidence("text"):
-            merged_count += self._resolve_same_texts(*row)
-        for row in self._tables.execute(_SHARED_NOTES).fetchall():
-            self._resolve_shared_notes(*row)
+        try:
+            for row in self._list_evidence("text"):
+                merged_count += self._resolve_same_texts(*row)
+            for row in self._tables.execute(_SHARED_NOTES).fetchall():
+                self._resolve_shared_notes(*row)
+        finally:
+            # This question takes precedence, because its answer may settle one about texts.
+            self._check_moves_answered()
         for row in self._list_evidence("conflict"):
             self._check_conflict(*row)
         self._record_misfiled_notes()
@@ -284,16 +290,17 @@ class PatientTracker:
         # A note that moves between two patients who both remain was filed wrongly.
         if has_notes and (is_in_use or target <= self._last_old_unit_id):
             return False
-        is_answered = Question.SAME_TEXT in self._answers.given
-        is_in_doubt = has_notes or (note_count == 1 and (is_in_use or is_answered))
-        if is_in_doubt and not self._is_move_a_merge(location):
-            return False
-        if note_count == 1 and Question.SAME_TEXT not in self._answers.given:
-            self._tables.execute(
-                """REPLACE INTO unconfirmed_merges SELECT digest, id_digest
-                FROM moved_notes CROSS JOIN units ON unit_id = source WHERE source = ?""",
-                (source,),
-            )
+        is_answered = Question.MOVED_NOTES in self._answers.given
+        query = "SELECT id_digest FROM moved_notes WHERE source = ?"
+        moved_note = self._tables.execute(query, (source,)).fetchone()
+        if has_notes or (note_count == 1 and (is_in_use or is_answered)):
+            return self._is_move_a_merge(location) and self._merge_units(source, target)
+        if note_count == 1 and moved_note:
+            # A restored store repeats a move that the site's list knows as misfiled.
+            if self._withdrawals.is_misfiled(moved_note[0], self._tables.get_unit(source).digest):
+                return False
+            self._unanswered_moves.setdefault(location, False)
+            add_unconfirmed_merge(self._tables, source, moved_note[0])
         return self._merge_units(source, target)
 
     def _record_misfiled_notes(self) -> None:
@@ -338,8 +345,11 @@ class PatientTracker:
         if is_named and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target)):
             return False
         is_denied = self._answers.given.get(Question.SAME_TEXT) == SameText.OTHER_PATIENT
-        is_in_doubt = is_named or is_denied or (source, target) in self._doubtful_pairs
+        is_in_doubt = is_named or (source, target) in self._doubtful_pairs
         if (is_in_doubt or not is_complete) and not self._is_same_patient(location):
+            return False
+        # A complete copy is a changed number, and the option may have been meant for other rows.
+        if is_denied and not self._is_move_a_merge(location):
             return False
         if is_withdrawn:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))
@@ -365,17 +375,21 @@ class PatientTracker:
                 withdrawals.clear_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
 
     def _is_move_a_merge(self, location: str) -> bool:
-        """Return this run's answer: that of an earlier run was about other patients."""
-        answer = self._answers.given.get(Question.SAME_TEXT)
+        """Return this run's answer. Without one, `_check_moves_answered` fails the run."""
+        answer = self._answers.given.get(Question.MOVED_NOTES)
         if answer is None:
-            raise UncertainSourcesError(
-                location,
-                "some notes have moved between this patient and another or a withdrawn one; pass "
-                "--same-text same-patient if the two record numbers are one patient, or "
-                "--same-text other-patient if the notes were misfiled",
-            )
-        self._answers.transient_questions.add(Question.SAME_TEXT)
+            self._unanswered_moves[location] = True
         return answer == SameText.SAME_PATIENT
+
+    def _check_moves_answered(self) -> None:
+        if any(self._unanswered_moves.values()):
+            raise UncertainSourcesError(
+                " and ".join(list(self._unanswered_moves)[:_MAX_LISTED_MOVE_COUNT]),
+                "some notes have moved between this patient and another or a withdrawn one; pass "
+                "--moved-notes same-patient if the two record numbers are one patient, or "
+                "--moved-notes other-patient if the notes were misfiled. The answer applies to "
+                f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately",
+            )
 
     def _is_same_patient(self, location: str) -> bool:
         """Return the answer for the row's source, or raise UncertainSourcesError without one."""

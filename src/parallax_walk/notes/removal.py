@@ -13,8 +13,10 @@ from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.site_files import find_site
+from parallax_walk.notes.source_answers import Question, SameText
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
+from parallax_walk.notes.unconfirmed_merges import list_unconfirmed_sources, resolve_merge
 from parallax_walk.notes.withdrawal_list import apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
@@ -24,12 +26,14 @@ from parallax_walk.notes.writer import StoreWriter
 class RemovalReport:
     """`unmatched` names each request that matched no note, now or earlier.
 
-    With an `error`, the notes are no longer used, but the removal is not complete.
+    `unanswered` names each request that was not carried out, because it needs `--moved-notes`.
+    With an `error`, the notes of the others are no longer used, but the removal is not complete.
     """
 
     withdrawals_file: str
     removed_count: int = 0
     unmatched: list[str] = field(default_factory=list)
+    unanswered: list[str] = field(default_factory=list)
     has_notes_without_patient: bool = False
     error: str | None = None
 
@@ -54,18 +58,25 @@ def remove_notes(
             apply_list(withdrawals, list_path)
             if answers is not None:
                 answers.inherit_answers(writer.read_setting("answers", b"{}"))
-            matches = _apply_requests(withdrawals, patient_ids, note_ids, records)
-            report.unmatched = [
-                f"{kind} {number}"
-                for kind, results in matches.items()
-                for number, is_matched in enumerate(results, 1)
-                if not is_matched
-            ]
+            move_answer = answers.given.get(Question.MOVED_NOTES) if answers else None
+            matches = _apply_requests(withdrawals, patient_ids, note_ids, records, move_answer)
+            for kind, results in matches.items():
+                for number, is_matched in enumerate(results, 1):
+                    if not is_matched:
+                        requests = report.unanswered if is_matched is None else report.unmatched
+                        requests.append(f"{kind} {number}")
             withdrawals.tables.publish_changes()
             report.removed_count = withdrawals.removed_count
             unit = withdrawals.tables.find_unit("NOT is_patient AND note_count")
             report.has_notes_without_patient = unit is not None
         report.error = complete_removal(writer, list_path)
+    if report.unanswered:
+        question = (
+            f"not removed: {', '.join(report.unanswered)}. Each was merged with another record "
+            "number because one note moved; repeat the request with --moved-notes same-patient to "
+            "remove both numbers, or --moved-notes other-patient if that note was misfiled"
+        )
+        report.error = "; ".join(filter(None, (question, report.error)))
     return report
 
 
@@ -94,22 +105,34 @@ def _apply_requests(
     patient_ids: Sequence[str],
     note_ids: Sequence[str],
     records: Iterable[NoteRecord | PatientLink],
-) -> dict[str, Iterable[bool]]:
-    """Return lazily, for each kind of request, whether each has matched a note."""
+    move_answer: str | None,
+) -> dict[str, Iterable[bool | None]]:
+    """Return lazily whether each request has matched a note, or None if it needs `move_answer`."""
+    separated_digests: set[bytes] = set()
     earlier_units: dict[bytes, list[Unit]] = collections.defaultdict(list)
     converter = IdentifierConverter(
         withdrawals, lambda earlier, unit: earlier_units[unit.digest].append(earlier)
     )
 
-    def withdraw_patient(patient_id: str) -> bool:
+    def withdraw_patient(patient_id: str) -> bool | None:
         converter.convert_patient(patient_id)
         entries, removed_count = (
             withdrawals.list_patient_entries(patient_id),
             withdrawals.removed_count,
         )
-        for unit in earlier_units[entries[0][1]]:
+        digest = entries[0][1]
+        patient = withdrawals.tables.find_unit("digest = ?", digest)
+        if patient and not withdrawals.is_withdrawn(entries[0]):
+            sources = list_unconfirmed_sources(withdrawals.tables, patient)
+            if sources and move_answer is None:
+                return None
+            separated_digests.update(sources)
+            for source_id in [sources[digest]] if digest in sources else sources.values():
+                resolve_merge(withdrawals, source_id, move_answer == SameText.SAME_PATIENT)
+        for unit in earlier_units[digest]:
             withdrawals.withdraw_unit(unit)
-        return _apply_request(withdrawals, entries, withdrawals.removed_count > removed_count)
+        is_matched = digest in separated_digests or withdrawals.removed_count > removed_count
+        return _apply_request(withdrawals, entries, is_matched)
 
     def withdraw_record(record: NoteRecord) -> bool:
         record.text = select_text_form(withdrawals, record)
@@ -117,8 +140,11 @@ def _apply_requests(
         return _withdraw_record(withdrawals, record)
 
     return {
-        "patient": map(withdraw_patient, patient_ids),
-        "note id": (withdraw_record(NoteRecord(b"", note_id=note_id)) for note_id in note_ids),
+        "patient": map(withdraw_patient, map(converter.patient_ids.read_argument, patient_ids)),
+        "note id": (
+            withdraw_record(NoteRecord(b"", note_id=note_id))
+            for note_id in map(converter.note_ids.read_argument, note_ids)
+        ),
         "note": (
             withdraw_record(record)
             for record in records

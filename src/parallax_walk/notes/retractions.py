@@ -31,18 +31,18 @@ class Retractions:
         version = (
             stored.version if stored and record.status == NoteStatus.DELETED else record.version
         )
-        earlier_versions = self._read_versions(digest)
+        earlier_versions = self.read_versions(digest)
         if all(
             earlier is None or compare_record(record, earlier) > 0 for earlier in earlier_versions
         ):
-            self._tables.execute("REPLACE INTO retractions VALUES (?, ?)", (digest, version))
+            self.write_version(digest, version)
         return not earlier_versions
 
     def lift_retractions(
         self, record: NoteRecord, digests: tuple[bytes, bytes, bytes], is_forced: bool
     ) -> bool:
         """Return False if a retraction still holds for the current `record`."""
-        rows = [(digest, version) for digest in digests for version in self._read_versions(digest)]
+        rows = [(digest, version) for digest in digests for version in self.read_versions(digest)]
         for digest, version in () if is_forced else rows:
             order = compare_record(record, version)
             # Format version 3 did not store the cause, but only a label retracts a current version.
@@ -52,7 +52,7 @@ class Retractions:
             ):
                 return False
         for digest, _ in rows:
-            self._tables.execute("DELETE FROM retractions WHERE digest = ?", (digest,))
+            self.delete_row(digest)
         return True
 
     def is_text_retracted(self, note: StoredNote, patient_digest: bytes) -> bool:
@@ -61,17 +61,23 @@ class Retractions:
             note.version is None
             or version is None
             or compare_versions(note.version, version, DECIMAL_FORMAT) <= 0
-            for version in self._read_versions(note.text_digest + patient_digest)
+            for version in self.read_versions(note.text_digest + patient_digest)
         )
 
     def add_replaced_text(self, note: StoredNote) -> None:
         digest = (note.id_digest or b"") + note.text_digest + _REPLACED_SUFFIX
-        self._tables.execute("REPLACE INTO retractions VALUES (?, NULL)", (digest,))
+        self.write_version(digest, None)
 
     def is_text_replaced(self, note: StoredNote, text_digest: bytes) -> bool:
-        return bool(self._read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
+        return bool(self.read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
 
-    def _read_versions(self, digest: bytes) -> list[Version | None]:
+    def write_version(self, digest: bytes, version: Version | None) -> None:
+        self._tables.execute("REPLACE INTO retractions VALUES (?, ?)", (digest, version))
+
+    def delete_row(self, digest: bytes) -> None:
+        self._tables.execute("DELETE FROM retractions WHERE digest = ?", (digest,))
+
+    def read_versions(self, digest: bytes) -> list[Version | None]:
         query = "SELECT version FROM retractions WHERE digest = ?"
         return [version for (version,) in self._tables.execute(query, (digest,))]
 

@@ -14,13 +14,32 @@ class Question(StrEnum):
     PATIENT_SYSTEM = "patient_system"
     FHIR_NOTE_ID = "fhir_note_id"
     SAME_TEXT = "same_text"
+    MOVED_NOTES = "moved_notes"
+    DELETED_NOTES = "deleted_notes"
+    EARLIER_ID_TYPE = "earlier_id_type"
+    ALLOWS_MISSING_SUBJECT = "allows_missing_subject"
     TRUSTS_NOTE_IDS = "trusts_note_ids"
     HAS_COMPLETE_NOTES = "has_complete_notes"
+
+
+# An answer to these is not about a source, so none stores it.
+TRANSIENT_QUESTIONS = (Question.MOVED_NOTES, Question.DELETED_NOTES, Question.EARLIER_ID_TYPE)
+_FHIR_QUESTIONS = (Question.PATIENT_SYSTEM, Question.FHIR_NOTE_ID, Question.ALLOWS_MISSING_SUBJECT)
 
 
 class SameText(StrEnum):
     SAME_PATIENT = "same-patient"
     OTHER_PATIENT = "other-patient"
+
+
+class DeletedNotes(StrEnum):
+    KEEP = "keep"
+    ERASE = "erase"
+
+
+class EarlierIdType(StrEnum):
+    BINARY = "binary"
+    OTHER = "other"
 
 
 class SourceKey(msgspec.Struct, frozen=True):
@@ -40,7 +59,7 @@ class SourceKey(msgspec.Struct, frozen=True):
             return self.status_column is not None
         if question == Question.VERSION_FORMAT:
             return self.version_column is not None
-        return not (self.names and question in (Question.PATIENT_SYSTEM, Question.FHIR_NOTE_ID))
+        return not (self.names and question in _FHIR_QUESTIONS)
 
     def shares_question(self, question: str, other: "SourceKey") -> bool:
         """Whether the answer of `other`, a table with similar columns, holds for this one."""
@@ -67,6 +86,8 @@ class SourceAnswers:
         self.stored, self._given = stored, given
         self.used_questions: set[str] = set()
         self.used_subject_forms: set[str] = set()
+        # Of a FHIR document without a subject that was read before any subject.
+        self.missing_subject_position: str | None = None
 
     def list_answers(self, question: str) -> list[str] | None:
         """Return None for a question without any earlier answer, which may have a default."""

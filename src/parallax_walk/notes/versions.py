@@ -1,6 +1,7 @@
 """Reads and compares the versions of a note."""
 
 import contextlib
+import math
 import re
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -13,6 +14,11 @@ DECIMAL_FORMAT, DOTTED_FORMAT = "decimal", "dotted"
 _TIME_PREFIX = "@"
 _NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
 _DOTTED_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20}){0,9}")
+
+# A float of format version 3 in this range, the years 1973 to 2103, is taken for a timestamp.
+_MIN_TIMESTAMP_S, _MAX_TIMESTAMP_S = 1e8, 4.2e9
+# Above the rounding error of a time such as 20270105120000.123 that was stored as a float.
+_FLOAT_TOLERANCE_S = 0.01
 
 
 def encode_version(text: str, version_format: str | None) -> bytes:
@@ -33,14 +39,24 @@ def compare_versions(version: Version, other: Version, version_format: str | Non
     numbers = [text.removeprefix(_TIME_PREFIX) for text in texts]
     time_count = sum(text.startswith(_TIME_PREFIX) for text in texts)
     has_float = isinstance(version, float) or isinstance(other, float)
-    if time_count == 1 and not has_float and version_format != DECIMAL_FORMAT:
+    has_timestamp = any(
+        isinstance(item, float)
+        and not text.startswith(_TIME_PREFIX)
+        and (item <= 0 or _MIN_TIMESTAMP_S <= item <= _MAX_TIMESTAMP_S)
+        for item, text in zip((version, other), texts, strict=True)
+    )
+    if time_count == 1 and not has_timestamp and version_format != DECIMAL_FORMAT:
         raise ValueError(
             "one version of this note is a time and another a number; pass the number's format, as "
             "in --version-format %Y%m%d, or --version-format decimal to compare it with "
             "seconds since 1970"
         )
     if time_count:
-        return _compare_values(*map(float, numbers))
+        first, second = map(float, numbers)
+        is_rounded = has_float and not has_timestamp
+        if is_rounded and abs(first - second) < _FLOAT_TOLERANCE_S:
+            return 0
+        return _compare_values(first, second)
     parts = [re.sub(r"(\.0+)+$", "", number).split(".") for number in numbers]
     dotted_order = _compare_values(*(list(map(int, items)) for items in parts))
     if version_format == DOTTED_FORMAT or any(number.count(".") > 1 for number in numbers):
@@ -61,8 +77,21 @@ def _decode_version(version: Version, version_format: str | None) -> str:
         time = _parse_time(text, version_format)
     else:
         text = format(Decimal(repr(version)), "f").removesuffix(".0")
-        time = _parse_time(text, version_format) or _parse_time(f"0{text}", version_format)
+        time = _parse_float_time(version, version_format or "")
     return text if time is None else f"{_TIME_PREFIX}{_get_timestamp(time)}"
+
+
+def _parse_float_time(version: float, time_format: str) -> datetime | None:
+    """A float has lost its leading and trailing zeros, and may have been rounded up to 60 s."""
+    for value in (version, math.nextafter(version, 0)):
+        integer, _, fraction = format(Decimal(repr(value)), "f").partition(".")
+        for digits in (integer, f"0{integer}"):
+            for text in (f"{digits}.{fraction}", *([digits] if value.is_integer() else ())):
+                time = _parse_time(text, time_format)
+                # strptime accepts fields without padding, and so would accept a timestamp.
+                if time and digits.startswith(time.strftime(re.split(r"\.|%f", time_format)[0])):
+                    return time
+    return None
 
 
 def _parse_time(text: str, time_format: str | None) -> datetime | None:

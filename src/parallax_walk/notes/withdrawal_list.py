@@ -12,6 +12,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.notes.database import BUSY_TIMEOUT_S, WITHDRAWAL_COLUMNS, NotesDatabase
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.shared_notes import apply_patient_notes
+from parallax_walk.notes.unconfirmed_merges import undo_misfiled_merges
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
 
@@ -94,6 +95,7 @@ def apply_list(withdrawals: Withdrawals, path: Path) -> None:
             cursor = tables.execute(_MERGE_ENTRY, (kind, value, is_withdrawn, changed_ms))
             if cursor.rowcount and is_withdrawn:
                 new_entries.append((kind, value))
+    undo_misfiled_merges(withdrawals)
     for entry in new_entries:
         withdrawals.apply_entry(*entry)
     id_digests = (value for kind, value in new_entries if kind == Kind.PATIENT_NOTE_ID)

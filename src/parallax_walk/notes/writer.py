@@ -9,6 +9,7 @@ from pathlib import Path
 
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
+from parallax_walk.notes.log_revisions import add_revision
 
 WRITER_CACHE_KIB = 128 * 1024
 # VACUUM has a cache of this size for each database that it opens, and for sorting.
@@ -49,8 +50,12 @@ class StoreWriter(NotesDatabase):
             # The first import has no reader, and without a write-ahead log writes each page once.
             if self.read_format_version() > 0:
                 self.execute("PRAGMA journal_mode = WAL").fetchall()
+            query = "PRAGMA wal_checkpoint(PASSIVE)"
+            [(is_busy, frame_count, applied_count)] = self.execute(query)
             with self._connection:
                 self.execute("BEGIN IMMEDIATE")
+                is_log_applied = not is_busy and applied_count == frame_count
+                add_revision(self._connection, self._path, is_log_applied)
                 yield
             self.execute("PRAGMA journal_mode = WAL").fetchall()
 

@@ -144,13 +144,15 @@ def list_omitted_names(names: Sequence[str], options: ReadOptions) -> list[str]:
     return [name for folded_name, name in omitted_names.items() if folded_name not in name_set]
 
 
-def open_table_source(names: Sequence[str], layout: Layout, options: ReadOptions) -> SourceAnswers:
+def open_table_source(
+    names: Sequence[str], layout: Layout, options: ReadOptions, may_omit_names: bool = False
+) -> SourceAnswers:
     columns = (
         None if index is None else names[index].strip().casefold()
         for index in (layout.patient, layout.status, layout.version)
     )
     return options.answers.open_source(
-        SourceKey(fold_names(names), options.note_id_prefix, *columns)
+        SourceKey(fold_names(names), options.note_id_prefix, *columns), may_omit_names
     )
 
 

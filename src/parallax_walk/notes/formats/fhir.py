@@ -24,6 +24,10 @@ from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientLink
 from parallax_walk.notes.source_answers import Question, SourceAnswers, SourceKey
 
 MAX_BUNDLE_DEPTH = 4
+_MISSING_SUBJECT_REASON = (
+    "has no subject, although other notes name their patient; correct the export, or pass "
+    "--patient-column '' in a run of only FHIR files if such documents belong to no patient"
+)
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
@@ -326,10 +330,24 @@ def _read_document(
         if not is_retracted_by_id:
             yield BadRow(position, str(error), source=row)
             return
+    if document.subject is None and is_current and not options.is_removal:
+        subject_problem = _check_missing_subject(position, options)
     if subject_problem and not is_retracted_by_id:
         yield subject_problem
         return
     yield row
+
+
+def _check_missing_subject(position: str, options: ReadOptions) -> BadRow | None:
+    """Without its patient, a note is a unit of privacy, and escapes the patient's withdrawal."""
+    source = open_fhir_source(options)
+    if source.get_answer(Question.ALLOWS_MISSING_SUBJECT):
+        return None
+    has_subjects = source.stored.subject_forms or source.used_subject_forms
+    if has_subjects or options.answers.stored.had_only_patients:
+        return BadRow(position, f"this document {_MISSING_SUBJECT_REASON}", is_uncertain=True)
+    source.missing_subject_position = position
+    return None
 
 
 def _read_attachment(document: DocumentReference) -> str:
@@ -368,6 +386,10 @@ def _get_patient_id(patient: Patient, options: ReadOptions) -> str:
         raise ValueError(
             "some subjects of this source are named by id and others by identifier; include the "
             "Patient resources, and pass --patient-system URL with the system of the record number"
+        )
+    if position := source.missing_subject_position:
+        raise SourceFileError(
+            f"the document at {position} of this or an earlier file {_MISSING_SUBJECT_REASON}"
         )
     source.used_subject_forms.add(form)
     return patient_id

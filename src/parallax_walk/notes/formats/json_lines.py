@@ -167,7 +167,7 @@ class RecordParser:
             return None
         # After an object with a patient, `_check_patient_field` decides.
         layout = find_layout(names, self._options, not any(self._has_patient_field.values()))
-        return layout, open_table_source(names, layout, self._options)
+        return layout, open_table_source(names, layout, self._options, may_omit_names=True)
 
 
 def _is_wrapper_name(name: str) -> bool:

@@ -63,7 +63,7 @@ def read_values(
     if any(_ROUNDED_NUMBER.fullmatch(value or "") for value in (row.patient_id, row.note_id)):
         reason = "an identifier is rounded; check --patient-column and --note-id-column"
         return BadRow(position, reason, is_uncertain=True)
-    if layout.version is not None:
+    if layout.version is not None and not options.is_removal:
         version_format = get_settled_answer(answers, Question.VERSION_FORMAT, "--version-format")
         try:
             row.version = read_version(values[layout.version], version_format)

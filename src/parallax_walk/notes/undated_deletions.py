@@ -1,0 +1,76 @@
+"""Orders a FHIR deletion without a time among the versions of its document, or asks."""
+
+import time
+
+from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.retractions import Retractions, compare_record
+from parallax_walk.notes.source_answers import DeletedNotes, Question
+from parallax_walk.notes.tables import StoredNote
+
+# These follow the digest of an identifier in the table `retractions`. The first row has the time
+# at which a deletion was imported. The second marks a document that was created again.
+_IMPORT_TIME_SUFFIX, _RECREATED_SUFFIX = b"deleted", b"recreated"
+
+
+class UndatedDeletions:
+    """Valid for one import. A deletion waits for its end, because a later row may cancel it."""
+
+    def __init__(self, retractions: Retractions) -> None:
+        self._retractions = retractions
+        self.pending: dict[bytes, NoteRecord] = {}
+
+    def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
+        self.pending[id_digest] = record
+
+    def confirm_deletion(
+        self, record: NoteRecord, id_digest: bytes, stored: StoredNote | None
+    ) -> bool:
+        """Return False if `record` repeats a deletion that `stored` has followed."""
+        retractions = self._retractions
+        is_recreated = retractions.read_versions(id_digest + _RECREATED_SUFFIX)
+        if stored and is_recreated and _is_document_kept(record):
+            return False
+        if not retractions.read_versions(id_digest):
+            retractions.write_version(id_digest + _IMPORT_TIME_SUFFIX, time.time())
+        return True
+
+    def is_deleted(self, record: NoteRecord, id_digest: bytes, stored: StoredNote | None) -> bool:
+        """Whether the current `record` preceded a deletion. If not, that deletion is cancelled."""
+        retractions, is_pending = self._retractions, id_digest in self.pending
+        import_times = retractions.read_versions(id_digest + _IMPORT_TIME_SUFFIX)
+        if not (is_pending or import_times):
+            return False
+        versions = [stored.version] if stored else retractions.read_versions(id_digest)
+        if not is_pending and (stored or not versions):
+            return False
+        version = next(iter(versions), None)
+        order = compare_record(record, version)
+        if record.version is None or (stored is None and version is not None and order <= 0):
+            return True
+        is_repeated = stored and retractions.read_versions(id_digest + _RECREATED_SUFFIX)
+        is_later = (is_pending and order > 0) or any(
+            compare_record(record, import_time) > 0 for import_time in import_times
+        )
+        if not (is_repeated or is_later or _is_document_kept(record)):
+            if stored is None:
+                retractions.write_version(id_digest, record.version)
+            if not import_times:
+                retractions.write_version(id_digest + _IMPORT_TIME_SUFFIX, time.time())
+            return True
+        self.pending.pop(id_digest, None)
+        retractions.delete_row(id_digest)
+        retractions.delete_row(id_digest + _IMPORT_TIME_SUFFIX)
+        retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
+        return False
+
+
+def _is_document_kept(record: NoteRecord) -> bool:
+    answer = record.answers.get_answer(Question.DELETED_NOTES)
+    if answer is None:
+        raise UncertainSourcesError(
+            record.format_location(),
+            "a deletion without a time may precede or follow the latest version of this document; "
+            "pass --deleted-notes keep if the document exists now, or else --deleted-notes erase",
+        )
+    return answer == DeletedNotes.KEEP
