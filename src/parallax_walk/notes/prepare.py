@@ -83,6 +83,7 @@ def prepare_notes(
                 ).import_records(records)
                 last_unit_id = writer.read_integer("SELECT max(unit_id) FROM units")
                 writer.write_setting("answers", answers.encode_answers(last_unit_id))
+                writer.record_command()
         except UncertainSourcesError as error:
             report.error = str(error)
             return report

@@ -69,6 +69,7 @@ def remove_notes(
             report.removed_count = withdrawals.removed_count
             unit = withdrawals.tables.find_unit("NOT is_patient AND note_count")
             report.has_notes_without_patient = unit is not None
+            writer.record_command()
         report.error = complete_removal(writer, list_path)
     if report.unanswered:
         question = (

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import secrets
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -61,6 +62,10 @@ class StoreWriter(NotesDatabase):
 
     def write_setting(self, name: str, value: object) -> None:
         self.execute("REPLACE INTO settings VALUES (?, ?)", (name, value))
+
+    def record_command(self) -> None:
+        """Let readers detect a command without learning whether it changed any note."""
+        self.write_setting("command_id", secrets.randbits(62))
 
     def overwrite_text(self, note_id: int) -> None:
         """The old page stays in the database file until `erase_deleted_notes`."""
