@@ -12,7 +12,7 @@ repeat after 1% of the steps, which also made a test of the charges fail now and
 tried whole, up to the 32 characters per token that training without privacy allows.
 
 **Cost.** [Longer steps after an import](import-halved-private-steps.md). The time reserved for tokenizing
-grows about fourfold, estimated from pythia-14m's tokenizer. The time of an import is now treated as public.
+grows about fourfold, estimated from pythia-14m's tokenizer.
 
 **Test.** `test_longer_notes_of_known_patients_get_rows_at_once_and_a_survey_later` and
 `test_example_with_many_characters_per_token_is_whole_with_privacy`.

@@ -25,6 +25,11 @@ def test_removal_is_noticed_and_reading_is_not(tmp_path):
     assert not monitor.has_removal
     run_command("data", "remove", directory, "--patients-file", tmp_path / "ids.txt")
     asyncio.run(wait_until(lambda: monitor.has_removal, 30))
+    # An import without a retraction must have the same effect as one with it.
+    monitor.start_monitoring(60)
+    time.sleep(5 * POLL_INTERVAL_S)
+    run_command("data", "prepare", tmp_path / "a.csv", "--output", directory)
+    asyncio.run(wait_until(lambda: monitor.has_removal, 30))
     monitor.start_monitoring(0)
     assert not monitor.has_removal
 

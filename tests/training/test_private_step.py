@@ -70,6 +70,9 @@ class ListCorpus(Corpus):
     def count_notes(self, split):
         return len(self.notes) if split == "training" else 0
 
+    def read_command_id(self):
+        return len(self.notes)
+
     def count_units(self, split):
         return self.count_notes(split) // self.notes_per_unit
 
@@ -340,6 +343,23 @@ def test_longer_notes_of_known_patients_get_rows_at_once_and_a_survey_later(monk
         assert steps.plan_layout(PLAN).shapes[-1].row_count > 150 and len(charges) == 1
         surveys.record_step()
     assert steps.plan_layout(PLAN).shapes[-1].row_count > 75 and len(charges) == 2
+
+
+def test_step_does_not_show_whether_an_import_changed_a_note(tmp_path, clock):
+    def import_notes(patient_ids, text):
+        records = [{"mrn": index, "text": f"{text} {index}"} for index in patient_ids]
+        run_prepare(tmp_path, "notes.jsonl", encode_json_lines(records))
+
+    import_notes(range(1, 50), "cough")
+    notes = open_prepared(tmp_path)
+    sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+    for text in ("cough", "fever"):
+        surveys = survey.LengthSurveys(lambda *_: None)
+        with notes.hold_snapshot():
+            assert not surveys.get_histogram(PLAN, notes, sampler).is_stale
+        import_notes(range(1, 10), text)
+        with notes.hold_snapshot():
+            assert surveys.get_histogram(PLAN, notes, sampler).is_stale
 
 
 def test_import_keeps_several_notes_in_a_row():

@@ -6,13 +6,14 @@ import time
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.notes.database import DATABASE_NAME
 from parallax_walk.notes.withdrawal_list import find_local_lists, get_withdrawals_path
 
 POLL_INTERVAL_S = 0.1
 
 
 class RemovalMonitor:
-    """A thread polls the withdrawal lists, because the event loop touches no file."""
+    """A thread polls the withdrawal lists and the store, because the event loop touches no file."""
 
     def __init__(self, config: NotesConfig) -> None:
         self._config = config
@@ -24,7 +25,7 @@ class RemovalMonitor:
         return self._is_changed.is_set()
 
     def start_monitoring(self, duration_s: float) -> None:
-        """Reset `has_removal`, and set it if a list changes within `duration_s`."""
+        """Reset `has_removal`, and set it if a file changes within `duration_s`."""
         self._is_stopped.set()
         self._is_stopped = is_stopped = threading.Event()
         self._is_changed = is_changed = threading.Event()
@@ -40,9 +41,11 @@ class RemovalMonitor:
             threading.Thread(target=poll_lists, daemon=True).start()
 
     def _read_write_times(self) -> dict[Path, int]:
-        paths, times = [get_withdrawals_path(self._config)], {}
+        directory = Path(self._config.directory or ".")
+        # Every import writes the database, which hides whether it retracted a note.
+        paths, times = [get_withdrawals_path(self._config), directory / DATABASE_NAME], {}
         with contextlib.suppress(OSError):
-            paths += find_local_lists(Path(self._config.directory or "."))
+            paths += find_local_lists(directory)
         for path in paths:
             with contextlib.suppress(OSError):
                 times[path] = path.stat().st_mtime_ns

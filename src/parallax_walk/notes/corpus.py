@@ -38,8 +38,8 @@ class Corpus(Protocol):
     def get_note_indices(self, split: Split, unit_index: int) -> Sequence[int]:
         return range(unit_index, unit_index + 1)
 
-    def count_deleted_notes(self) -> int:
-        """Count the notes that were ever removed or replaced."""
+    def read_command_id(self) -> int:
+        """Return the random id of the last import or removal, also if it changed no note."""
         return 0
 
     def read_revision(self) -> int:

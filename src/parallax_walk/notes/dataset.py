@@ -41,7 +41,7 @@ class NoteDataset:
         with self._corpus.hold_snapshot():
             # Whatever was read at another revision may contain removed notes.
             self.revision = self._corpus.read_revision()
-            self.deleted_note_count = self._corpus.count_deleted_notes()
+            self.command_id = self._corpus.read_command_id()
             self.training_note_count = self._corpus.count_notes("training")
             self.held_out_note_count = self._corpus.count_notes("held_out")
             self.training_unit_count = self._corpus.count_units("training")

@@ -87,6 +87,9 @@ class NoteStore(NotesDatabase, Corpus):
         query = f"SELECT count(*) FROM notes WHERE {condition}"
         return self.read_integer(query) if format_version > 1 else 0
 
+    def read_command_id(self) -> int:
+        return self.read_setting("command_id")
+
     def count_deleted_notes(self) -> int:
         return self.read_setting("deleted_count")
 

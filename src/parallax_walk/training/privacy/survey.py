@@ -36,8 +36,8 @@ class _Survey(msgspec.Struct, frozen=True):
     sequence_length: int
     # The sample rate before a time limit lowered it.
     planned_rate: float = 1.0
-    # The numbers of training notes and of deleted notes. Only a change of them is used.
-    note_counts: tuple[int, int] | None = None
+    # Whether an import changed any note is private, so only the id of the last one is compared.
+    command_id: int | None = None
     step_count: int = 0
     # The number of failed surveys directly before this one.
     retry_count: int = 0
@@ -64,15 +64,20 @@ class LengthSurveys:
     ) -> LengthHistogram:
         """Raise UntrainableNotesError if the latest survey found that most units give no row."""
         survey, unit_count = self._load_survey(), notes.training_unit_count
-        note_counts = (notes.training_note_count, notes.deleted_note_count)
-        if survey is None or _is_outdated(survey, plan, unit_count, note_counts):
+        if survey is None or _is_outdated(survey, plan, unit_count, notes.command_id):
             max_rate = sampler.find_max_sample_rate(self.max_duration_s)
             sample_rate, noise_multiplier = plan_survey(plan, unit_count, max_rate)
             self._charge_survey(sample_rate, noise_multiplier)
             planned_rate, _ = plan_survey(plan, unit_count)
             retry_count = survey.retry_count + 1 if survey and _has_too_few_rows(survey) else 0
             survey = _Survey(
-                None, unit_count, plan.sequence_length, planned_rate, note_counts, 0, retry_count
+                None,
+                unit_count,
+                plan.sequence_length,
+                planned_rate,
+                notes.command_id,
+                0,
+                retry_count,
             )
             self._store_survey(survey)
             sizes = sampler.sample_lengths(sample_rate)
@@ -85,13 +90,12 @@ class LengthSurveys:
             widths = list_widths(plan.sequence_length)
             shares = [float(width == plan.sequence_length) for width in widths]
             return LengthHistogram(shares, shares, noise_deviation=0.0, sample_rate=1.0)
-        return survey.histogram._replace(is_stale=survey.note_counts != note_counts)
+        return survey.histogram._replace(is_stale=survey.command_id != notes.command_id)
 
     def check_stored_survey(self, plan: StepPlan, notes: NoteDataset) -> None:
         """Raise UntrainableNotesError if the stored survey would refuse the next step."""
-        note_counts = (notes.training_note_count, notes.deleted_note_count)
         survey = self._load_survey()
-        if survey and not _is_outdated(survey, plan, notes.training_unit_count, note_counts):
+        if survey and not _is_outdated(survey, plan, notes.training_unit_count, notes.command_id):
             self._check_rows(survey)
 
     def record_step(self) -> None:
@@ -123,10 +127,8 @@ class LengthSurveys:
                 self._survey = None
 
 
-def _is_outdated(
-    survey: _Survey, plan: StepPlan, unit_count: int, note_counts: tuple[int, int]
-) -> bool:
-    is_changed = survey.note_counts != note_counts
+def _is_outdated(survey: _Survey, plan: StepPlan, unit_count: int, command_id: int) -> bool:
+    is_changed = survey.command_id != command_id
     return (
         survey.sequence_length != plan.sequence_length
         or survey.planned_rate < plan_survey(plan, unit_count)[0] / 2
