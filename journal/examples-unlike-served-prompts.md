@@ -15,4 +15,7 @@ true, and its column is matched like any other.
 renamed. Examples with several text parts that an earlier release stored stay joined until they are
 prepared into a new directory.
 
+**Open.** `/v1/completions` keeps CRLF, because an echoed or scored prompt must stay the client's text.
+An example of two strings is still stored with LF.
+
 **Test.** `tests/training/test_served_prompts.py`.

@@ -26,6 +26,7 @@ def authority(tmp_path, monkeypatch):
     [
         ("set training.delay_tolerance=1e308", "delay_tolerance must be from"),
         ("set training.sequence_length=4096", "context of parallax-tiny has 2048"),
+        ("set training.warmup_steps=1000000000", "lower warmup_steps"),
         ("set walk.visit_deadline_s=0.01", "visit_deadline_s must be from 1"),
         ("set walk.publish_interval_s=1e308", "publish_interval_s must be from"),
         ("update s1 --uplink-mbit-s 1e-300", "uplink_mbit_s of s1 must be from"),

@@ -105,3 +105,12 @@ def test_manifest_file_that_conflicts_with_the_stored_one_fails(
     monkeypatch.setattr(doctor, "read_manifests", lambda _: [authority.read_signed_manifest()])
     check = run_check(replace(config, manifest_file=str(copy.manifest_file)), "manifest")
     assert check.status == "failed" and "conflict" in check.detail
+
+
+@pytest.mark.parametrize(("host", "expected"), [("localhost", "failed"), ("127.0.0.2", "ok")])
+def test_links_and_api_cannot_share_a_socket(config, run_check, host, expected):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    api = replace(config.api, listen_address=f"{host}:{port}")
+    config = replace(config, listen_address=f"127.0.0.1:{port}", api=api)
+    assert run_check(config, "listen_address").status == expected

@@ -144,3 +144,20 @@ def test_released_cache_does_not_change_the_answer(scheduler, seed):
         for answers in (actual, expected)
     )
     assert actual_logprobs == pytest.approx(expected_logprobs, abs=1e-4 if seed is None else 0)
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_seeded_choices_do_not_hold_up_a_short_query_of_their_client(scheduler, seed):
+    def add_completion(max_tokens, seed):
+        request = GenerationRequest([65], None, max_tokens, 0.01, seed=seed)
+        scheduler.add_completion(completion := Completion(0, b"", request, load_model(MODEL)))
+        # The delay for batching has passed.
+        completion.arrival_time -= 60
+        return completion
+
+    for index in range(8):
+        add_completion(200, index)
+    for _ in range(10):
+        run_step(scheduler)
+    query = add_completion(1, seed)
+    assert run_step(scheduler).completions == [query]

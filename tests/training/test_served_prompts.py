@@ -3,10 +3,14 @@
 import msgspec
 import pytest
 
+from parallax_walk.inference.completion import Completion
+from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.notes.formats.examples import read_example
 from parallax_walk.serving.completion_request import MessageBody, _convert_message
+from parallax_walk.training.replay import load_model
 from tests.notes.note_files import run_prepare
 from tests.training.test_supervised import load_tokenizer
+from tests.workers.worker_setup import MODEL
 
 PARTS = [{"type": "text", "text": text} for text in ("2", "5 mg")]
 
@@ -42,3 +46,13 @@ def test_answer_is_stored_only_if_its_label_is_true(tmp_path, name, true, false)
     report = run_prepare(tmp_path, "a.csv", f"{rows}Dose?,40 g,{false}\n".encode())
     assert "'label' is not true" in str(report) and report["error"]
     assert not run_prepare(tmp_path, "a.csv", rows.encode())["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="a text prompt keeps CRLF, and an example is stored with LF")
+def test_example_of_two_strings_has_the_line_endings_of_the_served_prompt():
+    prompt = "pain\r\nfever"
+    trained, served = (
+        Completion(0, b"", GenerationRequest(text), load_model(MODEL)).prompt_tokens
+        for text in (read_example(prompt, "a", None).prompt, prompt)
+    )
+    assert trained == served

@@ -10,7 +10,7 @@ from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import WorkerError
 
 # float32 represents every grid point below this value.
-_VALUE_LIMIT = 2**24
+VALUE_LIMIT = 2**24
 # The largest relative difference between the requested step of the deltas and the selected one.
 _STEP_TOLERANCE = 0.05
 
@@ -42,10 +42,10 @@ def select_update_grid(
 
 
 def check_magnitude(magnitude: float) -> None:
-    if magnitude >= _VALUE_LIMIT:
+    if magnitude >= VALUE_LIMIT:
         raise WorkerError(
             f"a weight is {magnitude:.3g} grid steps from zero, and the limit is "
-            f"{_VALUE_LIMIT}; raise training.learning_rate"
+            f"{VALUE_LIMIT}; raise training.learning_rate"
         )
 
 

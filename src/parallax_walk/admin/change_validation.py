@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from parallax_walk.adapter.grid import VALUE_LIMIT
 from parallax_walk.admin.changes import Settings, describe_weakened_privacy, get_settings
 from parallax_walk.admin.topology import check_topology, list_disconnected_sites
 from parallax_walk.admin.training_plan import check_training
@@ -53,6 +54,7 @@ def check_manifest(
             _check_range(*item)
     warnings = describe_weakened_privacy(current, changed) if current else []
     if current is None or changed.training != current.training:
+        _check_finest_grid(changed)
         warnings += check_training(changed.training, changed.model)
     if current is None:
         return warnings
@@ -114,6 +116,20 @@ def _list_link_values(
 def _check_range(name: str, value: float | None, limits: tuple[float, float]) -> None:
     if value is not None and not limits[0] <= value <= limits[1]:
         raise ConfigurationError(f"{name} must be from {limits[0]:g} to {limits[1]:g}, got {value}")
+
+
+def _check_finest_grid(manifest: Manifest) -> None:
+    """The grid of the schedule's lowest rate must hold at least the weights of a new adapter."""
+    training = manifest.training
+    steps = (0, training.warmup_steps + training.decay_steps)
+    factor = min(map(training.get_schedule_factor, steps)) * training.depth_factor
+    widths = [item.shape[-1] for item in manifest.model.tensors if item.is_down_projection]
+    if min(widths) ** -0.5 >= VALUE_LIMIT * training.peak_grid_step * factor:
+        raise ConfigurationError(
+            f"the rate falls to {training.learning_rate * factor:.3g}, which is too small for "
+            "a weight; raise training.learning_rate, grid_ratio or final_learning_rate_ratio, or "
+            "lower warmup_steps"
+        )
 
 
 def _check_context_length(manifest: Manifest, model_directory: Path | None) -> None:

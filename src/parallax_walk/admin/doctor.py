@@ -13,7 +13,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 
 from parallax_walk.admin.example_check import count_outcomes
-from parallax_walk.admin.listener_check import check_listen_address
+from parallax_walk.admin.listener_check import check_listen_address, has_common_socket
 from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.admin.training_check import (
     check_budget_files,
@@ -179,8 +179,8 @@ def _check_api(config: NodeConfig) -> Check | str:
 
 
 def _check_listen_address(config: NodeConfig, address: str) -> str:
-    if address == config.api.listen_address and not address.endswith(":0"):
-        raise ConfigurationError(f"listen_address and api.listen_address are both {address}")
+    if has_common_socket(address, config.api.listen_address):
+        raise ConfigurationError(f"listen_address and api.listen_address both need {address}")
     check_listen_address("listen_address", address, config.state_directory)
     return address
 

@@ -10,6 +10,23 @@ import psutil
 from parallax_walk.config.addresses import parse_address
 from parallax_walk.errors import ConfigurationError
 
+_WILDCARD_HOSTS = ("0.0.0.0", "::")
+
+
+def has_common_socket(first: str, second: str) -> bool:
+    """Return whether two listen addresses need the same port of one interface."""
+    (first_host, port), (second_host, second_port) = map(parse_address, (first, second))
+    if port != second_port or port == 0:
+        return False
+    first_items, second_items = (
+        socket.getaddrinfo(host, port) for host in (first_host, second_host)
+    )
+    return any(
+        a[0] == b[0] and (a[4][0] == b[4][0] or not {a[4][0], b[4][0]}.isdisjoint(_WILDCARD_HOSTS))
+        for a in first_items
+        for b in second_items
+    )
+
 
 def check_listen_address(setting: str, address: str, state_directory: str) -> None:
     """The address may be in use by the node that has `state_directory` open."""

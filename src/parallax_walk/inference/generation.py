@@ -6,7 +6,7 @@ from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.sampling import sample_tokens
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest
 from parallax_walk.model.adapter_model import AdapterModel
-from parallax_walk.model.sequences import SequenceBatch, probe_batching_limits
+from parallax_walk.model.sequences import MIN_STEP_TOKENS, SequenceBatch, probe_batching_limits
 
 
 class GenerationBatch:
@@ -65,7 +65,11 @@ class GenerationBatch:
             # A released cache is computed by the same steps again, so that it is bit-identical.
             end = max(self._prompt_width, start + 1)
         if limits.allows_chunks and end <= limits.max_shared_length:
-            end = min(end, start + max(1, limits.step_token_count // len(self.completions)))
+            # The size of a chunk changes the rounding, so a seeded sample has the same at any site.
+            count = (
+                MIN_STEP_TOKENS if self.completions[0].is_seeded_sample else limits.step_token_count
+            )
+            end = min(end, start + max(1, count // len(self.completions)))
         elif start <= limits.max_shared_length < end:
             # The cached keys have the position encoding of a shorter sequence.
             sequences.discard_cache()

@@ -124,8 +124,8 @@ class Scheduler:
     def _start_batch(
         self, client_id: int, own_batches: list[GenerationBatch], client_ids: list[int]
     ) -> GenerationBatch | None:
-        candidates = self._waiting.get(client_id)
-        if not candidates or len(own_batches) >= _MAX_BATCHES_PER_CLIENT:
+        candidates = _list_startable(self._waiting.get(client_id, []), own_batches)
+        if not candidates:
             return None
         waited_s = time.monotonic() - candidates[0].arrival_time
         if waited_s < self._get_batching_delay_s(client_id, own_batches):
@@ -205,6 +205,18 @@ class Scheduler:
             for client_id, completions in self._waiting.items()
             if (remaining := [item for item in completions if item not in removed])
         }
+
+
+def _list_startable(waiting: list[Completion], batches: list[GenerationBatch]) -> list[Completion]:
+    """Seeded samples each take a batch, so they hold up only those that are at least as long."""
+    seeded = [batch.completions[0] for batch in batches if batch.completions[0].is_seeded_sample]
+
+    def count_competitors(item: Completion) -> int:
+        if item.is_seeded_sample:
+            return sum(other.max_tokens <= item.max_tokens for other in seeded)
+        return len(batches) - len(seeded)
+
+    return [item for item in waiting if count_competitors(item) < _MAX_BATCHES_PER_CLIENT]
 
 
 def _list_clients(batch: GenerationBatch) -> set[int]:

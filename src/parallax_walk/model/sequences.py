@@ -11,7 +11,7 @@ from parallax_walk.model.adapter_model import AdapterModel, get_max_shared_lengt
 # Parameters times tokens that one CPU thread computes in about half a second. Shorter steps
 # cost throughput: see journal/inference-fairness.md.
 _STEP_WORK_PER_THREAD = 2 * 10**10
-_MIN_STEP_TOKENS, _MAX_STEP_TOKENS = 64, 1024
+MIN_STEP_TOKENS, _MAX_STEP_TOKENS = 64, 1024
 # Relative differences of the logits that rounding explains.
 _FLOAT32_TOLERANCE, _BFLOAT16_TOLERANCE = 1e-3, 0.05
 
@@ -107,7 +107,7 @@ def probe_batching_limits(model: AdapterModel) -> BatchingLimits:
     step_token_count = _MAX_STEP_TOKENS
     if model.device.type == "cpu":
         work = _STEP_WORK_PER_THREAD * torch.get_num_threads() // model.module.num_parameters()
-        step_token_count = min(max(work, _MIN_STEP_TOKENS), _MAX_STEP_TOKENS)
+        step_token_count = min(max(work, MIN_STEP_TOKENS), _MAX_STEP_TOKENS)
     return BatchingLimits(
         allows_padding, allows_chunks, get_max_shared_length(model), step_token_count
     )
