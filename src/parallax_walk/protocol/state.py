@@ -46,6 +46,8 @@ class Survey(NamedTuple):
 
     min_generation: int
     replies: Mapping[int, SurveyReply]
+    # By site, the anchor of a reply that was refused because its ancestry is hidden.
+    unverified_anchors: Mapping[int, Record] = {}
 
 
 class ReplicaState(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """Asking every reachable site for its protocol state, and answering such requests."""
 
 from parallax_walk.protocol.environment import Environment
+from parallax_walk.protocol.forks import is_ancestry_hidden
 from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.learning import learn_chain
 from parallax_walk.protocol.messages import SurveyReply, SurveyRequest
@@ -78,6 +79,9 @@ def receive_reply(ready: Ready, environment: Environment, origin: int, reply: Su
     if is_usable and has_manifest and reply.manifest_generation >= survey.min_generation:
         replies = {**survey.replies, origin: reply}
         _set_survey(ready, reply.survey_id, survey._replace(replies=replies))
+    elif is_ancestry_hidden(ready.state.anchor, report.acceptor.chain.anchor):
+        anchors = {**survey.unverified_anchors, origin: report.acceptor.chain.anchor}
+        _set_survey(ready, reply.survey_id, survey._replace(unverified_anchors=anchors))
 
 
 def _set_survey(ready: Ready, survey_id: int, survey: Survey) -> None:

@@ -96,15 +96,33 @@ class RecoveryPlanner:
             if is_complete or self._context.get_time() >= request.deadline:
                 self._requests.remove(request)
                 inventories = self._list_inventories(survey)
+                error = self._find_unverified_ledger(survey)
                 self._surveys.close_survey(survey)
                 finish = partial(self._finish_request, request, reports, inventories)
-                if hashes := list_unknown_hashes(inventories):
+                if error is not None:
+                    request.callback(error)
+                elif hashes := list_unknown_hashes(inventories):
                     disk, anchor = self._context.host.disk, self._replica.anchor
                     self._context.disk.run_read(
                         partial(_search_ledger, disk.store, hashes, anchor), finish
                     )
                 else:
                     finish(_LedgerSearch([], range(0)))
+
+    def _find_unverified_ledger(self, survey: Survey) -> ConfigurationError | None:
+        """Return an error if a plan would abandon a newer ledger that this site cannot adopt."""
+        state = self._replica.state
+        _, replies, anchors = state.surveys[survey.survey_id]
+        if not (sites := sorted(anchors.keys() - replies.keys())):
+            return None
+        site = max(sites, key=lambda item: anchors[item].slot)
+        site_id = self._context.get_site_id(site)
+        return ConfigurationError(
+            f"{site_id} is at step {anchors[site].step}, and no ledger rows have shown that it "
+            f"continues this site's step {state.anchor.step}; run the command again with the --url "
+            f"of {site_id}. To abandon the later steps instead, first stop the nodes of "
+            f"{', '.join(map(self._context.get_site_id, sites))}"
+        )
 
     def _list_inventories(self, survey: Survey) -> list[Inventory]:
         """After a fork, leave out the sites that are not shown to have this history."""
@@ -214,6 +232,11 @@ class RecoveryPlanner:
             summary += (
                 " That step is an estimate: the weights are the newest file of "
                 f"{context.get_site_id(entry.record.author)}, which no surviving record names."
+            )
+        if loss is not None and (unanswered := sorted(view.reachable - reports.keys())):
+            summary += (
+                " These reachable sites did not answer, and may have newer weights: "
+                f"{', '.join(map(context.get_site_id, unanswered))}."
             )
         summary += order_notice
         return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
