@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager
 import msgspec
 import pytest
 
+from parallax_walk.errors import StorageError
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage import mounts
 from parallax_walk.storage.marker_files import COUNT_MARKER_PREFIX, MARKER_NAME, get_birth_time_ns
@@ -273,6 +274,34 @@ def test_lost_or_older_record_of_the_last_run_is_no_restore(state, command):
     run_once(state, state.parent / "last-run")
     run_shell(state, command)
     assert run_once(state, state.parent / "last-run") is Continuity.CONTINUOUS
+
+
+def deny_last_run_writes(monkeypatch):
+    def raise_permission_error(path, *arguments, **options):
+        raise PermissionError(13, "Permission denied", str(path))
+
+    monkeypatch.setattr("parallax_walk.storage.last_run.write_file", raise_permission_error)
+
+
+def test_run_that_cannot_be_recorded_is_followed_by_a_reboot(state, monkeypatch):
+    path = state.parent / "last-run"
+    run_once(state, path)
+    with monkeypatch.context() as patch:
+        deny_last_run_writes(patch)
+        assert run_once(state, path) is Continuity.CONTINUOUS
+        assert run_once(state, path) is Continuity.REBOOTED
+    assert run_once(state, path) is Continuity.REBOOTED
+    assert run_once(state, path) is Continuity.CONTINUOUS
+
+
+def test_copy_does_not_vote_while_the_last_run_file_names_the_original(state, monkeypatch):
+    path = state.parent / "last-run"
+    run_once(state, path)
+    run_shell(state, "cp -a state moved")
+    deny_last_run_writes(monkeypatch)
+    for _ in range(2):
+        with pytest.raises(StorageError, match=r"notes\.privacy_budget_file"):
+            run_once(state.parent / "moved", path)
 
 
 def get_device_number(path):

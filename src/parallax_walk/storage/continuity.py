@@ -68,6 +68,7 @@ class ContinuityMarkers:
         self._previous_counter_path = self._counter_path
         self._run_id = b""
         self._run_number = 0
+        self._is_original = False
         self._counter_descriptor: int | None = None
 
     def check_continuity(self, marker: bytes | None, write_count: int) -> Continuity:
@@ -105,6 +106,7 @@ class ContinuityMarkers:
                 create_runtime_directory()
                 self._counter_path.write_bytes(_RESTORED_COUNTER)
             return Continuity.RESTORED
+        self._is_original = True
         # A run that could not see the counter may have been rolled back, unless that is impossible.
         is_same_mount = run.run_number == 0 or run.mount_identity == self._mount_identity
         if not is_counted or not is_same_mount or self._mount_identity is None:
@@ -137,6 +139,18 @@ class ContinuityMarkers:
         )
         return msgspec.msgpack.encode(run)
 
+    def record_run(self) -> bool:
+        """Return whether the last-run files now name the run whose marker the database stored."""
+        create_runtime_directory()
+        try:
+            return self._last_run_files.record_run(
+                self._run_number, self._run_id, self._is_original
+            )
+        except StorageError:
+            # The next start must also count as a restore.
+            self._files.delete_files()
+            raise
+
     def start_counting(self, write_count: int) -> None:
         """Count the writes of the run whose marker the database has stored."""
         if _read_counter(self._previous_counter_path):
@@ -144,7 +158,6 @@ class ContinuityMarkers:
             self._open_counter(self._previous_counter_path, write_count)
         create_runtime_directory()
         self._open_counter(self._counter_path, write_count)
-        self._last_run_files.record_run(self._run_number, self._run_id)
 
     def record_write_count(self, write_count: int) -> None:
         self._files.record_write_count(write_count)
@@ -160,6 +173,12 @@ class ContinuityMarkers:
         self.close()
         self._counter_descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         self.record_write_count(write_count)
+
+
+def create_reboot_marker(marker: bytes) -> bytes:
+    """Return a variant of `marker` with which the next start is at best a reboot."""
+    run = msgspec.msgpack.decode(marker, type=Run)
+    return msgspec.msgpack.encode(msgspec.structs.replace(run, mount_identity=None))
 
 
 def _read_counter(path: Path) -> bytes:

@@ -4,6 +4,7 @@ A directory that the site has left has all of its own writes. Only these files s
 has since voted from another one.
 """
 
+import logging
 import os
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
@@ -11,8 +12,11 @@ from pathlib import Path
 
 import msgspec
 
+from parallax_walk.errors import StorageError
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.storage.files import write_file
+
+logger = logging.getLogger(__name__)
 
 LAST_RUN_PREFIX = "last-run."
 
@@ -44,14 +48,30 @@ class LastRunFiles:
     def get_max_run_number(self) -> int:
         return max((run_number for run_number, _ in self._runs.values()), default=0)
 
-    def record_run(self, run_number: int, run_id: bytes) -> None:
-        data = msgspec.json.encode((run_number, run_id))
+    def record_run(self, run_number: int, run_id: bytes, is_original: bool) -> bool:
+        """Return whether all of `paths` were written.
+
+        Unless the state directory `is_original`, an outdated file would vouch for another one,
+        so it raises StorageError.
+        """
+        data, is_recorded = msgspec.json.encode((run_number, run_id)), True
         for path in self.paths:
-            write_file(path, data, mode=0o600)
+            try:
+                write_file(path, data, mode=0o600)
+            except OSError as error:
+                message = (
+                    f"cannot write {path}: {error.strerror}; make the directory of "
+                    "notes.privacy_budget_file and the runtime directory writable"
+                )
+                if not is_original and path in self._runs:
+                    raise StorageError(message) from error
+                logger.warning("last_run_not_recorded", extra={"fields": {"error": message}})
+                is_recorded = False
         # A move of all of the site's files leaves these behind, possibly on a read-only volume.
         for path in self._runs.keys() - set(self.paths):
             with suppress(OSError):
                 write_file(path, data, mode=0o600)
+        return is_recorded
 
     def _load_run(self, path: Path) -> None:
         with suppress(msgspec.DecodeError):

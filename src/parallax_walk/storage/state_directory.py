@@ -22,7 +22,11 @@ from parallax_walk.storage.checksums import (
     get_table_query,
     has_valid_checksum,
 )
-from parallax_walk.storage.continuity import RESTORED_MARKER, ContinuityMarkers
+from parallax_walk.storage.continuity import (
+    RESTORED_MARKER,
+    ContinuityMarkers,
+    create_reboot_marker,
+)
 from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.marker_files import MarkerFiles
@@ -134,7 +138,11 @@ class StateDirectory:
 
     def mark_continuous(self) -> None:
         with self._translate_errors():
-            self.write_batch({_MARKER_KEY: self._markers.create_marker(self._write_count)}, ())
+            marker = self._markers.create_marker(self._write_count)
+            self.write_batch({_MARKER_KEY: marker}, ())
+            if not self._markers.record_run():
+                # A later run from another state directory would leave no trace either.
+                self.write_batch({_MARKER_KEY: create_reboot_marker(marker)}, ())
             self._markers.start_counting(self._write_count)
 
     def close(self) -> None:
