@@ -8,7 +8,10 @@ both patients.
 **Fix.** The import still merges. The removal asks for `--moved-notes`, and carries out its other
 requests. A new directory inherits the doubt, and the site's list carries the answer to a backup.
 
-**Cost.** That patient stays in use until the answer. Merges made by 0.4.0 have no such record, and
-a withdrawal that an import or the list spreads still takes every merged number.
+The first attempt took any listed misfiled note for that answer, and a random history then lost a true
+merge after a restore. The answer now has its own kind of entry.
+
+**Cost.** That patient stays in use until the answer. Nobody is asked about a merge that 0.4.0 made, or
+when the list brings a removal from a directory that never saw the move.
 
 **Test.** `tests/notes/test_misfiled_notes.py`.

@@ -169,3 +169,15 @@ def test_texts_of_removed_notes_withdraw_no_other_patient(tmp_path):
     assert list_units(tmp_path) == [["a", "c"], ["b"], ["d"]]
     run_remove(tmp_path, "--patient=1", "--patient=2")
     assert "--same-text" in prepare_rows(tmp_path, (8, "", "b"), (8, "", "d"))["error"]
+
+
+@pytest.mark.parametrize(
+    ("answer", "expected_notes"), [("other-patient", ["b"]), ("same-patient", [])]
+)
+def test_number_that_only_a_merge_withdrew_is_asked_about(tmp_path, answer, expected_notes):
+    refile_only_note(tmp_path)
+    run_remove(tmp_path, "--patient=3")
+    assert prepare_rows(tmp_path, (3, 1, "a"), (3, 3, "c"))["removed_count"] == 2
+    assert "--moved-notes" in prepare_rows(tmp_path, (1, 2, "b"))["error"]
+    prepare_rows(tmp_path, (1, 2, "b"), options=[f"--moved-notes={answer}"])
+    assert read_all_notes(tmp_path) == expected_notes

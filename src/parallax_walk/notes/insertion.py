@@ -117,10 +117,12 @@ class NoteImporter:
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
         check_identifier_systems(tables, record)
         if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
+            self._patients.review_merge(record)
             if self._withdrawal_filter.exclude_record(record, text_hash, None):
                 counts.withdrawn_count += 1
             else:
-                self._patients.review_merge(record)
+                if self._restores_withdrawn:
+                    self._patients.review_merge(record)
                 patient = self._patients.register_patient(record)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return

@@ -91,9 +91,18 @@ class PatientTracker:
         if not self._unconfirmed_merges or record.patient_id is None:
             return
         digest = self._tables.key.digest_patient_id(record.patient_id)
-        if (source_id := self._unconfirmed_merges.pop(digest, None)) is None:
+        if digest not in self._unconfirmed_merges:
             return
-        resolve_merge(self._withdrawals, source_id, self._is_move_a_merge(record.format_location()))
+        withdrawals = self._withdrawals
+        entry, folded_entry = withdrawals.list_patient_entries(record.patient_id)
+        other_entries = set(withdrawals.find_entries(record, hash_text(record.text))) - {entry}
+        # Only a request that names this number records `folded_entry`.
+        if other_entries or all(map(withdrawals.is_withdrawn, (entry, folded_entry))):
+            return
+        is_same_patient = self._is_move_a_merge(record.format_location())
+        resolve_merge(withdrawals, self._unconfirmed_merges.pop(digest), is_same_patient)
+        if not is_same_patient:
+            withdrawals.clear_entries([entry])
         self._get_unit.cache_clear()
 
     def record_skipped_row(self, record: NoteRecord) -> None:
@@ -293,11 +302,16 @@ class PatientTracker:
         is_answered = Question.MOVED_NOTES in self._answers.given
         query = "SELECT id_digest FROM moved_notes WHERE source = ?"
         moved_note = self._tables.execute(query, (source,)).fetchone()
+        denials = []
+        if note_count == 1 and moved_note and not has_notes:
+            denials = [(Kind.DENIED_MERGE, moved_note[0] + self._tables.get_unit(source).digest)]
         if has_notes or (note_count == 1 and (is_in_use or is_answered)):
-            return self._is_move_a_merge(location) and self._merge_units(source, target)
-        if note_count == 1 and moved_note:
-            # A restored store repeats a move that the site's list knows as misfiled.
-            if self._withdrawals.is_misfiled(moved_note[0], self._tables.get_unit(source).digest):
+            if not self._is_move_a_merge(location):
+                self._withdrawals.record_entries(denials)
+                return False
+        elif denials:
+            # A restored store repeats a move for which the site's list has the answer.
+            if self._withdrawals.is_withdrawn(denials[0]):
                 return False
             self._unanswered_moves.setdefault(location, False)
             add_unconfirmed_merge(self._tables, source, moved_note[0])

@@ -28,7 +28,8 @@ def resolve_merge(withdrawals: Withdrawals, source_id: int, is_same_patient: boo
             "UPDATE units SET successor_id = nullif(?, unit_id) WHERE digest = ?",
             (source_id, digest),
         )
-        withdrawals.record_entries([(Kind.MISFILED_NOTE, id_digest + digest)])
+        kinds = (Kind.MISFILED_NOTE, Kind.DENIED_MERGE)
+        withdrawals.record_entries((kind, id_digest + digest) for kind in kinds)
     tables.execute("DELETE FROM unconfirmed_merges WHERE source_id = ?", (source_id,))
 
 
@@ -36,5 +37,5 @@ def undo_misfiled_merges(withdrawals: Withdrawals) -> None:
     """Apply the answers that the site's list has received since a backup was made."""
     rows = withdrawals.tables.execute("SELECT * FROM unconfirmed_merges").fetchall()
     for digest, id_digest, source_id in rows:
-        if withdrawals.is_misfiled(id_digest, digest):
+        if withdrawals.is_withdrawn((Kind.DENIED_MERGE, id_digest + digest)):
             resolve_merge(withdrawals, source_id, is_same_patient=False)

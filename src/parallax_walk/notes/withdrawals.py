@@ -36,6 +36,8 @@ class Kind(StrEnum):
     HELD_OUT_PATIENT = "held_out_patient"
     # Not a withdrawal: a note's identifier, then a patient from whom it moved without a merge.
     MISFILED_NOTE = "misfiled_note"
+    # Not a withdrawal: the same two values, if an answer says that this only note was misfiled.
+    DENIED_MERGE = "denied_merge"
     # Not a withdrawal: the value of an entry that has matched no note so far.
     UNMATCHED = "unmatched"
     # Not a withdrawal: the entries that are older than this one are from format version 3.
