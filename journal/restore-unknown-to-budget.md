@@ -13,5 +13,8 @@ one. So is an unused database beside a used budget file, as after a second `site
 
 **Cost.** A site whose state directory is wiped waits for every member, unless the copy in memory survived.
 
+**Open.** After a second `site init` without a budget file, a site looks new if every member was restored
+to before its first release. It needs a declaration, and cannot tell.
+
 **Test.** `test_restore_needs_a_declaration_whatever_its_first_process_stored`,
 `test_missing_database_is_recorded_as_a_restore` and `tests/node/test_budget_histories.py`.

@@ -190,6 +190,24 @@ def test_missing_database_is_recorded_as_a_restore(tmp_path, monkeypatch, is_enr
             assert store.continuity is Continuity.REBOOTED
 
 
+@pytest.mark.xfail(strict=True, reason="the site is indistinguishable from one that never started")
+def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases(
+    tmp_path, monkeypatch
+):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(STEP)
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup, "empty_state")
+    for path in (tmp_path / "site").iterdir():
+        path.unlink()
+    consortium.start_sites(consortium.sites[1:])
+    consortium.start_node()
+    consortium.expect_recovery()
+    consortium.loop.run_for(3)
+    assert not consortium.release_result(STEP)
+
+
 def test_restart_leaves_the_files_as_they_are(consortium):
     for delay_s in (0, 0.01, 3):
         consortium.budget.charge_release(REPORT, consortium.settings)
