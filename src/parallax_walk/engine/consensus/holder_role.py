@@ -26,6 +26,7 @@ from parallax_walk.protocol.records import Kind
 # An author applies its own early update only after the proposal has left.
 OWN_DIFF_DELAY_S = 0.002
 MAX_PROMPT_ELECTION_COUNT = 8
+MAX_MISSING_SAVE_COUNT = 1
 
 
 class HolderRole:
@@ -49,6 +50,8 @@ class HolderRole:
         self._clock = WalkClock(context)
         self._turn: Turn | None = None
         self._heartbeat_at = 0.0
+        # The weights of saves for which a turn has already timed out.
+        self._overdue_hashes: set[bytes] = set()
         self._writable_at = context.get_time()
         context.network.subscribe(Reject, self._receive_rejection)
 
@@ -82,7 +85,8 @@ class HolderRole:
             if self._has_orphaned_diff():
                 self._wait_for_orphaned_diff(turn)
             elif self._can_commit_soon():
-                turn.choose_work(replica.latest.chain)
+                if not self._must_catch_up(turn):
+                    turn.choose_work(replica.latest.chain)
             elif self._is_commit_overdue(turn):
                 self._resign(turn, "commits are stalled")
                 return
@@ -116,6 +120,26 @@ class HolderRole:
         max_count = 1 if is_idle else max(1, settings.max_slots_in_flight)
         voters = filter(self._context.topology.is_present, chain.anchor.child_acceptors)
         return chain.uncommitted_count < max_count and has_quorum(chain.anchor, voters)
+
+    def _must_catch_up(self, turn: Turn) -> bool:
+        """Return whether the turn waits for the weights that this site's saves still lack.
+
+        With lookahead, a round can be shorter than one transfer on a slow link.
+        """
+        context, weights = self._context, self._weights
+        saves = self._replica.state.pending_saves.values()
+        hashes = (save.entry.record.weights_hash for save in saves if save.is_committed)
+        missing = {item for item in hashes if not (weights.is_stored(item) or weights.get(item))}
+        if len(missing - self._overdue_hashes) <= MAX_MISSING_SAVE_COUNT or context.is_draining:
+            return False
+        deadline = min(
+            weights.get_progress_time() + weights.get_stall_timeout_s(),
+            turn.received_at + context.manifest.walk.visit_deadline_s,
+        )
+        if context.get_time() < deadline:
+            return True
+        self._overdue_hashes = missing
+        return False
 
     def _is_blocked_by_disk(self, turn: Turn) -> bool:
         """Return whether the token has outlasted a visit on a failed disk, and others can elect."""
