@@ -9,14 +9,14 @@ from random import Random
 from msgspec.structs import replace
 
 from benchmarks.faults.promises.backups import discard_state
-from benchmarks.faults.promises.cluster import CheckedCluster
+from benchmarks.faults.promises.cluster import CheckedCluster, LivenessError
 from benchmarks.faults.promises.history import Fault
 from parallax_walk.config.loading import load_node_config, write_node_config
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.testbed.cluster.network import format_address
 
 MAX_ADDED_COUNT = MAX_REMOVED_COUNT = 2
-DAMAGING_RATE_FACTOR = 100
+DAMAGING_RATE_FACTORS = (100, 1000, 10_000)
 # A high rate does not harm a model that has learned less.
 MIN_LEARNED_UPDATE_COUNT = 60
 # Only severe damage pauses the walk. The wait for that starts once a version is held.
@@ -136,12 +136,20 @@ async def damage_training(cluster: CheckedCluster, random: Random, fault: Fault)
     async def has_held_version() -> bool:
         return any(item["step"] > first_step for item in (await fetch_status())["held_versions"])
 
+    async def has_verdict() -> bool:
+        return await has_held_version() or (await fetch_status())["published_step"] > first_step
+
     async with cluster.operator_lock:
         await cluster.retry_until(has_learned, "the publication of a trained version")
         rate = cluster.load_manifest().training.learning_rate
-        await cluster.apply_change("set", f"training.learning_rate={rate * DAMAGING_RATE_FACTOR}")
-        first_step = cluster.saved_step
-        await cluster.retry_until(has_held_version, "a held version after the damage")
+        for factor in DAMAGING_RATE_FACTORS:
+            await cluster.apply_change("set", f"training.learning_rate={rate * factor}")
+            first_step = cluster.saved_step
+            await cluster.retry_until(has_verdict, "a verdict on a version after the damage")
+            if await has_held_version():
+                break
+        else:
+            raise LivenessError(f"no version is held at a learning rate of {rate * factor}")
         deadline = time.monotonic() + DAMAGE_PAUSE_TIMEOUT_S
 
         async def order_rollback() -> bool:
