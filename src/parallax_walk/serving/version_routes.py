@@ -6,6 +6,7 @@ import tempfile
 import threading
 import weakref
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -23,13 +24,15 @@ from parallax_walk.errors import (
     StorageError,
 )
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.access import PRINCIPAL_KEY
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.body_writer import WRITE_SIZE, write_data
 from parallax_walk.serving.completion_request import check_pinned_step
 from parallax_walk.serving.completion_routes import read_min_step_header
+from parallax_walk.serving.connections import get_connection
+from parallax_walk.serving.download_slots import MAX_DOWNLOAD_COUNT, DownloadSlots
 from parallax_walk.serving.reads import Reader
 from parallax_walk.serving.responses import (
-    ApiError,
     build_json_response,
     parse_natural_number,
     read_body,
@@ -38,8 +41,10 @@ from parallax_walk.serving.shared_loads import SharedLoads
 from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.wire import STEP_HEADER, format_adapter_name
 
-MAX_DOWNLOAD_COUNT = 4
 ARCHIVE_CACHE_S = 10.0
+# Below the default timeout of `parallax export`.
+ARCHIVE_TIMEOUT_S = 100.0
+CHUNK_TIMEOUT_S = 30.0
 # A snapshot has at most 4 bytes per weight, and a header.
 MAX_SNAPSHOT_HEADER_BYTES = 1 << 20
 
@@ -53,12 +58,17 @@ class Archive:
         # Closing frees the file's blocks, which takes about 25 ms for 64 MB.
         weakref.finalize(self, lambda: threading.Thread(target=file.close).start()).atexit = False
 
+    def read_chunk(self, offset: int) -> bytes:
+        return os.pread(self.descriptor, WRITE_SIZE, offset)
+
 
 class VersionRoutes:
     def __init__(self, backend: NodeBackend, reader: Reader, throttle: Throttle) -> None:
         self._backend = backend
         self._reader = reader
-        self._download_slots = asyncio.Semaphore(MAX_DOWNLOAD_COUNT)
+        self._download_slots = DownloadSlots()
+        # Reads that hang must not occupy the threads of the loop's default executor.
+        self._read_executor = ThreadPoolExecutor(MAX_DOWNLOAD_COUNT, "download")
         self._throttle = throttle
         self._archives = SharedLoads(self._create_archive, ARCHIVE_CACHE_S)
 
@@ -69,12 +79,10 @@ class VersionRoutes:
         selector = request.match_info["step"]
         pinned_step = None if selector == "latest" else parse_natural_number(selector, "step")
         version = await self._resolve_version(read_min_step_header(request), pinned_step)
-        if self._download_slots.locked():
-            message = f"this site is already sending {MAX_DOWNLOAD_COUNT} downloads"
-            raise ApiError(429, "rate_limit_exceeded", message)
         name = format_adapter_name(version.step)
-        async with self._download_slots:
-            archive = await self._archives.get_value(version)
+        connection = get_connection(request)
+        with self._download_slots.reserve_slot(request[PRINCIPAL_KEY], connection.abort):
+            archive = await self._get_archive(version)
             response = web.StreamResponse(
                 headers={
                     "Content-Type": "application/zip",
@@ -87,8 +95,7 @@ class VersionRoutes:
             if request.method == "HEAD":
                 return response
             for offset in range(0, archive.size, WRITE_SIZE):
-                chunk = await asyncio.to_thread(os.pread, archive.descriptor, WRITE_SIZE, offset)
-                await write_data(request, response, chunk)
+                await write_data(request, response, await self._read_chunk(archive, offset))
         return response
 
     async def upload_weights(self, request: web.Request) -> web.Response:
@@ -127,6 +134,24 @@ class VersionRoutes:
                 return version
             message = f"{error}; `export --step` works with a step from `parallax versions`"
             raise ReadRefusedError(message) from None
+
+    async def _get_archive(self, version: Version) -> Archive:
+        """After a timeout the archive is still written, and a retry waits for that write."""
+        try:
+            async with asyncio.timeout(ARCHIVE_TIMEOUT_S):
+                return await self._archives.get_value(version)
+        except TimeoutError:
+            message = f"the temporary archive was not written within {ARCHIVE_TIMEOUT_S:g} s"
+            raise StorageError(message) from None
+
+    async def _read_chunk(self, archive: Archive, offset: int) -> bytes:
+        future = asyncio.wrap_future(self._read_executor.submit(archive.read_chunk, offset))
+        try:
+            async with asyncio.timeout(CHUNK_TIMEOUT_S):
+                return await future
+        except TimeoutError:
+            message = f"the temporary archive was not read within {CHUNK_TIMEOUT_S:g} s"
+            raise StorageError(message) from None
 
     async def _create_archive(self, version: Version) -> Archive:
         name, model = format_adapter_name(version.step), self._backend.get_manifest().model
