@@ -1,15 +1,17 @@
 """Finds the files of a Hugging Face model, and compares them with the manifest's hashes."""
 
 import contextlib
+import functools
 import os
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from fnmatch import fnmatch
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from blake3 import blake3
-from huggingface_hub import constants, snapshot_download
+from huggingface_hub import constants, get_session, set_client_factory, snapshot_download
 from huggingface_hub.errors import LocalEntryNotFoundError
 
 from parallax_walk.config.git_lfs import check_not_lfs_pointer
@@ -55,6 +57,7 @@ def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
             cached = _download_snapshot(spec, local_files_only=True)
             if spec.file_hashes and all((cached / name).exists() for name in spec.file_hashes):
                 return cached
+        _install_request_timeout()
         return _download_snapshot(spec, local_files_only=False)
     except ConfigurationError:
         raise
@@ -63,6 +66,24 @@ def find_model_directory(spec: ModelSpec, model_directory: str | None) -> Path:
         raise ConfigurationError(
             f"model {spec.name} is not a directory and cannot be downloaded: {error}"
         ) from None
+
+
+@functools.cache
+def _install_request_timeout() -> None:
+    """Apply HF_HUB_DOWNLOAD_TIMEOUT to the hub's metadata requests, which pass `timeout=None`."""
+
+    def set_timeout(request: Any) -> None:
+        request.extensions["timeout"] = {
+            phase: timeout_s or constants.HF_HUB_DOWNLOAD_TIMEOUT
+            for phase, timeout_s in request.extensions["timeout"].items()
+        }
+
+    # The hub replaces its client after a connection error, and its releases differ in the class.
+    client = get_session()
+    hooks = {**client.event_hooks, "request": [*client.event_hooks["request"], set_timeout]}
+    set_client_factory(
+        functools.partial(type(client), event_hooks=hooks, follow_redirects=True, timeout=None)
+    )
 
 
 def _download_snapshot(spec: ModelSpec, local_files_only: bool) -> Path:
