@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from parallax_walk.inference import cache_allocator, generation
 from parallax_walk.inference import scheduler as scheduler_module
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.scheduler import MAX_CACHE_TOKENS, Scheduler
@@ -161,3 +162,46 @@ def test_seeded_choices_do_not_hold_up_a_short_query_of_their_client(scheduler, 
         run_step(scheduler)
     query = add_completion(1, seed)
     assert run_step(scheduler).completions == [query]
+
+
+def test_batches_that_read_their_prompts_do_not_exclude_another_client(scheduler, monkeypatch):
+    monkeypatch.setattr(cache_allocator, "GENERAL_TOKENS", 6200)
+    limits = scheduler._limits._replace(step_token_count=64)
+    monkeypatch.setattr(generation, "probe_batching_limits", lambda _: limits)
+
+    def run_slow_step():
+        batch = scheduler.select_batch()
+        batch.decode_step()
+        scheduler.charge_step(batch, 0.3)
+
+    for client_id in range(3):
+        add_completions(scheduler, client_id, 1, 2000, 40)
+    for _ in range(6):
+        run_slow_step()
+    (query,) = add_completions(scheduler, 99, 1, 600, 1)
+    # The query needs 10 steps, and is one of four clients.
+    for _ in range(40):
+        run_slow_step()
+    assert query.is_finished
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_cache_released_within_the_prompt_scores_each_token_once(scheduler, monkeypatch, seed):
+    limits = scheduler._limits._replace(step_token_count=64)
+    monkeypatch.setattr(generation, "probe_batching_limits", lambda _: limits)
+    model, prompt = load_model(MODEL), "chest pain " * 100
+    request = GenerationRequest(
+        prompt, None, 3, seed or 0, seed=seed, top_logprob_count=1, echoes_prompt=True
+    )
+
+    def generate_answer(releases_cache):
+        batch = generation.GenerationBatch(model, [Completion(0, b"", request, model)])
+        chunks = batch.decode_step() + batch.decode_step()
+        assert not chunks
+        if releases_cache:
+            batch.release_cache()
+        while not batch.is_finished:
+            chunks += batch.decode_step()
+        return chunks
+
+    assert generate_answer(True) == generate_answer(False)

@@ -13,7 +13,8 @@ _MAX_SHORT_ROW_TOKENS = 512
 # A longer completion counts as this many tokens, so that it can start and leaves room for others.
 _MAX_ROW_TOKENS = GENERAL_TOKENS // 3
 # A batch is suspended only after it has decoded for this long, and for as long as its cache took
-# to compute. Recomputing caches then takes at most half of the time.
+# to compute. Recomputing caches then takes at most half of the time. For a client without a
+# batch, each batch is also suspended once while it reads its prompts.
 _MIN_DECODING_S = 0.25
 
 
@@ -46,7 +47,7 @@ class CacheAllocator:
                 needed_tokens = _count_batch_tokens(first)
             missing_tokens = needed_tokens - _count_free_tokens(batches, False)
             if missing_tokens > 0:
-                if not self._suspend_batch(batches, missing_tokens):
+                if not self._suspend_batch(batches, missing_tokens, isinstance(first, int)):
                     return
             elif isinstance(first, int):
                 return
@@ -83,13 +84,22 @@ class CacheAllocator:
             self._queue.remove(client_id)
         return free_tokens // 2, uses_reserve
 
-    def _suspend_batch(self, batches: list[GenerationBatch], missing_tokens: int) -> bool:
+    def _suspend_batch(
+        self, batches: list[GenerationBatch], missing_tokens: int, is_for_new_client: bool
+    ) -> bool:
         """Prefer the smallest batch that frees `missing_tokens`, as it is cheapest to resume."""
         candidates = [
             batch
             for batch in batches
             if not batch.uses_reserve and batch.decoding_s >= max(_MIN_DECODING_S, batch.prefill_s)
         ]
+        if not candidates and is_for_new_client:
+            candidates = [
+                batch
+                for batch in batches
+                if not (batch.uses_reserve or batch.was_suspended)
+                and batch.prefill_s >= _MIN_DECODING_S
+            ]
         if not candidates:
             return False
         candidates.sort(key=_count_batch_tokens)

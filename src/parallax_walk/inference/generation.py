@@ -27,6 +27,9 @@ class GenerationBatch:
         self.is_light = False
         self.step_duration_s = 0.0
         self.uses_reserve = False
+        self.was_suspended = False
+        # The columns whose logits are recorded, which a suspended batch reads again.
+        self._scored_column_count = 0
         # The time that the current cache took to compute, and the time of the steps since then.
         self.prefill_s = self.decoding_s = 0.0
         self._is_prefilled = False
@@ -52,6 +55,7 @@ class GenerationBatch:
         """Free the key-value cache. The next steps compute it again from the rows' tokens."""
         self._sequences.discard_cache()
         self._sequences.read_count = 0
+        self.was_suspended = True
         self.prefill_s = self.decoding_s = 0.0
         self._is_prefilled = False
 
@@ -84,9 +88,12 @@ class GenerationBatch:
     def _record_prompt_logprobs(self, logits: torch.Tensor, start: int) -> None:
         """Column i of `logits` predicts the token in column `start` + i + 1."""
         end = min(start + logits.shape[1], self._prompt_width - 1)
+        first_unscored = max(start, self._scored_column_count)
+        self._scored_column_count = max(end, self._scored_column_count)
         for row, completion in enumerate(self.completions):
             if (recorder := completion.logprobs) is not None:
-                first = max(start, self._prompt_width - 1 - recorder.scored_prompt_token_count)
+                row_start = self._prompt_width - 1 - recorder.scored_prompt_token_count
+                first = max(first_unscored, row_start)
                 if first < end:
                     tokens = self._sequences.tokens[row, first + 1 : end + 1]
                     recorder.record_tokens(logits[row, first - start : end - start], tokens, True)
