@@ -8,6 +8,8 @@
 - **Fix:** The assets are read at the start. The check runs in a thread, for which the loop waits at
   most 1 s, and not again while it is outstanding. The wait keeps a renewal effective for the very
   next handshake.
-- **Cost:** A thread for each check. A file system that is slow but answers still delays the loop by
-  up to 1 s for each check.
+- **Cost:** A thread for each check. On a slow file system the checks share a wait budget of 1 s plus
+  5% of the time, and a renewal can take effect one check later.
+- **Open:** The first check of a hung directory delays the loop by 1 s
+  (`test_first_hung_check_does_not_block`).
 - **Test:** `tests/serving/test_hung_files.py`.

@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
@@ -9,6 +10,8 @@ T = TypeVar("T")
 
 # The callers run on the event loop, which a hung file system delays once by this much.
 RELOAD_TIMEOUT_S = 1.0
+# Beyond that, a slow file system delays it for at most this share of the time.
+_MAX_WAIT_SHARE = 0.05
 
 
 class ReloadedValue(Generic[T]):
@@ -17,29 +20,37 @@ class ReloadedValue(Generic[T]):
         self._load_value = load_value
         self._file_versions = self._get_file_versions()
         self._thread: threading.Thread | None = None
+        self._errors: list[Exception] = []
+        self._wait_budget_s, self._refill_time = RELOAD_TIMEOUT_S, time.monotonic()
         self.value = load_value()
 
     def reload_value(self) -> T:
         """Return the value. If loading raises, `value` is kept and the next call tries again.
 
-        While an earlier call's file access is outstanding, `value` is returned at once.
+        While file access is outstanding or has used up the wait budget, `value` is returned at
+        once, and a later call gets the result.
         """
-        errors: list[Exception] = []
-
-        def load_changed_files() -> None:
-            try:
-                if (versions := self._get_file_versions()) != self._file_versions:
-                    self.value, self._file_versions = self._load_value(), versions
-            except Exception as error:
-                errors.append(error)
-
         if self._thread is None or not self._thread.is_alive():
-            self._thread = threading.Thread(target=load_changed_files, daemon=True)
+            now = time.monotonic()
+            refill_s = (now - self._refill_time) * _MAX_WAIT_SHARE
+            timeout_s = min(RELOAD_TIMEOUT_S, self._wait_budget_s + refill_s)
+            self._wait_budget_s, self._refill_time = timeout_s, now
+            self._thread = threading.Thread(target=self._load_changed_files, daemon=True)
             self._thread.start()
-            self._thread.join(RELOAD_TIMEOUT_S)
-        if errors:
+            self._thread.join(timeout_s)
+        if errors := self._errors:
             raise errors.pop()
         return self.value
+
+    def _load_changed_files(self) -> None:
+        start_time = time.monotonic()
+        try:
+            if (versions := self._get_file_versions()) != self._file_versions:
+                self.value, self._file_versions = self._load_value(), versions
+            self._errors = []
+        except Exception as error:
+            self._errors = [error]
+        self._wait_budget_s = max(0.0, self._wait_budget_s - (time.monotonic() - start_time))
 
     def _get_file_versions(self) -> list[tuple[int, int, int] | None]:
         return [_get_file_version(path) for path in self._paths]
