@@ -111,3 +111,10 @@ def test_back_to_back_requests_do_not_exclude_hundreds_of_other_keys(monkeypatch
         contenders = [finished, *sorted(set(range(200)) - served - set(queue))]
         queue += [client_id for client_id in contenders if try_admission(control, client_id)]
     assert (len(served), len(queue)) == (150, 4)
+
+
+@pytest.mark.xfail(strict=True, reason="over 32 competing keys take turns on an overloaded site")
+def test_key_without_a_completion_is_admitted_beside_over_32_keys(monkeypatch):
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+    control = AdmissionControl(4.0)
+    assert all(try_admission(control, client_id) for client_id in range(33))
