@@ -157,3 +157,33 @@ def test_recovery_keeps_exactly_the_versions_of_the_chosen_history(
     simulation.loop.run_for(10)
     assert kept <= list_versions(simulation, site)
     assert all(abandoned.isdisjoint(list_versions(simulation, item)) for item in simulation.sites)
+
+
+@pytest.mark.parametrize("has_missed_alarm", [False, True])
+@pytest.mark.parametrize("election_count", [1, HIDING_ELECTION_COUNT])
+def test_later_recovery_does_not_choose_weights_of_the_abandoned_history(
+    monkeypatch, election_count, has_missed_alarm
+):
+    simulation, _ = create_fork(monkeypatch, election_count)
+    witness, others = simulation.witness, simulation.others
+    backups = simulation.create_backups()
+    simulation.start_site(witness)
+    simulation.wait_for_events("fork_detected", len(simulation.sites))
+    simulation.loop.run_for(1)
+    simulation.stop_sites([witness])
+    if has_missed_alarm:
+        simulation.restore_sites([witness], backups, "file_copy")
+    for _ in range(2):
+        recover_through_site(simulation, monkeypatch, others[0])
+    simulation.stop_sites(others)
+    for site in others:
+        simulation.machines[site].wipe_disk(simulation.create_disk(), simulation.loop.now)
+        simulation.machines[site].signed_manifest = next(reversed(simulation.manifests))
+    for _ in range(2):
+        simulation.stop_sites(simulation.sites)
+        simulation.start_sites(simulation.sites)
+        simulation.loop.run_for(10)
+    recover_through_site(simulation, monkeypatch, others[0])
+    record, genesis = simulation.manifest.recovery.record, simulation.manifest.genesis
+    assert record.weights_hash == genesis.weights_hash
+    assert {item.weights_hash for item in record.recovery.versions} == {genesis.weights_hash}

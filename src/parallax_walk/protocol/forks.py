@@ -2,7 +2,7 @@
 
 import msgspec
 
-from parallax_walk.protocol.records import Kind, LedgerRow, Record
+from parallax_walk.protocol.records import AbandonedBranch, Kind, LedgerRow, Record
 
 
 class Fork(msgspec.Struct, frozen=True, array_like=True):
@@ -70,6 +70,29 @@ def _get_election_id(record: Record, slot: int) -> int | None:
     if record.election_slot <= slot:
         return record.election_id
     return next((item for start, item in record.earlier_elections if start <= slot), None)
+
+
+def find_abandoned_branch(chosen: Record, other: Record) -> AbandonedBranch | None:
+    """Return the history of `other` from the first slot in which `chosen` has another election."""
+    if chosen.generation != other.generation or not has_other_election(chosen, other):
+        return None
+    slots = {chosen.election_slot, other.election_slot}
+    slots.update(slot for slot, _ in (*chosen.earlier_elections, *other.earlier_elections))
+    for slot in sorted(slots):
+        election_id = _get_election_id(other, slot)
+        if election_id is not None and _get_election_id(chosen, slot) not in (None, election_id):
+            return AbandonedBranch(other.generation, slot, election_id)
+    return None
+
+
+def is_history_abandoned(anchor: Record, recovery: Record) -> bool:
+    """Return whether the `recovery` record lists a branch that contains `anchor`."""
+    return recovery.recovery is not None and any(
+        branch.generation == anchor.generation
+        and branch.slot <= anchor.slot
+        and _get_election_id(anchor, branch.slot) == branch.election_id
+        for branch in recovery.recovery.abandoned_branches
+    )
 
 
 def may_have_other_history(anchor: Record, recovery: Record, fork: Fork | None) -> bool:

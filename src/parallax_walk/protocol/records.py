@@ -88,6 +88,14 @@ class Visit(Extensible, frozen=True):
     diff_hash: bytes | None = None
 
 
+class AbandonedBranch(Extensible, frozen=True):
+    """The records of `generation` whose ancestor in `slot` has `election_id`."""
+
+    generation: int
+    slot: int
+    election_id: int
+
+
 class RecoveryDetails(Extensible, frozen=True):
     """What a recovery record has kept of the generations before it."""
 
@@ -97,6 +105,8 @@ class RecoveryDetails(Extensible, frozen=True):
     versions: tuple[Version, ...]
     # Why a saved update can be lost, or None if that is ruled out.
     loss: str | None
+    # The histories that this recovery, or an earlier one, did not choose after a fork.
+    abandoned_branches: tuple[AbandonedBranch, ...] = ()
 
 
 class Header(Extensible, frozen=True):

@@ -10,6 +10,7 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inventory import WeightLabel, create_label, merge_labels
 from parallax_walk.protocol.records import (
+    AbandonedBranch,
     Committee,
     Entry,
     Kind,
@@ -64,6 +65,7 @@ def create_recovery_entry(
     manifest_serial: int,
     has_linear_hash: bool = False,
     dropped_order_serial: int = 0,
+    abandoned_branches: Sequence[AbandonedBranch] = (),
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -112,7 +114,7 @@ def create_recovery_entry(
         version_hashes=parent.version_hashes
         if weights.weights_hash == parent.weights_hash
         else None,
-        recovery=RecoveryDetails(weights.step, tuple(versions), loss),
+        recovery=RecoveryDetails(weights.step, tuple(versions), loss, tuple(abandoned_branches)),
     )
 
 

@@ -11,7 +11,7 @@ import msgspec
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol.forks import is_conflict
+from parallax_walk.protocol.forks import is_conflict, is_history_abandoned, may_have_other_history
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -98,7 +98,13 @@ class WeightCatalog:
         if anchor.generation != old.anchor.generation:
             # Another recovery may replace this one before it has saved anything.
             self._initial_hashes = list(self._weights.get_file_bases())
-            if old.fork is not None:
+            if is_history_abandoned(old.anchor, anchor):
+                # Without a label, the next start would take these files for a backup's newest.
+                self._labels = {
+                    key: WeightLabel(key, 0, Provenance.PROPOSED) for key in self._labels
+                }
+                self._versions, self.listed_versions = {}, ()
+            elif old.fork is not None and may_have_other_history(old.anchor, anchor, old.fork):
                 # The operator has chosen a history, and the recovery record names its weights.
                 self._labels, self._versions = {}, {}
         for record_hash, entry in old.uncommitted.items():

@@ -15,7 +15,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.forks import is_same_history
+from parallax_walk.protocol.forks import Fork, find_abandoned_branch, is_same_history
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -25,7 +25,7 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import AbandonedBranch, Record
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     describe_recovery,
@@ -64,6 +64,7 @@ class _LedgerSearch(NamedTuple):
     labels: list[WeightLabel]
     # The steps up to the anchor's among which no row is missing.
     steps: range
+    abandoned_branches: Sequence[AbandonedBranch] = ()
 
 
 class RecoveryPlanner:
@@ -99,12 +100,13 @@ class RecoveryPlanner:
                 error = self._find_unverified_ledger(survey)
                 self._surveys.close_survey(survey)
                 finish = partial(self._finish_request, request, reports, inventories)
+                hashes, fork = list_unknown_hashes(inventories), self._replica.state.fork
                 if error is not None:
                     request.callback(error)
-                elif hashes := list_unknown_hashes(inventories):
+                elif hashes or fork is not None:
                     disk, anchor = self._context.host.disk, self._replica.anchor
                     self._context.disk.run_read(
-                        partial(_search_ledger, disk.store, hashes, anchor), finish
+                        partial(_search_ledger, disk.store, hashes, anchor, fork), finish
                     )
                 else:
                     finish(_LedgerSearch([], range(0)))
@@ -216,6 +218,7 @@ class RecoveryPlanner:
                 dropped_serial = order.serial
             outcome = "dropped" if dropped_serial else "then carried out, unless you cancel it"
             order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
+        branches = previous.recovery.abandoned_branches if previous and previous.recovery else ()
         entry = create_recovery_entry(
             point,
             versions,
@@ -226,6 +229,7 @@ class RecoveryPlanner:
             manifest.serial,
             is_linear_hash(weights.weights_hash),
             dropped_serial,
+            [*branches, *search.abandoned_branches],
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
@@ -242,10 +246,23 @@ class RecoveryPlanner:
         return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
 
 
-def _search_ledger(store: Store, hashes: Set[bytes], anchor: Record) -> _LedgerSearch:
+def _search_ledger(
+    store: Store, hashes: Set[bytes], anchor: Record, fork: Fork | None
+) -> _LedgerSearch:
     rows = store.read_rows(max(1, anchor.slot + 1 - MAX_SEARCHED_ROW_COUNT), MAX_SEARCHED_ROW_COUNT)
     labels = [create_label(row.record) for row in rows if row.record.weights_hash in hashes]
     records, oldest = {row.record.hash: row.record for row in rows}, anchor
     while oldest.parent_hash in records:
         oldest = records[oldest.parent_hash]
-    return _LedgerSearch(labels, range(oldest.step - 1, anchor.step + 1))
+    branches = _list_abandoned_branches(store, anchor, fork) if fork else []
+    return _LedgerSearch(labels, range(oldest.step - 1, anchor.step + 1), branches)
+
+
+def _list_abandoned_branches(store: Store, anchor: Record, fork: Fork) -> list[AbandonedBranch]:
+    """Return the sides of `fork` that contradict `anchor`, or the stored row in their slot."""
+    branches = (
+        find_abandoned_branch(chosen, other)
+        for other in (fork.own_row.record, fork.other_row.record)
+        for chosen in (anchor, *(row.record for row in store.read_rows(other.slot, 1)))
+    )
+    return list(dict.fromkeys(filter(None, branches)))
