@@ -11,7 +11,10 @@ Rates, lookahead depth, measurements and checkpoints use the step modulo 10^12. 
 step would give shorter numbers, but nothing bounds how old the backups are. The checkers' exemptions are gone.
 
 **Limit.** The generation comes from the signed manifest. If the authority directory and every answering site's
-`manifest_file` go back to before a recovery, its generation and steps can be used again.
+`manifest_file` go back to before a recovery, its generation and steps can be used again. Every disk is then as it was
+before the first recovery, so no rule that reads only disks can number the second one differently. Ranges by the clock
+could, but 2^53 has room for 9,000, one a day for 25 years, which would still repeat within a day.
+`test_recovery_after_a_restore_of_the_authority_and_all_manifests_repeats_no_step` is an expected failure.
 
 **Cost.** Steps have 13 digits after such a recovery.
 

@@ -31,6 +31,7 @@ class FakeNode:
         self.reachable_sites = self.fenced_sites = tuple(range(7))
         self.has_trainer = True
         self.surviving_step = 4
+        self.walk_state_hash = b"started"
 
     def install_manifest(self, signed):
         self.signed, self.manifest = signed, decode_unverified_manifest(signed)
@@ -68,6 +69,7 @@ class FakeNode:
             kind=Kind.RECOVER,
             generation=self.manifest.generation,
             slot=5,
+            walk_state_hash=self.walk_state_hash,
             weights_hash=b"%d" % self.surviving_step,
             recovery=RecoveryDetails(self.surviving_step, (), LOSS),
         )
@@ -124,6 +126,14 @@ def test_repeated_command_reports_the_interrupted_recovery(node, options):
     assert (result["generation"], result["may_have_lost_saved_updates"]) == (1, True)
     assert LOSS in result["explanation"]
     assert json.loads(node.run_recover("--yes", "--force").stdout)["generation"] == 2
+
+
+def test_recovery_before_the_first_start_succeeds_without_trainers(node):
+    node.has_trainer, node.walk_state_hash = False, node.manifest.genesis.walk_state_hash
+    for _ in range(2):
+        result = node.run_recover("--yes")
+        assert (result.exit_code, json.loads(result.stdout)["generation"]) == (0, 1)
+        assert "declare its spending" in result.stderr
 
 
 def test_plan_that_was_signed_and_not_pushed_is_pushed_after_a_question(node):

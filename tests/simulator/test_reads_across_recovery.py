@@ -1,8 +1,11 @@
 """Acceptors that missed a recovery must not confirm the old generation's published step."""
 
+import copy
+
 import pytest
 
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from tests.simulator.forked import disable_checker
 from tests.simulator.scripted import ScriptedSimulation
 
 MANIFEST_SIZE = 1_000_000
@@ -96,3 +99,26 @@ def test_no_read_goes_back_and_no_step_repeats_after_a_lossy_recovery():
     ]:
         with pytest.raises(ViolationError, match=f"served step {version.step} after"):
             checker.check_read(site, version, None, seen_publications)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no disk has a trace of the first recovery"
+)
+def test_recovery_after_a_restore_of_the_authority_and_all_manifests_repeats_no_step(monkeypatch):
+    simulation, published_steps = ScriptedSimulation(3), []
+    backups, manifest = simulation.create_backups(), simulation.manifest
+    disable_checker(monkeypatch)
+    monkeypatch.setattr(simulation.checker, "check_recovery", lambda plan: False)
+    for _ in range(2):
+        simulation.restore_sites(simulation.sites, copy.deepcopy(backups), "file_copy")
+        simulation.manifests.clear()
+        for machine in simulation.machines:
+            machine.signed_manifest = simulation.sign_manifest(manifest)
+        simulation.start_sites(simulation.sites)
+        simulation.loop.run_for(5)
+        simulation.authority.start_recovery()
+        simulation.loop.run_until(lambda: not simulation.authority.is_recovering, 60)
+        published_steps.append(simulation.manifest.recovery.record.published.step)
+        simulation.loop.run_for(10)
+        published_steps.append(simulation.get_status(0).published_step)
+    assert published_steps == sorted(published_steps)

@@ -92,6 +92,26 @@ def test_backups_that_are_found_after_a_recovery_to_step_0_are_used():
     assert recover_walk(simulation).source_step >= saved_step
 
 
+@pytest.mark.parametrize("is_live_backup", [False, True])
+def test_backups_are_preferred_to_files_left_from_a_recovery_to_step_0(is_live_backup):
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
+    backups = simulation.create_backups()
+    if is_live_backup:
+        simulation.wait_for_saves(4)
+    saved_step, copies = get_saved_step(simulation), simulation.create_backups()
+    steps = {item.weights_hash: item.step for item in simulation.checker.proposed.values()}
+    wipe_all_sites(simulation, keeps_weights=False)
+    assert recover_walk(simulation).source_step == 0
+    for backup, copy, later in zip(backups, copies, simulation.create_backups(), strict=True):
+        backup.blobs = copy.blobs | later.blobs
+    later_hashes = {item.weights_hash for item in simulation.checker.proposed.values()}
+    simulation.checker.survivors.unrecorded_hashes |= later_hashes - steps.keys()
+    restore_all_sites(simulation, backups)
+    record = simulation.run_recover().entry.record
+    assert steps.get(record.weights_hash) == record.recovery.source_step >= saved_step
+
+
 def test_weight_files_without_any_database_are_used():
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     simulation.loop.run_for(3)

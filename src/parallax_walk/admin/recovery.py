@@ -6,6 +6,7 @@ generation, and the second manifest signs that record. An interrupted recovery c
 the signed manifests.
 """
 
+import time
 from collections.abc import Iterable
 
 import msgspec
@@ -37,6 +38,8 @@ IDLE_CAUSES = (
     PauseCause.AWAITS_IMPORT,
     PauseCause.NO_TRAINER,
 )
+# The time that trainers get to load their model, before an unstarted walk is reported as idle.
+TRAINER_TIMEOUT_S = 60.0
 
 
 class RecoveryError(ParallaxError):
@@ -207,18 +210,30 @@ def sign_request(authority: Authority, request: RecoveryRequest) -> Manifest:
     )
 
 
-def wait_for_resumption(client: Client, manifest: Manifest, timeout_s: float) -> None:
-    """Wait until the new generation has committed a record after its recovery record."""
+def wait_for_resumption(client: Client, manifest: Manifest, timeout_s: float) -> str | None:
+    """Wait until the new generation has committed a record after its recovery record.
+
+    A walk that has never started commits nothing without trainers. Then return its pause reason.
+    """
     if manifest.recovery is None:
         raise ValueError("the manifest has no recovery record")
-    position = manifest.recovery.record.position
+    record = manifest.recovery.record
+    pause_reason: str | None = None
+    trainer_deadline = time.monotonic() + min(TRAINER_TIMEOUT_S, timeout_s / 2)
 
     def has_resumed() -> bool:
+        nonlocal pause_reason
         status = client.get_status()
-        return (status.generation, status.slot) > position
+        position = (status.generation, status.slot)
+        is_unstarted = position == record.position and not record.has_walk_started
+        lacks_trainers = is_unstarted and status.pause_cause == PauseCause.NO_TRAINER
+        if lacks_trainers and time.monotonic() >= trainer_deadline:
+            pause_reason = status.pause_reason
+        return position > record.position or pause_reason is not None
 
     if not poll_condition(has_resumed, timeout_s, POLL_INTERVAL_S):
         raise RecoveryError(
             f"generation {manifest.generation} is signed and pushed, but committed nothing in "
             f"{timeout_s:g} s; `parallax status` shows why"
         )
+    return pause_reason

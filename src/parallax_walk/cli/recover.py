@@ -125,11 +125,18 @@ def recover_walk(
         request = _get_signed_request(manifest)
         if current.recovery == manifest.recovery:
             print_text(f"Already signed and pushed. {_describe_request(request)}", err=True)
-        recovery.wait_for_resumption(client, manifest, timeout_s)
+        pause_reason = recovery.wait_for_resumption(client, manifest, timeout_s)
+    if pause_reason is not None:
+        print_text(
+            f"{pause_reason}. See the trainer line of `parallax status` at each site: with "
+            "privacy, a restored or copied site must first declare its spending.",
+            err=True,
+        )
+    outcome = "has resumed" if pause_reason is None else "is recovered, and waits for trainers"
     print_result(
         as_json,
         {**_summarize_request(request), "serial": manifest.serial},
-        f"The walk has resumed in generation {manifest.generation}.",
+        f"The walk {outcome} in generation {manifest.generation}.",
     )
     marker_file.unlink(missing_ok=True)
 

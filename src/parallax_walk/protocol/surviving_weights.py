@@ -14,6 +14,7 @@ from parallax_walk.protocol.inventory import (
     merge_labels,
 )
 from parallax_walk.protocol.records import Entry, Record
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
 
@@ -30,10 +31,12 @@ def select_recovery_point(
     labels: Iterable[WeightLabel],
     sources: Mapping[bytes, int],
     searched_steps: range = range(0),
+    recovery_step: int = 0,
 ) -> RecoveryPoint:
     """Return the newest weights in `sources`. `labels` are those that the planning site knows.
 
     `searched_steps` are the recent steps whose ledger rows it has searched without a gap.
+    `recovery_step` is the step of the previous recovery record.
     """
     anchor = chain.anchor
     known: dict[bytes, WeightLabel] = {}
@@ -43,7 +46,10 @@ def select_recovery_point(
     points = [RecoveryPoint(e, known[e.record.weights_hash]) for e in reversed(chain.entries)]
     # Of equal steps the first is chosen. A proposal that `chain` leaves out was never saved.
     others = [
-        *estimate_unknown_labels(inventories, known, sources),
+        *(
+            _limit_estimate(item, recovery_step)
+            for item in estimate_unknown_labels(inventories, known, sources)
+        ),
         *(item for item in known.values() if item.provenance is Provenance.COMMITTED),
         *(
             item
@@ -76,6 +82,14 @@ def select_recovery_point(
                 root = root._replace(step=max(weights.step, chain.tail.step) + 1)
                 return RecoveryPoint(parent, _add_successors(root, successors))
     return RecoveryPoint(parent, weights)
+
+
+def _limit_estimate(label: WeightLabel, recovery_step: int) -> WeightLabel:
+    """A file beside an older database may be left from the walk that began at `recovery_step`."""
+    if label.step >= recovery_step:
+        return label
+    excess_count = max(0, get_update_count(label.step) - get_update_count(recovery_step))
+    return label._replace(step=label.step - excess_count)
 
 
 def _add_successors(label: WeightLabel, successors: Mapping[bytes, bytes]) -> WeightLabel:

@@ -63,6 +63,7 @@ class WeightCatalog:
             (
                 WeightLabel(item, state.anchor.step, Provenance.UNKNOWN)
                 for item in self._initial_hashes
+                if item not in self._labels
             ),
         )
         self.update_inventory(state)

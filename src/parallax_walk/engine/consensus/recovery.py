@@ -205,7 +205,9 @@ class RecoveryPlanner:
             )
             is_searched = recent_step in search.steps and newest.anchor.step in search.steps
             steps = range(recent_step, newest.tail.step + 1) if is_searched else range(0)
-            point = select_recovery_point(newest, inventories, labels, sources, steps)
+            point = select_recovery_point(
+                newest, inventories, labels, sources, steps, previous.step if previous else 0
+            )
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
         versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
