@@ -18,6 +18,6 @@ relaying and getting the token. Its late heartbeats also doubled the acceptors' 
 The same test now saves 231 updates, at most 0.4 s apart.
 
 **Cost.** The links of one starved site time out after 4.5 s instead of up to 14 s. An advertisement has one more field.
-A suspension under 1.5 s is not noticed, so such a site is merely slow, within the visit deadline.
+The rule for leaving the route was [later narrowed](suspended-sites-never-train.md).
 
 **Tests:** `tests/simulator/test_suspended_site.py`, `tests/overlay/test_liveness.py`, `tests/simulator/test_turn_endings.py`.

@@ -1,8 +1,11 @@
 """A site that is suspended again and again, each time too briefly for its links to time out."""
 
+import pytest
+
 from parallax_walk.config.manifest import WalkSettings
-from parallax_walk.engine import timeouts
+from parallax_walk.engine import suspensions, timeouts
 from parallax_walk.engine.consensus.watchdog import SilenceTimeouts
+from parallax_walk.protocol.records import Kind
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -12,6 +15,61 @@ def suspend_repeatedly(simulation, site, count):
         simulation.loop.run_for(1.85)
         simulation.set_paused(site, False)
         simulation.loop.run_for(0.05)
+
+
+def suspend_sites(simulation, sites, count, suspension_s, run_s):
+    """Return the authors of the updates that were chosen meanwhile."""
+    first_slot = len(simulation.checker.chosen)
+    for _ in range(count):
+        for is_paused, duration_s in ((True, suspension_s), (False, run_s)):
+            for site in sites:
+                simulation.set_paused(site, is_paused)
+            simulation.loop.run_for(duration_s)
+    records = simulation.checker.chosen[first_slot:]
+    return [record.author for record in records if record.kind is Kind.UPDATE]
+
+
+def test_site_that_runs_almost_half_the_time_keeps_its_turns():
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    suspend_sites(simulation, [1], 4, 1.85, 1.5)
+    authors = suspend_sites(simulation, [1], 8, 1.85, 1.5)
+    assert authors.count(1) >= len(authors) // 5 - 1 > 0
+
+
+@pytest.mark.parametrize("suspended_count", [3, 5])
+def test_general_overload_takes_no_site_off_the_route(suspended_count):
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    sites = simulation.sites[:suspended_count]
+    suspend_sites(simulation, sites, 5, 1.85, 0.3)
+    assert simulation.hosts[0].engine.context.suspensions.is_unstable
+    assert set(suspend_sites(simulation, sites, 25, 1.85, 0.3)) == set(simulation.sites)
+
+
+def test_walk_avoids_a_site_with_short_suspensions():
+    simulation = ScriptedSimulation(7, link_offsets=(1, 2), walk=WalkSettings())
+    suspend_sites(simulation, [1], 8, 1.3, 0.02)
+    # 19.8 s hold 49 visits.
+    assert len(suspend_sites(simulation, [1], 15, 1.3, 0.02)) >= 44
+
+
+def test_unstable_site_has_one_turn_after_each_exclusion(monkeypatch):
+    monkeypatch.setattr(suspensions, "MAX_EXCLUSION_S", 20.0)
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    suspend_sites(simulation, [1], 5, 1.85, 0.1)
+    assert suspend_sites(simulation, [1], 34, 1.85, 0.1).count(1) == 2
+
+
+def test_regeneration_ends_the_turn_after_an_exclusion():
+    simulation = ScriptedSimulation(5, walk=WalkSettings())
+    topology, now = simulation.hosts[1].engine.context.topology, 0.0
+    monitor = suspensions.SuspensionMonitor(lambda: now)
+    exclusions = []
+    for epoch in (1, 1, 1, 1, 1, 1, 2):
+        now += 70
+        monitor.record_suspension(now - 69.9)
+        monitor.update_exclusion(topology, 1, epoch)
+        exclusions.append(monitor.is_excluded)
+    assert exclusions == [False, False, True, True, False, False, True]
 
 
 def test_walk_avoids_the_site_until_it_runs_steadily():

@@ -18,7 +18,7 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
     pause = get_pause(site)
     route = decode_walk_state(replica.committed.entries[0].walk_state).route
     exclusion = context.visit_backoff.describe_suspension()
-    if context.suspensions.is_unstable:
+    if context.suspensions.is_excluded:
         exclusion = UNSTABLE_MESSAGE
     return NodeStatus(
         site_id=context.get_site_id(context.site),

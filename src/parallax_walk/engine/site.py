@@ -29,6 +29,7 @@ from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.spending_table import SpendingTable
+from parallax_walk.engine.suspensions import MIN_TICK_DELAY_S
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
@@ -53,6 +54,7 @@ class SiteEngine:
         self._host = host
         self._is_poll_requested = False
         self._tick_at = float("inf")
+        self._polled_at = host.clock.get_time()
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.weights = weights = WeightStore(context)
         self.replica = replica = Replica(context, weights)
@@ -159,14 +161,7 @@ class SiteEngine:
     def _poll(self) -> None:
         self._is_poll_requested = False
         now = self._host.clock.get_time()
-        if now - self._tick_at > timeouts.SUSPENSION_THRESHOLD_S:
-            self.context.suspensions.record_suspension(now - self._tick_at)
-            if self.context.suspensions.is_unstable:
-                self._holder.skip_visit()
-            self._tick_at = float("inf")
-            self._watchdog.restart_timeout()
-            self._receiver.record_suspension()
-            self.context.disk.record_suspension()
+        self._detect_suspension(now)
         self._advertise()
         self._leases.poll()
         # The order puts the handoff's critical path first.
@@ -196,9 +191,24 @@ class SiteEngine:
 
     def _tick(self, tick_at: float) -> None:
         if tick_at == self._tick_at:
-            if self._host.clock.get_time() - tick_at <= timeouts.SUSPENSION_THRESHOLD_S:
+            if self._host.clock.get_time() - tick_at <= MIN_TICK_DELAY_S:
                 self._tick_at = float("inf")
             self._poll()
+
+    def _detect_suspension(self, now: float) -> None:
+        context, delay_s = self.context, now - self._tick_at
+        suspensions = context.suspensions
+        if delay_s > MIN_TICK_DELAY_S:
+            self._tick_at = float("inf")
+            suspensions.record_suspension(self._polled_at)
+        if delay_s > timeouts.SUSPENSION_THRESHOLD_S:
+            self._watchdog.restart_timeout()
+            self._receiver.record_suspension()
+            context.disk.record_suspension()
+        self._polled_at = now
+        suspensions.update_exclusion(context.topology, context.site, self.replica.anchor.epoch)
+        if delay_s > MIN_TICK_DELAY_S and suspensions.is_excluded:
+            self._holder.skip_visit()
 
     def _is_busy(self) -> bool:
         return (
@@ -208,6 +218,7 @@ class SiteEngine:
             or self._proposer.is_busy
             or self.weights.is_busy
             or self.reads.is_busy
+            or self.context.suspensions.is_measuring
         )
 
     def _advertise(self) -> None:
@@ -221,7 +232,7 @@ class SiteEngine:
             # Each token brings weights to store, so the disk must have stored those of the last.
             and not (has_slow_disk and self.replica.state.pending_saves)
             and self._host.trainer.is_ready()
-            and not self.context.suspensions.is_unstable
+            and not self.context.suspensions.is_excluded
             and not self.context.visit_backoff.is_suspended,
             is_unstable=self.context.suspensions.is_unstable,
             is_durable=is_durable,

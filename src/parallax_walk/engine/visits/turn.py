@@ -290,12 +290,14 @@ class Turn:
     def _finish_visit(self, update: Update, visit: Visit, child: ChildWeights) -> None:
         self._meter.measure_update(update)
         self._context.visit_backoff.record_success()
+        self._context.suspensions.record_turn()
         self._outcome = Outcome(Kind.UPDATE, child, visit)
 
     def _fail_visit(self, error: ParallaxError) -> None:
         context = self._context
         context.log_event(events.VisitFailed(slot=self.parent.slot + 1, cause=str(error)))
         context.visit_backoff.record_failure(context.get_time() - self.received_at)
+        context.suspensions.record_turn()
         self._outcome = Outcome(Kind.SKIP)
 
     def _log_visit(self) -> None:

@@ -1,5 +1,6 @@
 """Which sites are owed the token, judged from their machines and not from their advertisements."""
 
+import math
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -13,6 +14,7 @@ if TYPE_CHECKING:
 # The limits of docs/walk.md. They are not imported, so that a change of the engine's is noticed.
 PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
 MAX_PENALTY_S = 600.0
+STABLE_RUN_S = 5.0
 # An idle engine notices a change of its trainer or of the round within this time.
 REACTION_S = 2.0
 
@@ -31,6 +33,10 @@ class Eligibility:
         # By boot id.
         self._failures: dict[int, Failures] = {}
         self._withheld_since: dict[int, float] = {}
+        self._resumed_at: dict[int, float] = {}
+
+    def record_resumption(self, site: int) -> None:
+        self._resumed_at[site] = self._simulation.loop.now
 
     def observe_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
         if event == "visit_failed":
@@ -69,7 +75,8 @@ class Eligibility:
             and host.trainer.is_ready()
             and host.engine.storage_error is None
             and (own := host.engine.context.topology.advertisements[site]).is_durable
-            and not (own.is_trainable or own.is_unstable)
+            and not own.is_trainable
+            and self._simulation.loop.now - self._resumed_at.get(site, -math.inf) > STABLE_RUN_S
             and not self.has_penalty(site)
         )
 
