@@ -122,6 +122,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # None before the first visit of this process.
     contribution: Contribution | None = None
     has_fork: bool = False
+    # Whether `storage_error` only reports slow writes, which still complete.
+    is_storage_slow: bool = False
     # The id under which committees name this site. A reboot or a restore changes it.
     voter_id: int = 0
     pause_cause: PauseCause | None = None

@@ -97,6 +97,7 @@ def test_required_acceptor_without_room_for_weights_causes_no_elections():
     for _ in range(20):
         simulation.loop.run_for(7)
         assert simulation.get_status(2).storage_error == "input/output error"
+        assert not simulation.get_status(2).is_storage_slow
     set_failure(simulation, 2, "write_blob", False)
     simulation.wait_for_saves(10)
     assert simulation.checker.chosen[-1].epoch <= epoch + 1
@@ -134,6 +135,7 @@ def test_slow_site_reports_its_disk_and_takes_no_more_tokens_than_it_can_save():
     simulation.loop.run_for(60)
     engine = simulation.hosts[1].engine
     assert "writes take seconds" in simulation.get_status(1).storage_error
+    assert simulation.get_status(1).is_storage_slow
     assert len(engine.replica.state.pending_saves) <= 2
     assert engine.weights._files.queue_length <= 16
     assert count_events(simulation, 1, "saved") > save_count

@@ -143,6 +143,13 @@ def test_node_with_an_error_is_not_ready(start_server, field):
     assert (response.status, b"/secret" in response.data) == (503, False)
 
 
+def test_node_with_a_slow_disk_is_ready(start_server):
+    backend = FakeBackend()
+    status = replace(backend.get_status(), storage_error="writes are slow", is_storage_slow=True)
+    backend.get_status = lambda: status
+    assert start_server(backend).send_request("GET", "/readyz").status == 200
+
+
 def test_server_does_not_import_model_libraries():
     code = (
         "import sys, parallax_walk.serving.server;"

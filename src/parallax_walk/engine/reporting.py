@@ -29,6 +29,7 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
         trainer_error=context.host.trainer.get_error() or exclusion or _get_link_error(site),
         contribution=context.host.trainer.get_contribution(),
         storage_error=site.storage_error,
+        is_storage_slow=site.weights.is_disk_slow and replica.environment.can_write,
         generation=anchor.generation,
         slot=anchor.slot,
         epoch=anchor.epoch,

@@ -47,7 +47,7 @@ class ProbeRoutes:
 
     async def _find_obstacle(self) -> str | None:
         status = self._backend.get_status()
-        if status.storage_error is not None:
+        if status.storage_error is not None and not status.is_storage_slow:
             return "the node cannot write to its disk"
         if status.certificate_error is not None:
             return "a certificate of the node has expired"
