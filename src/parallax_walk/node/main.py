@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import sys
+import threading
 import time
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
@@ -12,7 +13,7 @@ from pathlib import Path
 import uvloop
 
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.engine import events
+from parallax_walk.engine import events, timeouts
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.node.asyncio_host import AsyncioHost, open_store
 from parallax_walk.node.backend import SiteBackend
@@ -36,9 +37,11 @@ from parallax_walk.workers.trainer_client import TrainerClient
 # Time for the announcement of a stop to reach a holder that is about to choose this site.
 ANNOUNCEMENT_DELAY_S = 1.0
 DRAIN_TIMEOUT_S = 6.0
-# Applies instead while a handoff is under way. The systemd unit allows 120 s for the whole stop.
+# Applies instead while a handoff is under way, unless the links' rates require a longer time.
 HANDOFF_TIMEOUT_S = 100.0
 FLUSH_TIMEOUT_S = 2.0
+# For the disk operations that are still queued after the drain.
+CLOSE_TIMEOUT_S = 15.0
 MAX_FREE_BYTES = 256 << 20
 # Worker threads release the interpreter lock to the event loop within this time.
 THREAD_SWITCH_INTERVAL_S = 0.0005
@@ -60,7 +63,8 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
     async with AsyncExitStack() as stack:
         signed_manifest = Path(config.manifest_file).read_bytes()
         store = stack.enter_context(closing(open_store(config, signed_manifest)))
-        host = stack.enter_context(closing(AsyncioHost(config, store)))
+        host = AsyncioHost(config, store)
+        stack.callback(_close_host, host)
         site = SiteEngine(host, config.site_id, signed_manifest, config.retained_version_count)
         manifest = site.context.manifest
         create_runtime_directory()
@@ -100,6 +104,23 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         await _drain_site(site, host.links)
 
 
+def _close_host(host: AsyncioHost) -> None:
+    """Wait for the queued disk operations, or exit as in a crash after CLOSE_TIMEOUT_S."""
+
+    def exit_process() -> None:
+        cause = f"disk operations did not complete within {CLOSE_TIMEOUT_S:g} s, so the node exits"
+        host.log_event(events.StorageFailed(cause=cause))
+        # A normal exit would close the store under the blocked thread, and then join that thread.
+        os._exit(1)
+
+    timer = threading.Timer(CLOSE_TIMEOUT_S, exit_process)
+    timer.start()
+    try:
+        host.close()
+    finally:
+        timer.cancel()
+
+
 async def _drain_site(site: SiteEngine, links: LinkLayer) -> None:
     site.drain()
     await asyncio.sleep(ANNOUNCEMENT_DELAY_S)
@@ -112,8 +133,10 @@ async def _drain_site(site: SiteEngine, links: LinkLayer) -> None:
             return False
         return site.is_drained or time.monotonic() - active_at > DRAIN_TIMEOUT_S
 
+    # The receiver waits this long for the weights.
+    transfer_timeout_s = timeouts.MAX_WAIT_TRANSFER_COUNT * site.weights.get_stall_timeout_s()
     with suppress(TimeoutError):
-        await wait_until(can_stop, HANDOFF_TIMEOUT_S)
+        await wait_until(can_stop, max(HANDOFF_TIMEOUT_S, transfer_timeout_s))
     is_stored = asyncio.Event()
     site.replica.writer.call_when_stored(is_stored.set)
     with suppress(TimeoutError):
