@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -101,3 +102,28 @@ def test_worker_that_hangs_while_loading_is_replaced(
     monkeypatch.setattr(load_watchdog, "MIN_CPU_S", 0.005)
     monkeypatch.setattr(load_watchdog, "LOAD_TIMEOUT_S", load_timeout_s)
     asyncio.run(wait_for_replacement())
+
+
+def test_worker_that_receives_data_slowly_is_not_stalled(monkeypatch):
+    code = """
+import os, threading
+def echo_bytes():
+    while os.write(1, os.read(0, 1)): pass
+threading.Thread(target=echo_bytes).start()
+"""
+
+    async def send_bytes(_):
+        for _ in range(30):
+            process.stdin.write(b"a")
+            assert process.stdout.read(1) == b"a"
+            await asyncio.sleep(0.002)
+
+    fake_asyncio = SimpleNamespace(sleep=send_bytes, to_thread=asyncio.to_thread)
+    monkeypatch.setattr(load_watchdog, "asyncio", fake_asyncio)
+    monkeypatch.setattr(load_watchdog, "MIN_CPU_S", 1000)
+    monkeypatch.setattr(load_watchdog, "LOAD_TIMEOUT_S", 3 * load_watchdog.STALL_TIMEOUT_S)
+    with subprocess.Popen(
+        [sys.executable, "-c", code], bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        reason = asyncio.run(load_watchdog.wait_for_load_failure(lambda: process.pid))
+    assert "did not finish loading" in reason

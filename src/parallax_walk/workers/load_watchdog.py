@@ -1,4 +1,4 @@
-"""Detects a worker that hangs while it loads. A download may take hours, but it uses the CPU."""
+"""Detects a worker that hangs while it loads. A download may take hours, but it wakes a thread."""
 
 import asyncio
 import contextlib
@@ -7,25 +7,42 @@ from collections.abc import Callable
 import psutil
 
 CHECK_INTERVAL_S = 5.0
-# A loading worker has hung if it uses less than `MIN_CPU_S` in this time.
+# A loading worker has hung if it uses less than `MIN_CPU_S` in this time, and its threads wake
+# fewer than `MIN_WAKEUP_COUNT` times. A progress bar's timer wakes one every 10 s.
 STALL_TIMEOUT_S = 60.0
 MIN_CPU_S = 0.05
+MIN_WAKEUP_COUNT = 30
 LOAD_TIMEOUT_S = 12 * 3600.0
 
 
 async def wait_for_load_failure(get_process_id: Callable[[], int | None]) -> str:
     """Return the reason to kill the worker. Time is counted in checks, so a host's pause is not."""
     progress_cpu_s = stalled_s = elapsed_s = 0.0
+    progress_wakeup_count = 0
     while elapsed_s < LOAD_TIMEOUT_S:
         await asyncio.sleep(CHECK_INTERVAL_S)
         elapsed_s += CHECK_INTERVAL_S
         stalled_s += CHECK_INTERVAL_S
         cpu_s = await asyncio.to_thread(_read_cpu_seconds, get_process_id())
-        if cpu_s >= progress_cpu_s + MIN_CPU_S:
-            progress_cpu_s, stalled_s = cpu_s, 0.0
+        wakeup_count = await asyncio.to_thread(_count_wakeups, get_process_id())
+        # The count falls when a thread exits.
+        has_woken = abs(wakeup_count - progress_wakeup_count) >= MIN_WAKEUP_COUNT
+        if has_woken or cpu_s >= progress_cpu_s + MIN_CPU_S:
+            progress_cpu_s, progress_wakeup_count, stalled_s = cpu_s, wakeup_count, 0.0
         elif stalled_s >= STALL_TIMEOUT_S:
             return f"made no progress for {STALL_TIMEOUT_S:g} s while loading"
     return f"did not finish loading in {LOAD_TIMEOUT_S:g} s"
+
+
+def _count_wakeups(process_id: int | None) -> int:
+    """Linux has no per-process count of received bytes, but each arrival wakes a thread."""
+    count = 0
+    if process_id is not None:
+        with contextlib.suppress(psutil.Error):
+            for thread in psutil.Process(process_id).threads():
+                with contextlib.suppress(psutil.Error):
+                    count += psutil.Process(thread.id).num_ctx_switches().voluntary
+    return count
 
 
 def _read_cpu_seconds(process_id: int | None) -> float:
