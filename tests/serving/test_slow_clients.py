@@ -1,17 +1,20 @@
 """Clients that leave large responses unread, or hold connections open."""
 
+import asyncio
 import gc
 import http.client
 import json
 import socket
+import threading
 import time
 import tracemalloc
 from contextlib import ExitStack, closing
+from unittest.mock import Mock
 
 import pytest
 
 from parallax_walk.inference.types import GenerationChunk, GenerationRequest, TokenLogprob
-from parallax_walk.serving import connections, throttle
+from parallax_walk.serving import admission, answer_memory, connections, throttle
 from parallax_walk.serving.answer_memory import AnswerMemory
 from parallax_walk.serving.completion_logprobs import format_chat_logprobs, format_text_logprobs
 from parallax_walk.serving.responses import ApiError
@@ -20,6 +23,7 @@ from tests.serving.fakes import API_KEYS, wait_until
 ANALYST = {"Authorization": "Bearer analyst-key"}
 OPERATOR = {"Authorization": "Bearer operator-key"}
 LARGE_REQUEST = {"prompt": "a", "n": 32, "max_tokens": 2048, "logprobs": 20}
+MEDIUM_FIELDS = {"max_tokens": 256, "logprobs": 20}
 CHOICE_BYTES = 1 << 19
 
 
@@ -46,10 +50,11 @@ def test_unread_answer_limits_only_its_own_key(start_server, stream):
     with open_connection(server) as connection:
         unread = start_completion(connection, **LARGE_REQUEST, stream=stream)
         assert unread.status == 200
-        assert server.post_completion(ANALYST).status == 429
-        assert server.post_completion(OPERATOR).status == 200
+        assert server.post_completion(ANALYST, **MEDIUM_FIELDS).status == 429
+        assert server.post_completion(ANALYST, max_tokens=16).status == 200
+        assert server.post_completion(OPERATOR, **MEDIUM_FIELDS).status == 200
         assert len(unread.read()) > 32 * CHOICE_BYTES
-        assert server.post_completion(ANALYST).status == 200
+        assert server.post_completion(ANALYST, **MEDIUM_FIELDS).status == 200
 
 
 @pytest.mark.parametrize("stream", [False, True])
@@ -60,7 +65,7 @@ def test_unread_answer_is_dropped_after_the_write_timeout(start_server, monkeypa
     with open_connection(server) as connection:
         unread = start_completion(connection, **LARGE_REQUEST, stream=stream)
         server.inference.generate = generate
-        wait_until(lambda: server.post_completion().status == 200)
+        wait_until(lambda: server.post_completion(**MEDIUM_FIELDS).status == 200)
         with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
             unread.read()
 
@@ -153,3 +158,48 @@ def test_stopping_node_ends_a_stream_with_an_error_event(start_server):
         server.close()
         last_event = json.loads(response.read().rpartition(b"data: ")[2])
     assert last_event["error"]["code"] == "node_unavailable"
+
+
+def test_short_answers_with_a_large_max_tokens_wait_for_memory(start_server, monkeypatch):
+    monkeypatch.setattr(answer_memory, "UNREAD_AFTER_S", 30)
+    monkeypatch.setattr(admission.AdmissionControl, "record_chunk", lambda *_: None)
+    server, is_released = start_server(), threading.Event()
+
+    async def generate_one_token(weights, request):
+        while not is_released.is_set():
+            await asyncio.sleep(0.01)
+        yield GenerationChunk("a", "stop", 1, 1)
+
+    server.inference.generate = generate_one_token
+    with ExitStack() as stack:
+        clients = [stack.enter_context(open_connection(server)) for _ in range(32)]
+        for client in clients:
+            client.request("POST", "/v1/completions", json.dumps({**LARGE_REQUEST, "n": 1}))
+        for _ in range(3):
+            assert server.send_request("GET", "/v1/models").status == 200
+        is_released.set()
+        assert [client.getresponse().status for client in clients] == [200] * 32
+
+
+def test_write_timeout_counts_from_the_last_acknowledged_byte(monkeypatch):
+    """The kernel's send queue shrinks, but not enough for the transport to resume writing."""
+    timers, transport = [], Mock()
+    loop = Mock(call_later=lambda _, *call: timers.append(call))
+    monkeypatch.setattr(
+        connections, "asyncio", Mock(Event=asyncio.Event, get_running_loop=lambda: loop)
+    )
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        transport.get_extra_info.return_value = sender
+        connection = connections.Connection(Mock(), Mock(), None)
+        connection.connection_made(transport)
+        for _ in range(30):
+            sender.send(b"a")
+        connection.pause_writing()
+        for index in range(30 + connections.WRITE_CHECK_COUNT):
+            transport.abort.assert_not_called()
+            if index < 30:
+                receiver.recv(1)
+            callback, *arguments = timers.pop()
+            callback(*arguments)
+    transport.abort.assert_called_once()

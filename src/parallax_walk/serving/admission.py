@@ -42,6 +42,9 @@ class AdmissionControl:
         """Return how long the running completions have all been waiting for a token."""
         return time.monotonic() - self._progress_time if self._running_count else 0.0
 
+    def has_completions(self, client_id: int) -> bool:
+        return client_id in self._running_counts
+
     def check_capacity(self, client_id: int) -> None:
         """Raise ApiError if the limit is reached and `client_id` has had its equal share of it."""
         now, refusal_times = time.monotonic(), self._refusal_times

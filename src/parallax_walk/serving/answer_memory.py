@@ -1,20 +1,28 @@
 """Bounds the memory that answers occupy in the node until their clients have read them."""
 
-from collections import Counter
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import asyncio
+import math
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.serving.responses import ApiError
 
-# A request is refused if the earlier ones have reserved this much.
+# A request waits, or is refused, if the earlier ones have reserved this much.
 MAX_KEY_BYTES = 128 << 20
 MAX_TOTAL_BYTES = 256 << 20
 MAX_ANSWER_BYTES = 512 << 20
+# Such answers never wait for their key's large ones. api.max_concurrent_completions bounds them.
+MAX_SMALL_ANSWER_BYTES = 512 << 10
 # The sizes of the Python objects of one token, and of each of its log-probabilities.
 TOKEN_BYTES = 256
 LOGPROB_BYTES = 160
 PROMPT_BYTES_PER_TOKEN = 4
+# A key's answers count as unread once none has been generating or was sent for this long.
+UNREAD_AFTER_S = 2.0
+_POLL_INTERVAL_S = 0.05
 
 
 def estimate_answer_bytes(generation: GenerationRequest) -> int:
@@ -31,6 +39,32 @@ def estimate_answer_bytes(generation: GenerationRequest) -> int:
 class AnswerMemory:
     def __init__(self) -> None:
         self._bytes_by_client: Counter[int] = Counter()
+        self._progress_times: dict[int, float] = defaultdict(lambda: -math.inf)
+        self._wait_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def wait_for_memory(
+        self,
+        generations: Sequence[GenerationRequest],
+        is_generating: Callable[[int], bool],
+        timeout_s: float,
+    ) -> None:
+        """Wait, in order of arrival, while the key's own running answers hold the memory.
+
+        Most answers end far below `max_tokens`, so their reservations are no reason to refuse.
+        """
+        client_id, size = generations[0].client_id, sum(map(estimate_answer_bytes, generations))
+        if not MAX_SMALL_ANSWER_BYTES < size <= MAX_ANSWER_BYTES:
+            return
+        deadline = time.monotonic() + timeout_s
+        async with self._wait_locks[client_id]:
+            while (now := time.monotonic()) < deadline:
+                with suppress(ApiError):
+                    return self._check_capacity(client_id, size)
+                if is_generating(client_id):
+                    self._progress_times[client_id] = now
+                elif now > self._progress_times[client_id] + UNREAD_AFTER_S:
+                    return
+                await asyncio.sleep(_POLL_INTERVAL_S)
 
     @contextmanager
     def reserve_memory(self, generations: Sequence[GenerationRequest]) -> Iterator[None]:
@@ -38,9 +72,11 @@ class AnswerMemory:
         client_id, size = generations[0].client_id, sum(map(estimate_answer_bytes, generations))
         self._check_capacity(client_id, size)
         self._bytes_by_client[client_id] += size
+        self._progress_times[client_id] = time.monotonic()
         try:
             yield
         finally:
+            self._progress_times[client_id] = time.monotonic()
             self._bytes_by_client[client_id] -= size
             if not self._bytes_by_client[client_id]:
                 del self._bytes_by_client[client_id]
@@ -53,10 +89,10 @@ class AnswerMemory:
                 f"{MAX_ANSWER_BYTES >> 20} MiB; lower n, logprobs or max_tokens"
             )
             raise ApiError(400, "invalid_request", message, "n")
-        if reserved[client_id] >= MAX_KEY_BYTES:
+        if reserved[client_id] >= MAX_KEY_BYTES and size > MAX_SMALL_ANSWER_BYTES:
             message = (
                 f"this key's running and unread answers exceed {MAX_KEY_BYTES >> 20} MiB; "
-                "read or close them first"
+                "read or close them first, or lower max_tokens"
             )
             raise ApiError(429, "rate_limit_exceeded", message)
         share = MAX_TOTAL_BYTES / (len(reserved) + (client_id not in reserved))

@@ -2,6 +2,7 @@
 
 import time
 import uuid
+from contextlib import ExitStack
 from typing import Any
 
 import msgspec
@@ -147,10 +148,13 @@ class CompletionRoutes:
         parsed = parse_completion_request(
             body, is_chat, read_min_step_header(request), token_limit, client_id=id(principal)
         )
-        with (
-            principal.reserve_completions(len(parsed.generations)),
-            self._memory.reserve_memory(parsed.generations),
-        ):
+        with principal.reserve_completions(len(parsed.generations)), ExitStack() as stack:
+            await self._memory.wait_for_memory(
+                parsed.generations,
+                self._reader.admission.has_completions,
+                self._config.inference_timeout_s,
+            )
+            stack.enter_context(self._memory.reserve_memory(parsed.generations))
             async with self._reader.start_answer(parsed) as answer:
                 formatter = AnswerFormatter(
                     parsed, answer.version, is_chat, get_connection(request)

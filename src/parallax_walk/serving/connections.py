@@ -1,9 +1,12 @@
 """Accepts and reads the API's connections within the time slices of a `Throttle`."""
 
 import asyncio
+import fcntl
 import resource
 import socket
 import ssl
+import termios
+from array import array
 from collections import Counter
 from collections.abc import Callable, Hashable
 from contextlib import suppress
@@ -20,8 +23,9 @@ READ_SIZE = 16 * 1024
 TLS_HANDSHAKE_CPU_S = 0.0005
 TLS_HANDSHAKE_TIMEOUT_S = 10.0
 ACCEPT_RETRY_INTERVAL_S = 0.5
-# A connection is aborted if its client leaves the write buffer undrained for this long.
+# A connection is aborted if its client acknowledges none of the pending bytes for this long.
 WRITE_TIMEOUT_S = 60.0
+WRITE_CHECK_COUNT = 30
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -91,8 +95,31 @@ class Connection(asyncio.BufferedProtocol):
 
     def _start_write_timer(self) -> None:
         if self._write_timer is None and not self.closed.is_set():
-            loop = asyncio.get_running_loop()
-            self._write_timer = loop.call_later(WRITE_TIMEOUT_S, self._transport.abort)
+            self._schedule_write_check(None, 0)
+
+    def _schedule_write_check(self, sizes: tuple[int, int] | None, stalled_count: int) -> None:
+        self._write_timer = asyncio.get_running_loop().call_later(
+            WRITE_TIMEOUT_S / WRITE_CHECK_COUNT, self._check_write_progress, sizes, stalled_count
+        )
+
+    def _check_write_progress(
+        self, previous_sizes: tuple[int, int] | None, stalled_count: int
+    ) -> None:
+        """A socket becomes writable only after megabytes have drained, so compare queue sizes."""
+        sizes = self._transport.get_write_buffer_size(), self._read_send_queue_size()
+        stalled_count = stalled_count + 1 if sizes == previous_sizes else 0
+        if stalled_count >= WRITE_CHECK_COUNT:
+            self._transport.abort()
+        else:
+            self._schedule_write_check(sizes, stalled_count)
+
+    def _read_send_queue_size(self) -> int:
+        """Return 0 if the socket is closed."""
+        size = array("i", [0])
+        if (peer_socket := self._transport.get_extra_info("socket")) is not None:
+            with suppress(OSError, ValueError):
+                fcntl.ioctl(peer_socket.fileno(), termios.TIOCOUTQ, size)
+        return size[0]
 
     def _cancel_write_timer(self) -> None:
         if self._write_timer is not None:
