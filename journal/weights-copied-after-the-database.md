@@ -14,6 +14,10 @@ names none of its weights. Its site's database must be no older than those versi
 recovery, which bounds the harm if the chain consists of discarded proposals. A first attempt judged that age by the
 site's newest version. It chose abandoned weights, because a restored site fetches versions at once.
 
+Seeds 46042228 and 46042409 showed two more causes. A site that is no acceptor stores a proposal's step without the proposal,
+and such weights counted as superseded. They now do so only within 64 slots of an election, which leaves the first seed open. An unnamed file had the step of
+its database even if committed weights were based on it, and now has none.
+
 **Cost.** After a possible loss, the chosen weights can include an update that was never saved.
 
 **Open.** A [snapshot without a diff](later-record-deletes-weights.md) still cannot be placed. Nor can an unnamed diff on older

@@ -50,7 +50,7 @@ def create_entry(parent, weights, sources, loss=None, versions=(), generation=1,
 def test_recovery_takes_the_newest_weights_of_the_chain_or_of_any_site():
     staged, published, retained = (Version(step, b"%d" % step, 0) for step in (7, 4, 2))
     chain = append_record(COMMITTED, step=9, weights_hash=b"9", staged=staged, published=published)
-    chain = append_record(commit_entry(chain), weights_hash=b"10")
+    chain = append_record(commit_entry(chain), weights_hash=b"10", epoch=1)
     labels = (
         WeightLabel(b"8", 8, Provenance.PROPOSED),
         WeightLabel(b"5", 5),
@@ -72,6 +72,26 @@ def test_diff_of_a_lost_proposal_is_chosen_unless_it_was_discarded(step, expecte
     inventory = Inventory((label,), successors={WEIGHTS.weights_hash: b"next"})
     point = select_recovery_point(COMMITTED, [inventory], [], {WEIGHTS.weights_hash: 0, b"next": 0})
     assert point.weights.weights_hash == expected_hash
+
+
+NO_BALLOT = pytest.mark.xfail(strict=True, reason="a label does not name its proposal's ballot")
+
+
+@pytest.mark.parametrize("epoch", [0, pytest.param(1, marks=NO_BALLOT)])
+def test_weights_of_a_lost_proposal_beyond_the_chain_are_chosen(epoch):
+    chain = append_record(COMMITTED, weights_hash=WEIGHTS.weights_hash, epoch=epoch)
+    label = WeightLabel(b"later", WEIGHTS.step + 3, Provenance.PROPOSED)
+    sources = {WEIGHTS.weights_hash: 0, b"later": 0}
+    assert select_recovery_point(chain, [Inventory((label,))], [], sources).weights == label
+
+
+@pytest.mark.xfail(strict=True, reason="a diff does not store how many steps it spans")
+def test_unnamed_diff_of_several_steps_on_older_weights_is_chosen():
+    labels = WeightLabel(b"old", 0), WeightLabel(b"later", 0, Provenance.UNKNOWN)
+    inventory = Inventory(labels, successors={b"old": b"later"})
+    sources = {WEIGHTS.weights_hash: 0, b"old": 0, b"later": 0}
+    point = select_recovery_point(COMMITTED, [inventory], [], sources, range(2))
+    assert point.weights.weights_hash == b"later"
 
 
 def test_unknown_file_that_a_site_wrote_before_another_is_not_chosen():

@@ -269,6 +269,17 @@ def test_rollback_that_the_backups_lack_is_carried_out_once():
     assert "is then carried out" in simulation.checker.plans[-1].explanation
 
 
+def test_unnamed_base_of_committed_weights_does_not_get_the_step_of_the_database():
+    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(5)
+    backups = simulation.create_backups()
+    for backup in backups:
+        backup.values = {key: item for key, item in backup.values.items() if key != INVENTORY_KEY}
+    restore_all_sites(simulation, backups)
+    labels = simulation.hosts[0].engine.replica.environment.get_inventory().labels
+    assert {item.step for item in labels if item.provenance.name == "UNKNOWN"} == {0}
+
+
 def test_kept_files_are_deleted_once_the_walk_has_passed_them():
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     backups = simulation.create_backups()

@@ -17,6 +17,9 @@ from parallax_walk.protocol.records import Entry, Record
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
+# Within this many slots of an election, the proposals that it superseded can have higher steps.
+RECENT_SLOT_COUNT = 64
+
 
 class RecoveryPoint(NamedTuple):
     """The parent of a recovery record, and the weights from which it resumes."""
@@ -44,7 +47,10 @@ def select_recovery_point(
     merge_labels(known, (create_label(entry.record) for entry in chain.entries))
     merge_labels(known, [*list_record_labels(anchor), *labels])
     points = [RecoveryPoint(e, known[e.record.weights_hash]) for e in reversed(chain.entries)]
-    # Of equal steps the first is chosen. A proposal that `chain` leaves out was never saved.
+    # A proposal that `chain` leaves out was lost by a restore, unless an election superseded it.
+    tail = chain.tail
+    has_recent_election = tail.epoch > 0 and tail.slot - tail.election_slot < RECENT_SLOT_COUNT
+    # Of equal steps the first is chosen.
     others = [
         *(
             _limit_estimate(item, recovery_step)
@@ -54,7 +60,8 @@ def select_recovery_point(
         *(
             item
             for item in known.values()
-            if item.provenance is Provenance.PROPOSED and 0 < item.step < anchor.step
+            if item.provenance is Provenance.PROPOSED
+            and (0 < item.step < anchor.step or (item.step > tail.step and not has_recent_election))
         ),
     ]
     points += [RecoveryPoint(chain.entries[0], label) for label in others]

@@ -66,7 +66,18 @@ class WeightCatalog:
                 if item not in self._labels
             ),
         )
+        self._add_labels(state)
+        self._clear_steps_of_unknown_bases()
         self.update_inventory(state)
+
+    def _clear_steps_of_unknown_bases(self) -> None:
+        """A file on which committed weights are based is not as new as the database."""
+        bases = dict(self._weights.get_file_bases())
+        for label in list(self._labels.values()):
+            key = label.weights_hash if label.provenance is Provenance.COMMITTED else None
+            while key and (key := bases.pop(key, None)):
+                if (base := self._labels.get(key)) and base.provenance is Provenance.UNKNOWN:
+                    self._labels[key] = base._replace(step=0)
 
     def update_inventory(self, state: ReplicaState) -> Inventory:
         """Label the files that `state` names, and queue the result for the database."""
