@@ -7,11 +7,12 @@
 **Cause.** A site that missed the alarm kept the steps of its files. One that saw it forgot them, so its next start took
 the files for a backup's newest.
 
-**Fix.** The recovery record names the election at which the other history branches off, and later recoveries repeat that list.
+**Fix.** The recovery record names the known elections of the other history, and later recoveries repeat that list.
 A site on such a branch marks its files as discarded.
 
 **Rejected.** Discarding them at every site that cannot prove the chosen history, which would also discard that history's old backups.
 
-**Cost.** About 10 bytes per fork in recovery records. A site that is more than eight elections past the listed one does not recognize its branch.
+**Cost.** About 10 bytes per listed election in recovery records. A site that is more than eight elections past the last listed one does not recognize its branch,
+which the test after the one below shows as an expected failure.
 
 **Tests.** `test_later_recovery_does_not_choose_weights_of_the_abandoned_history` in `tests/engine/test_hidden_forks.py`.

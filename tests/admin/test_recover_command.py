@@ -122,7 +122,9 @@ def test_repeated_command_reports_the_interrupted_recovery(node, options):
         with pytest.raises(RecoveryError, match="generation 1 is signed and pushed"):
             node.run_recover("--yes", *options)
     node.has_trainer = True
-    result = json.loads(node.run_recover("--yes", *options).stdout)
+    output = node.run_recover("--yes", *options)
+    assert ("repeat it for another recovery" in output.stderr) == ("--force" in options)
+    result = json.loads(output.stdout)
     assert (result["generation"], result["may_have_lost_saved_updates"]) == (1, True)
     assert LOSS in result["explanation"]
     assert json.loads(node.run_recover("--yes", "--force").stdout)["generation"] == 2

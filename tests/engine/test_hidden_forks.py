@@ -4,6 +4,8 @@ import pytest
 
 from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
+from parallax_walk.protocol.forks import is_history_abandoned, list_abandoned_branches
+from parallax_walk.protocol.records import RecoveryDetails
 from parallax_walk.status import PauseCause
 from tests.simulator.forked import ForkedSimulation, disable_checker
 
@@ -11,9 +13,10 @@ from tests.simulator.forked import ForkedSimulation, disable_checker
 HIDING_ELECTION_COUNT = 10
 
 
-def create_fork(monkeypatch, election_count, is_suspended=False, **options):
+def create_fork(monkeypatch, election_count, is_suspended=False, first_election_count=0, **options):
     """Return the simulation and the witness's anchor, while the witness is still out."""
     simulation = ForkedSimulation(**options)
+    simulation.run_elections(first_election_count)
     disable_checker(monkeypatch)
     if is_suspended:
         simulation.set_paused(simulation.witness, True)
@@ -160,11 +163,21 @@ def test_recovery_keeps_exactly_the_versions_of_the_chosen_history(
 
 
 @pytest.mark.parametrize("has_missed_alarm", [False, True])
-@pytest.mark.parametrize("election_count", [1, HIDING_ELECTION_COUNT])
+@pytest.mark.parametrize(
+    ("first_election_count", "election_count"),
+    [
+        (0, 1),
+        (0, HIDING_ELECTION_COUNT),
+        (HIDING_ELECTION_COUNT, 1),
+        (HIDING_ELECTION_COUNT, HIDING_ELECTION_COUNT),
+    ],
+)
 def test_later_recovery_does_not_choose_weights_of_the_abandoned_history(
-    monkeypatch, election_count, has_missed_alarm
+    monkeypatch, first_election_count, election_count, has_missed_alarm
 ):
-    simulation, _ = create_fork(monkeypatch, election_count)
+    simulation, _ = create_fork(
+        monkeypatch, election_count, first_election_count=first_election_count
+    )
     witness, others = simulation.witness, simulation.others
     backups = simulation.create_backups()
     simulation.start_site(witness)
@@ -187,3 +200,14 @@ def test_later_recovery_does_not_choose_weights_of_the_abandoned_history(
     record, genesis = simulation.manifest.recovery.record, simulation.manifest.genesis
     assert record.weights_hash == genesis.weights_hash
     assert {item.weights_hash for item in record.recovery.versions} == {genesis.weights_hash}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record lists only 8 elections")
+def test_abandoned_branch_is_recognized_after_more_elections_than_a_record_lists(monkeypatch):
+    simulation, chosen = create_fork(monkeypatch, 1)
+    host = simulation.hosts[simulation.others[0]]
+    branches = tuple(list_abandoned_branches(chosen, host.engine.replica.anchor))
+    recovery = chosen.replace_fields(recovery=RecoveryDetails(chosen.step, (), "fork", branches))
+    simulation.run_elections(HIDING_ELECTION_COUNT)
+    anchor = simulation.hosts[simulation.others[0]].engine.replica.anchor
+    assert is_history_abandoned(anchor, recovery)

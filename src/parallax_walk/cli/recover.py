@@ -125,6 +125,8 @@ def recover_walk(
         request = _get_signed_request(manifest)
         if current.recovery == manifest.recovery:
             print_text(f"Already signed and pushed. {_describe_request(request)}", err=True)
+            if force:
+                print_text("Once this run succeeds, repeat it for another recovery.", err=True)
         pause_reason = recovery.wait_for_resumption(client, manifest, timeout_s)
     if pause_reason is not None:
         print_text(

@@ -72,17 +72,18 @@ def _get_election_id(record: Record, slot: int) -> int | None:
     return next((item for start, item in record.earlier_elections if start <= slot), None)
 
 
-def find_abandoned_branch(chosen: Record, other: Record) -> AbandonedBranch | None:
-    """Return the history of `other` from the first slot in which `chosen` has another election."""
+def list_abandoned_branches(chosen: Record, other: Record) -> list[AbandonedBranch]:
+    """Return each election of `other`, from the first slot in which `chosen` has another one."""
     if chosen.generation != other.generation or not has_other_election(chosen, other):
-        return None
+        return []
     slots = {chosen.election_slot, other.election_slot}
     slots.update(slot for slot, _ in (*chosen.earlier_elections, *other.earlier_elections))
+    first_slots: dict[int, int] = {}
     for slot in sorted(slots):
         election_id = _get_election_id(other, slot)
         if election_id is not None and _get_election_id(chosen, slot) not in (None, election_id):
-            return AbandonedBranch(other.generation, slot, election_id)
-    return None
+            first_slots.setdefault(election_id, slot)
+    return [AbandonedBranch(other.generation, slot, key) for key, slot in first_slots.items()]
 
 
 def is_history_abandoned(anchor: Record, recovery: Record) -> bool:

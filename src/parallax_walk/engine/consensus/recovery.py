@@ -15,7 +15,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.forks import Fork, find_abandoned_branch, is_same_history
+from parallax_walk.protocol.forks import Fork, is_same_history, list_abandoned_branches
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -256,15 +256,16 @@ def _search_ledger(
     records, oldest = {row.record.hash: row.record for row in rows}, anchor
     while oldest.parent_hash in records:
         oldest = records[oldest.parent_hash]
-    branches = _list_abandoned_branches(store, anchor, fork) if fork else []
+    branches = _read_abandoned_branches(store, anchor, fork) if fork else []
     return _LedgerSearch(labels, range(oldest.step - 1, anchor.step + 1), branches)
 
 
-def _list_abandoned_branches(store: Store, anchor: Record, fork: Fork) -> list[AbandonedBranch]:
+def _read_abandoned_branches(store: Store, anchor: Record, fork: Fork) -> list[AbandonedBranch]:
     """Return the sides of `fork` that contradict `anchor`, or the stored row in their slot."""
     branches = (
-        find_abandoned_branch(chosen, other)
+        branch
         for other in (fork.own_row.record, fork.other_row.record)
         for chosen in (anchor, *(row.record for row in store.read_rows(other.slot, 1)))
+        for branch in list_abandoned_branches(chosen, other)
     )
-    return list(dict.fromkeys(filter(None, branches)))
+    return list(dict.fromkeys(branches))
