@@ -54,6 +54,55 @@ def test_returning_source_takes_the_better_of_both_best_versions(
     assert model.review.best.step == model.review.baseline.step == expected_step
 
 
+@pytest.mark.parametrize("is_private", [False, True])
+def test_returning_source_keeps_a_later_best_until_there_is_evidence(is_private):
+    model = ConsortiumModel(7, 2000, is_private)
+    model.judge(3.0, 10)
+    pin_texts(model, ("Text.",), {})
+    model.judge(1.0, 20)
+    pin_texts(model, (), {})
+    for review in (model.review, get_review(model.manifest, model.record)):
+        versions = describe_versions(model.manifest, review, model.published)
+        assert [item.step for item in versions if item.is_best] == [20]
+
+
+@pytest.mark.parametrize(("loss", "expected_step"), [(3.0, 10), (1.0, 30)])
+def test_former_best_before_a_rollback_is_ranked_and_sets_no_limit(loss, expected_step):
+    model = ConsortiumModel()
+    model.judge(2.0, 10)
+    pin_texts(model, ("Text.",), {10: 4.0})
+    roll_back(model, 11)
+    model.judge(3.0, 20)
+    pin_texts(model, (), {10: 2.0, 20: 4.0})
+    assert get_review(model.manifest, model.record).best.step == 20
+    assert model.judge(loss, 30) is None and model.review.best.step == expected_step
+
+
+def test_replacing_unsuitable_texts_restores_the_best_version_and_its_limit():
+    model = ConsortiumModel()
+    assert model.judge(1.0, 10) is None and model.judge(1.15, 15) is None
+    pin_texts(model, ("Unsuitable.",), {10: 7.0, 15: 7.0})
+    assert model.judge(7.0, 20) == HoldCause.WORSE_THAN_BASE
+    pin_texts(model, ("Suitable.",), {10: 1.0, 15: 1.15})
+    assert model.judge(1.3, 30) == HoldCause.WORSE_THAN_BEST
+    assert model.review.best.step == 10
+
+
+@pytest.mark.parametrize("losses", [(), (4.5, 4.0)])
+def test_version_that_release_0_4_0_rolled_back_sets_no_limit(losses):
+    model = ConsortiumModel()
+    model.judge(1.0, 10)
+    roll_back(model, 11)
+    model.record = model.record.replace_fields(staged=replace(model.record.staged, step=11))
+    for loss in losses:
+        model.judge(loss)
+    review = replace(model.review, rollback_step=0)
+    model.record = model.record.replace_fields(review=review, rollback_serial=1)
+    pin_texts(model, ("Text.",), {})
+    assert [model.judge(loss) for loss in (3.8, 3.5)] == [None, None]
+    assert model.judge(4.0) == HoldCause.WORSE_THAN_BEST
+
+
 def test_best_on_notes_outlasts_any_number_of_pinned_sets():
     model = ConsortiumModel()
     model.judge(4.0)

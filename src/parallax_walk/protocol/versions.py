@@ -130,7 +130,7 @@ class Review(Extensible, frozen=True):
     budget_share: float | None = None
     # Some of the sites that were asked for the last measurement and did not contribute.
     abstentions: tuple[Abstention, ...] = ()
-    # Each is `best` again when its loss source returns.
+    # Each is a candidate for `best` when its loss source returns.
     former_bests: tuple[FormerBest, ...] = ()
     # Whether `best` was selected before the last change of the loss source.
     is_best_unranked: bool = False

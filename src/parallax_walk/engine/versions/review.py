@@ -34,21 +34,28 @@ def is_private_source(source: str | None) -> bool:
 
 def get_review(manifest: Manifest, record: Record) -> Review:
     """Return the review of `record`, less the evidence from another loss source."""
-    review, source = record.review, get_loss_source(manifest)
+    review, source = _infer_rollback_step(record), get_loss_source(manifest)
     if review.loss_source == source:
         return review
     if is_same_source(review.loss_source, source):
         return _rename_source(review, source)
-    bests = {b.loss_source: b.version for b in review.former_bests if b.loss_source != source}
-    best = get_best_version(review, source)
+    bests = {item.loss_source: item.version for item in review.former_bests}
+    best, former = get_best_version(review, source), bests.pop(source, None)
+    baseline, published = review.baseline, record.published
+    is_trained = published.loss_source and published.weights_hash != manifest.genesis.weights_hash
+    if baseline is None and is_trained and published.step >= review.rollback_step:
+        # The other source may have dropped a baseline that was worse than the base model.
+        baseline = published
+    if former and former.step and former != best:
+        # `best` has beaten `former` only on another source, so the two have yet to be ranked.
+        if former.step >= review.rollback_step:
+            baseline = former
+        else:
+            bests[source] = former
     if review.loss_source and review.best:
         bests[review.loss_source] = review.best
     # The oldest pinned source is dropped first.
     names = sorted(bests, key=lambda name: not name.startswith(PINNED_SOURCE))
-    baseline, published = review.baseline, record.published
-    if baseline is None and is_same_source(published.loss_source, source):
-        # The other source may have dropped a baseline that was worse than the base model.
-        baseline = published if published.step >= review.rollback_step else None
     return replace(
         forget_measurements(review),
         baseline=baseline,
@@ -63,8 +70,15 @@ def get_review(manifest: Manifest, record: Record) -> Review:
 
 
 def get_best_version(review: Review, source: str) -> Version | None:
-    versions = (item.version for item in review.former_bests if item.loss_source == source)
-    return next(versions, review.best)
+    """Return the later of `review.best` and the version that was last best on `source`."""
+    best = review.best
+    if is_same_source(review.loss_source, source):
+        return best
+    versions = [item.version for item in review.former_bests if item.loss_source == source]
+    if not versions and (best is None or best.step == 0):
+        # Versions that were worse than the base model on one source may be better on `source`.
+        versions = [item.version for item in review.former_bests]
+    return max(filter(None, [*versions, best]), key=lambda item: item.step, default=None)
 
 
 def get_unranked_best(manifest: Manifest, review: Review) -> Version | None:
@@ -136,6 +150,14 @@ def is_walk_paused(manifest: Manifest, record: Record) -> bool:
 
 def count_members(manifest: Manifest) -> int:
     return sum(not site.removed for site in manifest.sites)
+
+
+def _infer_rollback_step(record: Record) -> Review:
+    """Releases up to 0.4.0 recorded no `rollback_step`, so an upper bound is used."""
+    review = record.review
+    if review.rollback_step or not record.rollback_serial:
+        return review
+    return replace(review, rollback_step=(review.baseline or record.staged).step)
 
 
 def _rename_source(review: Review, source: str) -> Review:

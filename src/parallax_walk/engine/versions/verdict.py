@@ -98,7 +98,8 @@ def judge_version(
                 change=evidence.change,
                 outlier_site=evidence.outlier_site,
             )
-            return _publish_version(_select_best(manifest, review, version, evidence), version)
+            review = _rank_former_best(_select_best(manifest, review, version, evidence))
+            return _publish_version(review, version)
         review = _count_failed_check(review, evidence.change, limit)
     distances = [item.distance for item in measurements if item.distance is not None]
     if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
@@ -269,6 +270,18 @@ def _select_best(
         verified=version if is_private_source(review.loss_source) else None,
         baseline_regret=max(review.baseline_regret, gain),
     )
+
+
+def _rank_former_best(review: Review) -> Review:
+    """A former best from before a rollback is not scored again, so its recorded loss decides."""
+    bests = {item.loss_source: item for item in review.former_bests}
+    former, best_loss = bests.pop(review.loss_source or "", None), _get_loss(review, review.best)
+    if former is None or best_loss is None:
+        return review
+    former_loss = _get_loss(review, former.version)
+    if former_loss and _is_improvement(subtract_estimates(former_loss, best_loss)):
+        review = replace(review, best=former.version)
+    return replace(review, former_bests=tuple(bests.values()))
 
 
 def _is_better_than_best(manifest: Manifest, review: Review, evidence: Evidence) -> bool:
