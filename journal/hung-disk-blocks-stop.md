@@ -4,7 +4,7 @@
 
 **Cause.** After the drain, the node joined its disk thread without a timeout.
 
-**Fix.** After 15 s it logs `storage_failed` and exits with status 1. For the store that is a crash, which it survives.
+**Fix.** After 30 s it logs `storage_failed` and exits with status 1. For the store that is a crash, which it survives.
 
 **Cost.** Writes that a very slow disk still has queued then are dropped. No vote or save was confirmed for them.
 

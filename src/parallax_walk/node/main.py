@@ -41,7 +41,7 @@ DRAIN_TIMEOUT_S = 6.0
 HANDOFF_TIMEOUT_S = 100.0
 FLUSH_TIMEOUT_S = 2.0
 # For the disk operations that are still queued after the drain.
-CLOSE_TIMEOUT_S = 15.0
+CLOSE_TIMEOUT_S = timeouts.WRITE_TIMEOUT_S
 MAX_FREE_BYTES = 256 << 20
 # Worker threads release the interpreter lock to the event loop within this time.
 THREAD_SWITCH_INTERVAL_S = 0.0005
