@@ -125,9 +125,20 @@ def test_node_does_not_wait_for_a_long_import(tmp_path, running_node, monkeypatc
     assert read_training_notes(running_node) == []
 
 
+@pytest.mark.parametrize(
+    "revisions_state",
+    [
+        "current",
+        "restored",
+        pytest.param(
+            "absent", marks=pytest.mark.xfail(strict=True, reason="0.4.0 wrote no revisions")
+        ),
+    ],
+)
 def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
-    tmp_path, running_node, monkeypatch
+    tmp_path, running_node, monkeypatch, revisions_state
 ):
+    backup_revisions = (tmp_path / "out/notes.sqlite-revisions").read_bytes()
     copy_backup_files(tmp_path / "out", tmp_path / "backup/out")
     prepare_export(tmp_path, b"mrn,note_id,text\n4,4," + b"long " * 20_000)
     monkeypatch.setattr(writer.StoreWriter, "checkpoint_database", lambda _: None)
@@ -136,6 +147,10 @@ def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
     directory = shutil.copytree(tmp_path / "interrupted", tmp_path / "restored/out")
     assert run_data_command("status", tmp_path / "interrupted")["training_note_count"] == 4
     copy_backup_files(tmp_path / "backup/out", directory)
+    if revisions_state == "restored":
+        (directory / "notes.sqlite-revisions").write_bytes(backup_revisions)
+    elif revisions_state == "absent":
+        (directory / "notes.sqlite-revisions").unlink()
     with pytest.raises(StorageError, match="empty directory"):
         read_all_notes(tmp_path / "restored")
     (directory / "notes.sqlite-wal").unlink()

@@ -181,3 +181,37 @@ def test_number_that_only_a_merge_withdrew_is_asked_about(tmp_path, answer, expe
     assert "--moved-notes" in prepare_rows(tmp_path, (1, 2, "b"))["error"]
     prepare_rows(tmp_path, (1, 2, "b"), options=[f"--moved-notes={answer}"])
     assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize(
+    ("rows", "removed_patient", "expected_notes"),
+    [
+        ([(1, 1, "a")], 1, ["c", "d"]),
+        ([(1, 1, "a")], 2, ["a", "d"]),
+        ([(1, 3, "c")], 1, ["a", "d"]),
+        ([(1, 1, "a"), (2, 1, "a")], 1, ["a", "c", "d"]),
+    ],
+)
+def test_undone_merge_gives_each_note_its_latest_number(
+    tmp_path, rows, removed_patient, expected_notes
+):
+    refile_only_note(tmp_path)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup/out")
+    for row in rows:
+        assert prepare_rows(tmp_path, row)["error"] is None
+    run_remove(tmp_path, f"--patient={removed_patient}", "--moved-notes=other-patient")
+    run_data_command("erase", tmp_path / "backup/out")
+    assert read_all_notes(tmp_path) == read_all_notes(tmp_path / "backup") == expected_notes
+
+
+@pytest.mark.parametrize(
+    ("answer", "expected_notes"), [("same-patient", ["d"]), ("other-patient", ["c", "d"])]
+)
+def test_removal_in_another_directory_confirms_no_merge(tmp_path, answer, expected_notes):
+    refile_only_note(tmp_path)
+    run_unanswered(tmp_path, "b.csv", b"mrn,note_id,text\n1,1,a\n", "--no-previous", output="other")
+    run_data_command("remove", tmp_path / "other", "--patient=1")
+    assert read_all_notes(tmp_path) == ["d"]
+    assert "--moved-notes" in prepare_rows(tmp_path, (2, 3, "c"))["error"]
+    prepare_rows(tmp_path, (2, 3, "c"), options=[f"--moved-notes={answer}"])
+    assert read_all_notes(tmp_path) == expected_notes

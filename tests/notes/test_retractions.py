@@ -141,3 +141,23 @@ def test_repeated_deletion_keeps_a_recreated_document(tmp_path, answer, expected
     options = [f"--deleted-notes={answer}"]
     assert prepare_resources(tmp_path, resources[1], options=options)["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_json_retraction_with_a_new_field_is_not_skipped(tmp_path):
+    record = {"id": 1, "mrn": 1, "text": "a", "state": "final"}
+    prepare_resources(tmp_path, record, options=["--note-id-column=id", "--status-column=state"])
+    assert prepare_resources(tmp_path, {"id": 7, "state": "ok", "data": []})["error"] is None
+    night = [record | {"id": 2, "text": "b"}, {"id": 1, "state": "entered-in-error", "reason": "x"}]
+    assert "retraction" in prepare_resources(tmp_path, *night)["error"]
+    prepare_resources(tmp_path, *night, options=["--ignore-other-columns"])
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
+def test_recreation_without_versions_asks(tmp_path, answer, expected_notes):
+    first, second = (build_version(text, 1, meta={}) for text in "ab")
+    resources = [first, wrap_entries(DELETION), second]
+    assert "--deleted-notes" in prepare_resources(tmp_path, *resources)["error"]
+    for _ in range(2):
+        report = prepare_resources(tmp_path, *resources, options=[f"--deleted-notes={answer}"])
+        assert report["error"] is None and read_all_notes(tmp_path) == expected_notes

@@ -163,3 +163,55 @@ def test_fhir_document_without_a_subject_asks_once(tmp_path, runs):
     for options in (["--patient-column="], []):
         assert not prepare_resources(tmp_path, *documents.values(), options=options)["error"]
     assert read_all_notes(tmp_path) == ["a", "b"]
+
+
+@pytest.mark.parametrize(("prefix", "columns"), [("guide", []), ("", ["title"])])
+def test_absence_of_patients_belongs_to_its_source(tmp_path, prefix, columns):
+    def prepare_guideline(*options):
+        header, options = ("note_id", "text", *columns), [f"--note-id-prefix={prefix}", *options]
+        return prepare_rows(tmp_path, (9, "guide", *columns), header=header, options=options)
+
+    prepare_guideline("--patient-column=", "--ignore-other-columns")
+    prepare_rows(tmp_path, (1, 1, "a"))
+    assert "--patient-column" in prepare_rows(tmp_path, (2, "b"), header=HEADER[1:])["error"]
+    assert prepare_guideline()["error"] is None
+
+
+def test_each_prefix_has_its_own_column_roles(tmp_path):
+    def prepare_table(prefix, *options):
+        header, options = ("A", "B", "note_id", "text"), [f"--note-id-prefix={prefix}", *options]
+        return prepare_rows(tmp_path, (1, 2, 1, prefix), header=header, options=options)
+
+    prepare_table("A", "--patient-column=A", "--ignore-other-columns")
+    for options in ([], ["--ignore-other-columns"]):
+        assert "--patient-column" in prepare_table("B", *options)["error"]
+    prepare_table("B", "--patient-column=B", "--ignore-other-columns")
+    assert [prepare_table(prefix)["error"] for prefix in "AB"] == [None, None]
+    run_remove(tmp_path, "--patient=1")
+    assert read_all_notes(tmp_path) == ["B"]
+
+
+def test_json_export_with_fewer_fields_inherits_no_status(tmp_path):
+    film = {"mrn": 2, "note_id": 2, "text": "film", "flag": "N"}
+    ward = {"mrn": 1, "note_id": 1, "text": "ward", "flag": "Y", "author": "x"}
+    options = ["--status-column=flag", "--ignore-other-columns", *WARD_STATUSES]
+    prepare_resources(tmp_path, ward, options=options)
+    assert prepare_resources(tmp_path, film | {"flag": "final"})["error"] is None
+    assert "--current-status" in prepare_resources(tmp_path, film)["error"]
+    for record, options in ((film, INVERTED_STATUSES), (film, []), (ward, [])):
+        assert prepare_resources(tmp_path, record, options=options)["error"] is None
+    assert read_all_notes(tmp_path) == ["film", "ward"]
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_json_object_may_omit_a_field_that_its_export_has(tmp_path, file_count):
+    short = {"mrn": 2, "note_id": 2, "text": "b", "flag": "Y"}
+    full = {"mrn": 1, "note_id": 1, "text": "a", "flag": "Y", "author": "x"}
+    options = ["--status-column=flag", "--ignore-other-columns", *WARD_STATUSES]
+    prepare_resources(tmp_path, full, options=options)
+    (tmp_path / "night").mkdir()
+    for index in range(file_count):
+        content = encode_json_lines([short, full][index::file_count])
+        (tmp_path / f"night/{index}.json").write_bytes(content)
+    assert run_unanswered(tmp_path, "night", None)["added_count"] == 1
+    assert prepare_resources(tmp_path, short)["error"] is None

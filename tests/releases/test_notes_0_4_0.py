@@ -7,6 +7,9 @@ from pathlib import Path
 import pytest
 
 from tests.notes.note_files import (
+    build_document,
+    encode_json_lines,
+    list_units,
     read_all_notes,
     read_units,
     run_data_command,
@@ -157,3 +160,47 @@ def test_short_binary_identifiers_stay_distinct(sites, output, field):
 def test_removal_of_a_short_binary_identifier_keeps_out_no_other_patient(sites):
     report = run_unanswered(sites["short_binary"], "b.csv", b"mrn,text\n3132,b\n")
     assert report["added_count"] == 1
+
+
+def test_absence_of_patients_stays_with_its_prefix(sites):
+    site = sites["guidelines"]
+    assert run_unanswered(site, "b.csv", b"mrn,note_id,text\n1,1,a\n")["error"] is None
+    assert run_unanswered(site, "a.csv", None, "--note-id-prefix=guide")["error"] is None
+    assert "--patient-column" in run_unanswered(site, "b.csv", b"note_id,text\n2,b\n")["error"]
+
+
+def test_nul_padded_identifier_matches_its_earlier_form(sites):
+    site = sites["nul_padding"]
+    assert run_unanswered(site, "a.parquet", None)["duplicate_count"] == 1
+    assert run_remove(site, "--patient=48210")["removed_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the cause of a merge")
+def test_removal_asks_about_an_earlier_merge_that_rests_on_one_note(sites):
+    run_remove(sites["one_note_merge"], "--patient=1")
+    assert "<kept>" in read_all_notes(sites["one_note_merge"])
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 listed the text of a removed double entry")
+def test_list_alone_keeps_the_original_of_a_removed_double_entry(sites):
+    content = b"mrn,note_id,text\n105,5,<note 5>\n"
+    report = run_unanswered(sites["nightly"], "a.csv", content, "--no-previous", output="new")
+    assert report["added_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored lab0 and 4 like lab and 04")
+def test_removal_takes_no_note_of_a_prefix_with_a_further_zero(sites):
+    report = run_remove(sites["similar_prefixes"], "--note-id=4", "--note-id-prefix=lab")
+    assert report["removed_count"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the form of FHIR subjects")
+def test_first_export_with_another_subject_form_splits_no_patient(sites):
+    document = build_document("b", subject={"identifier": {"value": "48210"}})
+    run_unanswered(sites["fhir"], "b.ndjson", encode_json_lines([document]))
+    assert len(list_units(sites["fhir"])) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not mark an unmatched request")
+def test_repeated_request_that_never_matched_is_reported(sites):
+    assert run_remove(sites["unmatched_note_id"], "--note-id=404")["unmatched"] == ["note id 1"]

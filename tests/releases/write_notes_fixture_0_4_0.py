@@ -8,6 +8,7 @@ holds the units that the release itself reads from the result.
 
 import json
 import shlex
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -38,6 +39,12 @@ def build_spelling_site(name, patient_format, note_format, options=""):
 
 HEADER = "PAT,DOC,STATE,EDITED,WARD,BODY"
 PREFIX_COUNTS = {"clinic10": 5, "clinic1": 3, "lab0": 5, "lab": 3}
+DOCUMENT = {
+    "resourceType": "DocumentReference",
+    "subject": {"reference": "Patient/1", "identifier": {"value": "48210"}},
+    "content": [{"attachment": {"contentType": "text/plain", "data": "YQ=="}}],
+}
+UNMATCHED_REMOVAL = "remove out --note-id=404"
 # The files and the commands of each site.
 SITES = {
     "nightly": (
@@ -109,6 +116,26 @@ SITES = {
         {"a.csv": ["mrn,note_id,changed,text", "1,1,20270105120000,<old>"]},
         ["prepare a.csv -o out --version-column=changed"],
     ),
+    "one_note_merge": (
+        {
+            "a.csv": ["mrn,note_id,text", "1,1,<misfiled>", "2,2,<kept>"],
+            "b.csv": ["mrn,note_id,text", "2,1,<misfiled>"],
+        },
+        ["prepare a.csv -o out --held-out-fraction=0", "prepare b.csv -o out"],
+    ),
+    "guidelines": (
+        {"a.csv": ["note_id,text", "1,<guideline>"]},
+        ["prepare a.csv -o out --note-id-prefix=guide --patient-column="],
+    ),
+    "nul_padding": (
+        {"a.parquet": ["mrn,text", "48210\0\0\0,<note>"]},
+        ["prepare a.parquet -o out"],
+    ),
+    "unmatched_note_id": (
+        {"a.csv": ["mrn,note_id,text", "1,1,<note>"]},
+        ["prepare a.csv -o out", UNMATCHED_REMOVAL],
+    ),
+    "fhir": ({"a.ndjson": [json.dumps(DOCUMENT)]}, ["prepare a.ndjson -o out"]),
     "decimal": build_spelling_site("a.csv", "{}.00", "{}.00"),
     "binary": build_spelling_site("a.parquet", "{}", "{}"),
     "prefix": build_spelling_site("a.csv", "{}", "00{}", "--note-id-prefix=lab"),
@@ -116,7 +143,7 @@ SITES = {
 
 
 def write_source(path, lines):
-    if path.suffix == ".csv":
+    if path.suffix != ".parquet":
         path.write_text("\n".join(lines))
         return
     columns = zip(*(line.split(",") for line in lines), strict=True)
@@ -131,7 +158,11 @@ def write_site(directory, sources, commands):
     for name, lines in sources.items():
         write_source(directory / name, lines)
     for command in commands:
-        run_data_command(directory, *shlex.split(command))
+        try:
+            run_data_command(directory, *shlex.split(command))
+        except subprocess.CalledProcessError:
+            if command != UNMATCHED_REMOVAL:
+                raise
     store = NoteStore(directory / "out")
     expected = {
         split: [

@@ -33,6 +33,8 @@ class TableAnswer(msgspec.Struct):
     named_roles: frozenset[str] = frozenset()
     # The roles that have since changed for a similar table, which may be the same export.
     stale_roles: frozenset[str] = frozenset()
+    # None for a table of format version 3, which applied to every prefix.
+    note_id_prefix: str | None = None
 
     def has_roles_in(self, folded_names: frozenset[str]) -> bool:
         return fold_names(self.columns.values()) <= folded_names
@@ -60,6 +62,8 @@ class Answers:
         self.given, self._replaces_stored = given or {}, replaces_stored
         self.stored = StoredAnswers()
         self._open_sources: dict[SourceKey, SourceAnswers] = {}
+        # For each new set of JSON fields, those of the sources whose answers it has inherited.
+        self._parent_names: dict[SourceKey, list[frozenset[str]]] = {}
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
@@ -74,10 +78,36 @@ class Answers:
             elif stored is None and not self._is_known_source(key, may_omit_names):
                 # An empty list raises the question again, and disables its default.
                 source.stored.values = {question: [] for question in source.stored.values}
+            elif stored is None and may_omit_names and source.stored.values:
+                self._parent_names[key] = [
+                    other.key.names
+                    for other in self._list_similar_sources(key)
+                    if other.key not in self._parent_names
+                ]
             others = [other for other in self.stored.sources if other is not stored]
             self.stored.sources = [*others, source.stored][-MAX_TABLE_COUNT:]
             self._open_sources[key] = source
         return self._open_sources[key]
+
+    def confirm_inheritance(self, sources: Iterable[SourceAnswers]) -> None:
+        """`sources` are from one export. It is a known one if they have all of its fields."""
+        keys = [source.stored.key for source in sources]
+        all_names = frozenset().union(*(key.names for key in keys))
+        for key in keys:
+            if any(names <= all_names for names in self._parent_names.get(key, ())):
+                del self._parent_names[key]
+
+    def revoke_inheritance(self) -> list[SourceAnswers]:
+        """Discard the inherited answers that are unconfirmed. Return the sources that used any."""
+        sources = [self._open_sources[key] for key in self._parent_names]
+        for source in sources:
+            if source.used_questions:
+                source.stored.values = {question: [] for question in source.stored.values}
+            else:
+                self.stored.sources = [
+                    other for other in self.stored.sources if other is not source.stored
+                ]
+        return [source for source in sources if source.has_used_stored_answer]
 
     def encode_answers(self, last_unit_id: int) -> bytes:
         """Add this run's answers to the sources that they were given for, and return all."""
@@ -111,14 +141,39 @@ class Answers:
             for source in self.stored.sources
         )
 
-    def find_table(self, names: Sequence[str]) -> TableAnswer | None:
+    def may_have_lost_patient(self, names: Sequence[str], prefix: str, table: TableAnswer) -> bool:
+        """Whether `names` may be from a source with patients, and not from `table`, without any."""
+        name_set, table_prefix = fold_names(names), table.note_id_prefix
+        # Format version 3 stored no prefix. It is taken as empty until a run shows another.
+        if table_prefix is None and not any(
+            other.note_id_prefix and other.names == table.names for other in self.stored.tables
+        ):
+            table_prefix = ""
+        return (name_set, prefix) != (fold_names(table.names), table_prefix) and any(
+            key.patient_column not in (None, *name_set)
+            and key.note_id_prefix in (prefix, None)
+            and name_set <= key.names
+            for key in (source.key for source in self.stored.sources)
+        )
+
+    def list_tables(self, prefix: str) -> list[TableAnswer]:
+        """Return the tables of `prefix`, after those of format version 3 that none replaces."""
+        tables = [table for table in self.stored.tables if table.note_id_prefix == prefix]
+        name_sets = {table.names for table in tables}
+        return [
+            table
+            for table in self.stored.tables
+            if table.note_id_prefix is None and table.names not in name_sets
+        ] + tables
+
+    def find_table(self, names: Sequence[str], prefix: str) -> TableAnswer | None:
         """Return the table of which `names` are most likely a version, the newest if several are.
 
         An export may gain, lose or rename columns, and a JSON object may lack fields.
         """
         name_set = fold_names(names)
         return min(
-            (table for table in reversed(self.stored.tables) if table.is_similar(name_set)),
+            (table for table in reversed(self.list_tables(prefix)) if table.is_similar(name_set)),
             key=lambda table: (
                 not table.has_roles_in(name_set),
                 len(name_set ^ fold_names(table.names)),
@@ -126,11 +181,11 @@ class Answers:
             default=None,
         )
 
-    def mark_stale_tables(self, names: Sequence[str], role: str, name: str) -> None:
+    def mark_stale_tables(self, names: Sequence[str], prefix: str, role: str, name: str) -> None:
         """Call it before `add_table`, if an option gives `role` the column `name` of `names`."""
         name_set, column = fold_names(names), fold_names([name])
         tables = [
-            (table, fold_names([table.columns.get(role, "")])) for table in self.stored.tables
+            (table, fold_names([table.columns.get(role, "")])) for table in self.list_tables(prefix)
         ]
         if any(table.names == frozenset(names) and other == column for table, other in tables):
             return
@@ -140,7 +195,11 @@ class Answers:
                 table.stale_roles |= {role}
 
     def add_table(self, table: TableAnswer) -> None:
-        others = [other for other in self.stored.tables if other.names != table.names]
+        others = [
+            other
+            for other in self.stored.tables
+            if (other.names, other.note_id_prefix) != (table.names, table.note_id_prefix)
+        ]
         self.stored.tables = [*others, table][-MAX_TABLE_COUNT:]
 
     def _create_source(self, key: SourceKey) -> StoredSource:

@@ -123,6 +123,7 @@ class NoteImporter:
             else:
                 if self._restores_withdrawn:
                     self._patients.review_merge(record)
+                self._patients.track_returned_note(record, id_digest)
                 patient = self._patients.register_patient(record)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
@@ -195,6 +196,7 @@ class NoteImporter:
         tables, patients = self._tables, self._patients
         if stored is None and id_digest is not None:
             patients.review_merge(record)
+        patients.track_returned_note(record, id_digest)
         patient = patients.register_patient(record)
         # The unit that this text was when an import named no patient for it.
         text_unit = tables.find_unit("digest = ?", text_digest)
@@ -280,7 +282,11 @@ class NoteImporter:
         is_from_this_file = stored.note_id > self._last_note_id_before_file
         query = "SELECT 1 FROM repeated WHERE note_id = ? AND file_index = ?"
         is_repeated = self._tables.writer.read_integer(query, stored.note_id, record.file_index)
-        if (is_from_this_file or is_repeated) and compare_record(record, stored.version) <= 0:
+        if (
+            (is_from_this_file or is_repeated)
+            and record is not self._deletions.recreating_record
+            and compare_record(record, stored.version) <= 0
+        ):
             raise UncertainSourcesError(
                 record.format_location(),
                 "rows of one file have the same note identifier and different texts; pass "

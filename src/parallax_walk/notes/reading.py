@@ -29,7 +29,7 @@ from parallax_walk.notes.note import (
     PatientLink,
     get_note_text,
 )
-from parallax_walk.notes.source_answers import Question
+from parallax_walk.notes.source_answers import Question, SourceAnswers
 from parallax_walk.notes.sources import (
     find_source_files,
     get_source_format,
@@ -90,6 +90,9 @@ class SourceReader:
         self._window_characters = options.sequence_length * CHARACTERS_PER_TOKEN
         self._long_note_characters = self._decoration_count = 0
         self._first_cause: tuple[str, str] | None = None
+        self._first_locations: dict[SourceAnswers, tuple[Path, str]] = {}
+        # Files with one note each count as one export.
+        self._single_note_sources: set[SourceAnswers] = set()
 
     def read_records(self) -> Generator[NoteRecord | PatientLink, None, None]:
         """Raise UncertainSourcesError after the last file, once every problem is listed."""
@@ -104,6 +107,7 @@ class SourceReader:
             for path, size in zip(self._paths, sizes, strict=True):
                 yield from self._read_file(path, fragments, read_bytes, total_bytes)
                 read_bytes += size
+            self._check_inherited_answers()
             for path, row in fragments.join_notes():
                 if record := self._convert_row(path, row):
                     yield record
@@ -118,6 +122,19 @@ class SourceReader:
             self._allows_empty and report.bad_row_count == self._decoration_count
         ):
             raise UncertainSourcesError(None, "the sources contain no valid note")
+
+    def _check_inherited_answers(self) -> None:
+        """JSON objects omit null fields, but so would a system with other status codes."""
+        answers = self._options.answers
+        answers.confirm_inheritance(self._single_note_sources)
+        for source in answers.revoke_inheritance():
+            if source in self._first_locations and not self._options.is_removal:
+                reason = (
+                    "every object lacks a field of earlier exports, so this may be another system; "
+                    "pass --current-status, --retracted-status or --draft-status for each status "
+                    "value, and any --version-format, once for these fields"
+                )
+                self._record_problem(*self._first_locations[source], reason, is_fatal=True)
 
     def _collect_fhir_patients(self) -> None:
         """Fill `fhir_patients`, because a bulk export may list a Patient after their documents."""
@@ -136,7 +153,8 @@ class SourceReader:
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
     ) -> Iterator[NoteRecord | PatientLink]:
-        position = None
+        position, note_count = None, 0
+        sources: set[SourceAnswers] = set()
         try:
             with open_source_file(path) as file:
                 for row_index, row in enumerate(read_source(path, file, self._options)):
@@ -150,6 +168,10 @@ class SourceReader:
                         yield row
                         continue
                     position = row.position
+                    if isinstance(row, SourceNote):
+                        note_count += 1
+                        sources.add(row.answers)
+                        self._first_locations.setdefault(row.answers, (path, position))
                     if isinstance(row, SourceNote) and row.line_number is not None:
                         self.report.joined_row_count += 1
                         fragments.add_row(path, row)
@@ -161,6 +183,10 @@ class SourceReader:
             self.report.failed_file_count += 1
             position = error.position or (f"after {position}" if position else "file")
             self._record_problem(path, position, str(error), is_fatal=True)
+        if note_count == 1:
+            self._single_note_sources |= sources
+        else:
+            self._options.answers.confirm_inheritance(sources)
 
     def _convert_row(self, path: Path, row: SourceNote | BadRow) -> NoteRecord | None:
         report = self.report

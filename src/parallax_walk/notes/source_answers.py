@@ -85,6 +85,7 @@ class SourceAnswers:
     def __init__(self, stored: StoredSource, given: Mapping[str, str]) -> None:
         self.stored, self._given = stored, given
         self.used_questions: set[str] = set()
+        self.has_used_stored_answer = False
         self.used_subject_forms: set[str] = set()
         # Of a FHIR document without a subject that was read before any subject.
         self.missing_subject_position: str | None = None
@@ -94,7 +95,10 @@ class SourceAnswers:
         if question in self._given:
             self.used_questions.add(question)
             return [self._given[question]]
-        return self.stored.values.get(question)
+        answers = self.stored.values.get(question)
+        if answers:
+            self.has_used_stored_answer = True
+        return answers
 
     def get_answer(self, question: str) -> str | None:
         answers = self.list_answers(question) or ()

@@ -21,7 +21,7 @@ CHUNK_BYTES = 1024 * 1024
 # Hidden entries, and what file managers, Office and Spark leave beside the data.
 IGNORED_NAME = re.compile(
     r"\..*|~\$.*|(eh)?thumbs\.db|desktop\.ini|__macosx|@eadir|.*:zone\.identifier"
-    r"|_success(\.crc)?|_(common_)?metadata|_(started|committed)_\w+",
+    r"|_temporary|_success(\.crc)?|_(common_)?metadata|_(started|committed)_\w+",
     re.IGNORECASE,
 )
 # How Spark, Hive and Arrow write a column by which a table is partitioned.

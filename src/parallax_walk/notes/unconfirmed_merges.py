@@ -1,5 +1,6 @@
 """Merges that rest on the move of a patient's only note, and are undone if it was misfiled."""
 
+from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.tables import NoteTables, Unit
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -24,13 +25,34 @@ def resolve_merge(withdrawals: Withdrawals, source_id: int, is_same_patient: boo
     tables = withdrawals.tables
     query = "SELECT digest, id_digest FROM unconfirmed_merges WHERE source_id = ?"
     for digest, id_digest in () if is_same_patient else tables.execute(query, (source_id,)):
-        tables.execute(
-            "UPDATE units SET successor_id = nullif(?, unit_id) WHERE digest = ?",
-            (source_id, digest),
-        )
         kinds = (Kind.MISFILED_NOTE, Kind.DENIED_MERGE)
         withdrawals.record_entries((kind, id_digest + digest) for kind in kinds)
+        _separate_identifier(withdrawals, digest, source_id)
     tables.execute("DELETE FROM unconfirmed_merges WHERE source_id = ?", (source_id,))
+
+
+def read_returned_notes(tables: NoteTables) -> dict[bytes, bytes]:
+    """Return the patient digest of each RETURNED_NOTE entry, by the note's `id_digest`."""
+    query = "SELECT value FROM withdrawal_entries WHERE kind = ? AND is_withdrawn"
+    rows = tables.execute(query, (Kind.RETURNED_NOTE,))
+    return {value[:DIGEST_BYTES]: value[DIGEST_BYTES:] for (value,) in rows}
+
+
+def _separate_identifier(withdrawals: Withdrawals, digest: bytes, source_id: int) -> None:
+    """Give the unit `source_id` the patient `digest`, and the notes whose latest row named it."""
+    tables = withdrawals.tables
+    query = "UPDATE units SET successor_id = nullif(?, unit_id) WHERE digest = ?"
+    tables.execute(query, (source_id, digest))
+    for id_digest, patient_digest in read_returned_notes(tables).items():
+        if patient_digest != digest:
+            continue
+        withdrawals.clear_entries([(Kind.MISFILED_NOTE, id_digest + digest)])
+        if note := tables.find_note("id_digest = ? AND unit_id != ?", id_digest, source_id):
+            withdrawals.record_entries(
+                (Kind.MISFILED_NOTE, id_digest + other_digest)
+                for _, other_digest in withdrawals.list_unit_entries(note.unit_id)
+            )
+            tables.move_note(note, source_id)
 
 
 def undo_misfiled_merges(withdrawals: Withdrawals) -> None:
@@ -39,3 +61,27 @@ def undo_misfiled_merges(withdrawals: Withdrawals) -> None:
     for digest, id_digest, source_id in rows:
         if withdrawals.is_withdrawn((Kind.DENIED_MERGE, id_digest + digest)):
             resolve_merge(withdrawals, source_id, is_same_patient=False)
+
+
+def suspend_merged_patients(withdrawals: Withdrawals, digest: bytes) -> None:
+    """Call it before applying a PATIENT entry from a directory that may not know the merge.
+
+    Nobody can be asked here, so the merge is undone and the other patient is suspended.
+    """
+    tables = withdrawals.tables
+    unit = tables.find_unit("digest = ?", digest)
+    if unit is None or not (sources := list_unconfirmed_sources(tables, unit)):
+        return
+    survivor_id = tables.get_survivor(unit).unit_id
+    if all(map(withdrawals.is_withdrawn, withdrawals.list_unit_entries(survivor_id))):
+        return
+    query = "SELECT id_digest FROM unconfirmed_merges WHERE digest = ?"
+    for source_digest, source_id in sources.items():
+        _separate_identifier(withdrawals, source_digest, source_id)
+    for source_digest, source_id in sources.items():
+        [(id_digest,)] = tables.execute(query, (source_digest,))
+        tables.execute("DELETE FROM unconfirmed_merges WHERE digest = ?", (source_digest,))
+        for unit_id in (source_id, survivor_id):
+            if not any(map(withdrawals.is_withdrawn, withdrawals.list_unit_entries(unit_id))):
+                tables.execute("INSERT INTO suspensions VALUES (?, ?)", (unit_id, id_digest))
+                tables.withhold_notes(tables.get_unit(unit_id))

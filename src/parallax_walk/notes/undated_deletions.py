@@ -19,6 +19,8 @@ class UndatedDeletions:
     def __init__(self, retractions: Retractions) -> None:
         self._retractions = retractions
         self.pending: dict[bytes, NoteRecord] = {}
+        # The latest record without a version that cancelled a deletion of this run.
+        self.recreating_record: NoteRecord | None = None
 
     def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
         self.pending[id_digest] = record
@@ -46,7 +48,9 @@ class UndatedDeletions:
             return False
         version = next(iter(versions), None)
         order = compare_record(record, version)
-        if record.version is None or (stored is None and version is not None and order <= 0):
+        if record.version is None and (version is not None or not is_pending):
+            return True
+        if stored is None and version is not None and order <= 0:
             return True
         is_repeated = stored and retractions.read_versions(id_digest + _RECREATED_SUFFIX)
         is_later = (is_pending and order > 0) or any(
@@ -59,6 +63,8 @@ class UndatedDeletions:
                 retractions.write_version(id_digest + _IMPORT_TIME_SUFFIX, time.time())
             return True
         self.pending.pop(id_digest, None)
+        if record.version is None:
+            self.recreating_record = record
         retractions.delete_row(id_digest)
         retractions.delete_row(id_digest + _IMPORT_TIME_SUFFIX)
         retractions.write_version(id_digest + _RECREATED_SUFFIX, None)

@@ -12,7 +12,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.notes.database import BUSY_TIMEOUT_S, WITHDRAWAL_COLUMNS, NotesDatabase
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.shared_notes import apply_patient_notes
-from parallax_walk.notes.unconfirmed_merges import undo_misfiled_merges
+from parallax_walk.notes.unconfirmed_merges import suspend_merged_patients, undo_misfiled_merges
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
 
@@ -96,6 +96,9 @@ def apply_list(withdrawals: Withdrawals, path: Path) -> None:
             if cursor.rowcount and is_withdrawn:
                 new_entries.append((kind, value))
     undo_misfiled_merges(withdrawals)
+    for kind, value in new_entries:
+        if kind == Kind.PATIENT:
+            suspend_merged_patients(withdrawals, value)
     for entry in new_entries:
         withdrawals.apply_entry(*entry)
     id_digests = (value for kind, value in new_entries if kind == Kind.PATIENT_NOTE_ID)

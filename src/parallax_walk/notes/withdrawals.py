@@ -38,6 +38,9 @@ class Kind(StrEnum):
     MISFILED_NOTE = "misfiled_note"
     # Not a withdrawal: the same two values, if an answer says that this only note was misfiled.
     DENIED_MERGE = "denied_merge"
+    # Not a withdrawal: a note's identifier, then the number of an unconfirmed merge that its latest
+    # row named.
+    RETURNED_NOTE = "returned_note"
     # Not a withdrawal: the value of an entry that has matched no note so far.
     UNMATCHED = "unmatched"
     # Not a withdrawal: the entries that are older than this one are from format version 3.

@@ -76,18 +76,20 @@ def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool
             "a line column suggests that notes span rows, but no column identifies the note; "
             "pass --note-id-column NAME, or --line-column '' if each row is a note"
         )
-    table = options.answers.find_table(names)
+    table = options.answers.find_table(names, options.note_id_prefix)
     if not options.ignores_other_columns:
         _check_explained(names, layout, table)
     if table is not None:
         _check_roles_kept(table, indices, columns, options)
+    else:
+        _check_other_prefixes(names, layout, options)
     if (
         checks_patient
         and not options.is_removal
         and layout.patient is None
-        and "patient" not in columns
+        and options.patient_column is None
     ):
-        _check_patient_absence(names, table, options)
+        _check_patient_absence(names, table, options, "patient" in columns)
     if columns or options.ignores_other_columns:
         present = {role: "" for role, name in columns.items() if not name} | {
             role: names[index]
@@ -100,10 +102,16 @@ def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool
                 and role in present
                 and role not in _CONTENT_ROLES
             ):
-                options.answers.mark_stale_tables(names, role, present[role])
+                options.answers.mark_stale_tables(
+                    names, options.note_id_prefix, role, present[role]
+                )
         option_roles = frozenset(role for role in _ROLES if getattr(options, f"{role}_column"))
         option_roles |= table.named_roles if table else frozenset()
-        options.answers.add_table(TableAnswer(frozenset(names), present, option_roles))
+        options.answers.add_table(
+            TableAnswer(
+                frozenset(names), present, option_roles, note_id_prefix=options.note_id_prefix
+            )
+        )
     if layout.completion is None and layout.messages is None:
         return layout
     fields = {name.partition(".")[0].strip().casefold(): index for index, name in enumerate(names)}
@@ -120,12 +128,22 @@ def find_partition_columns(names: Sequence[str], options: ReadOptions) -> dict[s
     }
 
 
-def list_omitted_names(names: Sequence[str], options: ReadOptions) -> list[str]:
+def list_omitted_names(
+    names: Sequence[str], options: ReadOptions, allows_new_names: bool
+) -> list[str]:
     """Return the fields that a JSON object with a note identifier lacks, as if they were null."""
     name_set = fold_names(names)
-    tables = [
-        table for table in options.answers.stored.tables if name_set <= fold_names(table.names)
-    ]
+    known_tables = options.answers.list_tables(options.note_id_prefix)
+    tables = [table for table in known_tables if name_set <= fold_names(table.names)]
+    if not tables and allows_new_names:
+        # A retraction may have a field that no note has, such as its reason.
+        tables = [
+            table
+            for table in known_tables
+            if all(
+                _match_name(names, table.columns.get(role, "")) for role in ("note_id", "status")
+            )
+        ]
     table = max(reversed(tables), key=lambda table: len(table.columns), default=None)
     given = {role: getattr(options, f"{role}_column") for role in _ROLES}
     columns = (table.columns if table else {}) | {
@@ -157,16 +175,39 @@ def open_table_source(
 
 
 def _check_patient_absence(
-    names: Sequence[str], table: TableAnswer | None, options: ReadOptions
+    names: Sequence[str], table: TableAnswer | None, options: ReadOptions, is_remembered: bool
 ) -> None:
     """Without its patient, a note is a unit of privacy, and escapes the patient's withdrawal."""
     answers = options.answers
-    if answers.has_patient_source(names) or (table is None and answers.stored.had_only_patients):
+    if table is not None and is_remembered:
+        is_lost = answers.may_have_lost_patient(names, options.note_id_prefix, table)
+    else:
+        is_lost = answers.has_patient_source(names)
+    if is_lost or (table is None and answers.stored.had_only_patients):
         raise SourceFileError(
             "earlier exports had a patient column, and this table has none; correct the export, "
             "pass --patient-column NAME, or import notes that belong to no patient in a separate "
             "run with --patient-column ''"
         )
+
+
+def _check_other_prefixes(names: Sequence[str], layout: Layout, options: ReadOptions) -> None:
+    """A new prefix inherits no role, and `--ignore-other-columns` must not drop one silently."""
+    name_set = fold_names(names)
+    ignored_names = [name for index, name in enumerate(names) if index not in layout]
+    for table in options.answers.stored.tables:
+        for role, name in table.columns.items() if table.is_similar(name_set) else ():
+            if (
+                role not in _CONTENT_ROLES
+                and getattr(layout, role) is None
+                and getattr(options, f"{role}_column") is None
+                and _match_name(ignored_names, name)
+            ):
+                option = _format_option(role)
+                raise SourceFileError(
+                    f"a table with another --note-id-prefix has {option} {name!r}; pass "
+                    f"{option} NAME or {option} '' once for this one"
+                )
 
 
 def _check_explained(names: Sequence[str], layout: Layout, table: TableAnswer | None) -> None:
@@ -222,7 +263,7 @@ def _format_option(role: str) -> str:
 
 def _get_named_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:
     """Return the names given in this run, and for the other roles those remembered for `names`."""
-    table = options.answers.find_table(names)
+    table = options.answers.find_table(names, options.note_id_prefix)
     given = {role: getattr(options, f"{role}_column") for role in _ROLES}
     # That a role has no column is known only for the columns that were explained.
     is_known = table is not None and fold_names(names) <= fold_names(table.names)

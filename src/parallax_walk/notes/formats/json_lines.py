@@ -101,15 +101,15 @@ class RecordParser:
     def _read_incomplete_fields(self, position: str, fields: dict[str, Any]) -> SourceNote | BadRow:
         """Exporters omit null fields, and a retraction needs only its identifier and status."""
         reason = f"no field named {describe_note_columns(self._options)}; check --text-column"
-        omitted_names = list_omitted_names(list(fields), self._options)
+        is_empty_wrapper = any(
+            value == [] and _is_wrapper_name(name) for name, value in fields.items()
+        )
+        omitted_names = list_omitted_names(list(fields), self._options, not is_empty_wrapper)
         try:
             row = self._read_fields(position, fields | dict.fromkeys(omitted_names))
         except SourceFileError as error:
             return BadRow(position, f"{reason}. If it is a retraction: {error}", is_uncertain=True)
         if row is None:
-            is_empty_wrapper = any(
-                value == [] and _is_wrapper_name(name) for name, value in fields.items()
-            )
             return BadRow(position, reason, is_decoration=is_empty_wrapper)
         if (
             isinstance(row, SourceNote)

@@ -14,11 +14,14 @@ from parallax_walk.notes.formats.columns import (
     has_note_column,
     open_table_source,
 )
-from parallax_walk.notes.formats.rows import ReadOptions, Row, SourceFileError
+from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceFileError
 from parallax_walk.notes.formats.values import read_values
 
 BATCH_ROW_COUNT = 256
 BUFFER_BYTES = 1024 * 1024
+# From these magnitudes on, consecutive integers have the same value in the type.
+_ROUNDING_LIMITS = {pyarrow.float16(): 2**11, pyarrow.float32(): 2**24, pyarrow.float64(): 2**53}
+_ROUNDING_REASON = "an identifier is rounded by its floating-point column; export it as a string"
 
 
 def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
@@ -38,13 +41,24 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         names = [*names, *partitions]
         layout = find_layout(names, options)
         answers = open_table_source(names, layout, options)
-        if layout.text is not None and names[layout.text] not in partitions:
+        if (
+            file.metadata.num_rows
+            and layout.text is not None
+            and names[layout.text] not in partitions
+        ):
             check_text_column(empty_table.column(layout.text))
         selected_names = [name for index, name in enumerate(names) if index in layout]
         layout = Layout(
             *(None if index is None else selected_names.index(names[index]) for index in layout)
         )
         file_names = [name for name in selected_names if name not in partitions]
+        limits = {
+            index: _ROUNDING_LIMITS[column_type]
+            for index in (layout.patient, layout.note_id)
+            if index is not None
+            and selected_names[index] in file_names
+            and pyarrow.types.is_floating(column_type := empty_table[selected_names[index]].type)
+        }
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=file_names, use_threads=False):
             table = pyarrow.Table.from_batches([batch]).flatten()
             columns = [
@@ -55,7 +69,11 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
             ]
             for values in zip(*columns, strict=True):
                 row_number += 1
-                yield read_values(f"row {row_number}", values, layout, options, answers)
+                position = f"row {row_number}"
+                if any(abs(values[index] or 0) >= limit for index, limit in limits.items()):
+                    yield BadRow(position, _ROUNDING_REASON, is_uncertain=True)
+                else:
+                    yield read_values(position, values, layout, options, answers)
     except (pyarrow.ArrowException, OSError, OverflowError, ValueError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
 
