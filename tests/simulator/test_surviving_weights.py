@@ -10,7 +10,7 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.engine.weights.files import MAX_DIFF_CHAIN_LENGTH
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.storage.layout import INVENTORY_KEY
+from parallax_walk.storage.layout import INVENTORY_KEY, get_blob_name
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.simulator.scripted import ScriptedSimulation
@@ -324,3 +324,23 @@ def test_site_counts_as_fenced_only_once_its_own_grants_have_expired():
         assert simulation.loop.run_until(lambda count=plan_count: len(plans) > count, 60)
         assert simulation.loop.now - started_at >= RECOVERY_DELAY_S
         assert set(plans[-1].fenced_sites) == {*simulation.list_others(absent), *returning}
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_diff_that_skips_the_newest_record_is_chosen_unless_it_may_be_discarded(has_election):
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(2)
+    base_hash = next(reversed(simulation.checker.saved.values())).weights_hash
+    simulation.wait_for_saves(1)
+    blobs = simulation.create_backups()[0].blobs
+    if has_election:
+        simulation.stop_sites(simulation.sites)
+        simulation.start_sites(simulation.sites)
+    simulation.wait_for_saves(3)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(4)
+    later_hash = next(reversed(simulation.checker.saved.values())).weights_hash
+    backups[0].blobs = blobs | {get_blob_name(later_hash, base_hash): b"not read by the plan"}
+    restore_all_sites(simulation, backups)
+    is_chosen = simulation.run_recover().entry.record.weights_hash == later_hash
+    assert is_chosen != has_election

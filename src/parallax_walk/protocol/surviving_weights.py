@@ -35,11 +35,13 @@ def select_recovery_point(
     sources: Mapping[bytes, int],
     searched_steps: range = range(0),
     recovery_step: int = 0,
+    unbranched_steps: range = range(0),
 ) -> RecoveryPoint:
     """Return the newest weights in `sources`. `labels` are those that the planning site knows.
 
     `searched_steps` are the recent steps whose ledger rows it has searched without a gap.
     `recovery_step` is the step of the previous recovery record.
+    `unbranched_steps` are the searched steps since the last election, recovery or rollback.
     """
     anchor = chain.anchor
     known: dict[bytes, WeightLabel] = {}
@@ -87,6 +89,13 @@ def select_recovery_point(
             is_separate = label.weights_hash in bases and root.provenance is Provenance.UNKNOWN
             if is_separate and label.step in searched_steps:
                 root = root._replace(step=max(weights.step, chain.tail.step) + 1)
+                return RecoveryPoint(parent, _add_successors(root, successors))
+    if weights.step <= tail.step and tail.election_id == anchor.election_id:
+        # A diff can span several steps. One that no election can have discarded is after `tail`.
+        for label in estimate_unknown_labels(inventories, known, sources):
+            root = find_root(label)
+            if root.provenance is Provenance.COMMITTED and root.step in unbranched_steps:
+                root = root._replace(step=tail.step)
                 return RecoveryPoint(parent, _add_successors(root, successors))
     return RecoveryPoint(parent, weights)
 

@@ -25,7 +25,7 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import AbandonedBranch, Record
+from parallax_walk.protocol.records import AbandonedBranch, Kind, Record
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     describe_recovery,
@@ -65,6 +65,8 @@ class _LedgerSearch(NamedTuple):
     # The steps up to the anchor's among which no row is missing.
     steps: range
     abandoned_branches: Sequence[AbandonedBranch] = ()
+    # Those of `steps` after the last election, recovery or rollback.
+    unbranched_steps: range = range(0)
 
 
 class RecoveryPlanner:
@@ -206,7 +208,13 @@ class RecoveryPlanner:
             is_searched = recent_step in search.steps and newest.anchor.step in search.steps
             steps = range(recent_step, newest.tail.step + 1) if is_searched else range(0)
             point = select_recovery_point(
-                newest, inventories, labels, sources, steps, previous.step if previous else 0
+                newest,
+                inventories,
+                labels,
+                sources,
+                steps,
+                previous.step if previous else 0,
+                search.unbranched_steps,
             )
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
@@ -256,8 +264,20 @@ def _search_ledger(
     records, oldest = {row.record.hash: row.record for row in rows}, anchor
     while oldest.parent_hash in records:
         oldest = records[oldest.parent_hash]
+    first = anchor
+    while (
+        first.parent_hash in records
+        and first.slot > anchor.election_slot
+        and first.kind not in (Kind.RECOVER, Kind.ROLLBACK)
+    ):
+        first = records[first.parent_hash]
     branches = _read_abandoned_branches(store, anchor, fork) if fork else []
-    return _LedgerSearch(labels, range(oldest.step - 1, anchor.step + 1), branches)
+    return _LedgerSearch(
+        labels,
+        range(oldest.step - 1, anchor.step + 1),
+        branches,
+        range(first.step + 1, anchor.step + 1),
+    )
 
 
 def _read_abandoned_branches(store: Store, anchor: Record, fork: Fork) -> list[AbandonedBranch]:
