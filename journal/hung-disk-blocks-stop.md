@@ -1,6 +1,6 @@
 # A node with a hung disk ignored SIGTERM
 
-**Found by** an independent test that blocked one node's `fsync` and then stopped it. The process never exited.
+**Found by** reading the stop path, prompted by an independent test that blocks `fsync` and then sends SIGTERM.
 
 **Cause.** After the drain, the node joined its disk thread without a timeout.
 
