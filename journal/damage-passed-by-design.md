@@ -49,6 +49,7 @@ their distance, which is an empirical bound.
 - Counting every version above half of the limit as a failed check stopped a healthy, oscillating walk from publishing for good.
 
 Running the tests over many seeds showed one more fault. Noise could make plain text look like examples for one report, and the cap on that report's
-cost then moved large sites to their training budget. The cap is now lifted for that report.
+cost then moved large sites to their training budget. The cap is now lifted for that report. A second review, with other seeds, showed that this still happened
+in 12 of 400 runs of seven sites. That report now stays on the held-out patients, and is noisier if the examples are real.
 
 Tests: `tests/evaluation/test_verdict_rates.py`.

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.engine.versions.planning import plan_evaluation
+from parallax_walk.engine.versions.review import record_rollback
 from parallax_walk.evaluation.private_release import (
     plan_release,
     release_comparison,
@@ -11,7 +13,7 @@ from parallax_walk.evaluation.private_release import (
 )
 from parallax_walk.evaluation.types import EvaluationPlan
 from parallax_walk.protocol.versions import EvaluationReport, Measurement
-from tests.evaluation.consortium_model import ACCOUNTANT
+from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
 
 PLAN = EvaluationPlan(
     7, measures_base_loss=True, loss_cap=12, target_noise=0.1, max_budget_share=0.1
@@ -119,3 +121,38 @@ def test_rise_of_a_text_counts_up_to_five_nats_within_the_target_noise(unit_coun
     columns = dict.fromkeys(release.statistics, np.resize([5.0, -1.0], release.sample_size))
     assert release_comparison(release, columns, [0.0] * len(columns)).change.value == 2
     assert release.compute_noise_deviation("change") <= plan.target_noise
+
+
+@pytest.mark.parametrize("is_import", [True, False])
+@pytest.mark.parametrize(
+    ("site_count", "unit_count"),
+    [
+        (3, 2000),
+        (10, 2000),
+        (600, 2000),
+        pytest.param(
+            3,
+            700,
+            marks=pytest.mark.xfail(
+                strict=True, reason="a few small private sites clip gains more than rises"
+            ),
+        ),
+    ],
+)
+def test_large_gains_outweigh_smaller_rises_in_an_import_or_after_a_hold(
+    site_count, unit_count, is_import
+):
+    model = ConsortiumModel(site_count, unit_count, is_private=True)
+    assert [model.judge(4.0, 10), model.judge(3.5, 100)] == [None, None]
+    if is_import:
+        model.record = model.record.replace_fields(review=record_rollback(model.review, 999, None))
+    else:
+        assert model.judge(4.0, 300) is not None
+    record = model.record.replace_fields(staged=replace(model.record.staged, step=999))
+    plan = plan_evaluation(model.manifest, record)
+    unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
+    release = select_release(plan, ACCOUNTANT, model.spent_costs[0], unit_counts, 128)
+    changes = np.resize([-4.5, 2.5, -4.5, 2.5, -4.5], release.sample_size)
+    columns = dict.fromkeys(release.statistics, changes)
+    comparison = release_comparison(release, columns, [0.0] * len(columns))
+    assert plan.is_plain_text and comparison.change.value < 0 and comparison.rise_limit >= 5

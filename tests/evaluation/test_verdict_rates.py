@@ -59,7 +59,8 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
     site_count, unit_count, has_examples
 ):
     is_recent, is_last_within_limit = [], []
-    for seed in SEEDS:
+    # For 200 units of text, the rate of `is_recent` is too close to its limit for 20 seeds.
+    for seed in range(300) if unit_count == 200 and not has_examples else SEEDS:
         model = ConsortiumModel(site_count, unit_count, True, has_examples, seed=seed)
         step = age_budgets(model, 3.0)
         assert model.published and not model.is_paused
@@ -85,17 +86,33 @@ def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_
         model = ConsortiumModel(3, 10, is_private=True, seed=seed)
         model.judge(4.98, 10)
         spent_costs = deepcopy(model.spent_costs)
+        # Noise can verify step 10, which then is the origin of distances and shrinks their limit.
+        is_verified = any(item.change for item in model.published)
         causes = [model.judge(5 - step / 2500, step) for step in range(30, 160, 10)]
-        is_expected.append(
-            causes == [None] * 13
-            and model.spent_costs == spent_costs
-            and model.review.baseline_regret == pytest.approx(0.06, abs=0.01)
-            and (model.published[-1].held_out_loss, model.published[-1].compared_step) == (None, 0)
-        )
+        if not is_verified:
+            is_expected.append(
+                causes == [None] * 13
+                and model.spent_costs == spent_costs
+                and model.review.baseline_regret == pytest.approx(0.06, abs=0.01)
+                and model.published[-1].held_out_loss is None
+                and model.published[-1].compared_step == 0
+            )
         model.judge(4.85, 160)
         assert model.spent_costs != spent_costs
         assert model.judge(4.0, 400) is None and model.review.best.step == 400
-    assert np.mean(is_expected) >= 0.9
+    assert len(is_expected) >= 80 and np.mean(is_expected) >= 0.98
+
+
+def test_one_report_of_examples_does_not_move_sites_to_the_training_budget(monkeypatch):
+    model = ConsortiumModel(7, 200, is_private=True)
+    step = age_budgets(model, 3.0)
+    # No version is close enough to go unmeasured.
+    monkeypatch.setattr("parallax_walk.engine.versions.planning.get_max_distance", lambda *_: -1.0)
+    model.has_examples, training_costs = True, []
+    for index in range(3):
+        model.judge(2.0 - index / 2, step * 4**index)
+        training_costs.append(model.spent_costs[0]["training"])
+    assert training_costs[:2] == [0, 0] and training_costs[2] > 0
 
 
 def test_small_site_among_large_ones_keeps_budget():

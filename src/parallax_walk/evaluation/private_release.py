@@ -96,6 +96,9 @@ def select_release(
 
     held_out = plan_for_split("held_out", 1.0)
     max_noise = MAX_HELD_OUT_NOISE_FACTOR * plan.target_noise
+    if plan.was_plain_text:
+        # The wider clip of examples costs training budget only once a second report confirms them.
+        max_noise *= MIN_EXAMPLE_RADIUS / MIN_TEXT_RADIUS
     if held_out and held_out.compute_noise_deviation("change") <= max_noise:
         return held_out
     releases = filter(None, [held_out, plan_for_split("training", TRAINING_BUDGET_SHARE)])
@@ -136,8 +139,10 @@ def plan_release(
     sufficient = plan.target_noise / (unit_noise * min_radius)
     ideal = plan.target_noise / (2 * unit_noise * MAX_RADIUS)
     multiplier = min(sufficient, max(ideal, find_multiplier(NEGLIGIBLE_BUDGET_SHARE)))
-    # In a sample, only the upper end of the range has to move.
-    wide_radius = (TEXT_RISE_LIMIT + min_radius) / 2 if sample_rate < 1 else TEXT_RISE_LIMIT
+    wide_radius = TEXT_RISE_LIMIT
+    if sample_rate < 1 and not plan.measures_large_gains:
+        # In a sample, only the upper end of the range has to move.
+        wide_radius = (TEXT_RISE_LIMIT + min_radius) / 2
     if plan.is_plain_text:
         wide_noise = wide_radius * compute_unit_noise(MAX_CHANGE_WEIGHT_FACTOR)
         wide = round_significant(plan.target_noise / wide_noise, 2, math.floor)

@@ -41,6 +41,10 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     target_noise: float = 0.0
     # The most that a report may cost, as a share of the site's remaining budget.
     max_budget_share: float = 0.0
+    # Whether a text's gain counts up to TEXT_RISE_LIMIT too, as far as the budget allows.
+    measures_large_gains: bool = False
+    # As `Review.was_plain_text`.
+    was_plain_text: bool = False
 
 
 class EvaluationTask(NamedTuple):

@@ -80,6 +80,9 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
         measures_distance=saves_budget or is_first,
         max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
         is_plain_text=review.is_plain_text,
+        # Clipped gains can make a far better version read as worse. Imports have no baseline.
+        measures_large_gains=review.baseline is None or review.failed_check_count == 1,
+        was_plain_text=review.was_plain_text,
         loss_cap=_get_loss_cap(review),
         target_noise=noise * math.sqrt(site_count),
         max_budget_share=min(
