@@ -20,3 +20,6 @@ rebuilt from the rows of all disks, including destroyed ones, so abandoned recor
 **Open.** A partition still exempts all sites from the visit bound while it lasts.
 
 **Test.** `tests/testbed/test_promise_checks.py` gives the checks a true record and altered ones.
+
+`benchmarks/faults/fork_check.py` stopped forking once a blackout waited for every member. It now restores images from
+before the first start, and its checks are unchanged.

@@ -2,19 +2,21 @@
 
     python -m benchmarks.faults.fork_check --keep intact --longer restored --output fork-run
 
-All sites but two are restored from disk images and train on. When the two return, every site must
-raise the alarm, and `parallax recover` must keep the chosen history. Otherwise it exits with 1.
+All sites but two are restored from disk images that predate the first start, and begin a second
+history. When the two return, every site must raise the alarm, and `parallax recover` must keep the
+chosen history. Otherwise it exits with 1.
 """
 
 import argparse
 import asyncio
 import os
+import shutil
 import sys
 from pathlib import Path
 
 import aiohttp
 
-from benchmarks.faults.promises.backups import create_backup, discard_state, reboot_site
+from benchmarks.faults.promises.backups import discard_state, get_backup_directory, reboot_site
 from benchmarks.faults.promises.cluster import (
     CheckedCluster,
     CommandError,
@@ -24,10 +26,20 @@ from benchmarks.faults.promises.cluster import (
 from benchmarks.faults.promises.history import History
 from parallax_walk.storage.ledger_reader import read_ledger_hashes
 
-SITE_COUNT = 12
+SITE_COUNT, INTACT_SITE_COUNT = 12, 2
 SIDES = ("intact", "restored")
 SHORT_SAVE_COUNT, LONG_SAVE_COUNT = 20, 60
 READ_ROUTES = ("/readyz", "/v1/versions/0/adapter.zip")
+
+
+class ImagedCluster(CheckedCluster):
+    """Stores a disk image of each state directory before its node's first start."""
+
+    async def start_node(self, site_id: str) -> None:
+        image_directory = get_backup_directory(self, site_id) / "state"
+        if not image_directory.exists():
+            shutil.copytree(self.get_state_directory(site_id), image_directory)
+        await super().start_node(site_id)
 
 
 async def wait_for_saves(cluster: CheckedCluster, count: int) -> None:
@@ -38,18 +50,9 @@ async def wait_for_saves(cluster: CheckedCluster, count: int) -> None:
 async def create_fork(cluster: CheckedCluster, longer_side: str) -> dict[str, list[str]]:
     """Return the sites of each side."""
     await cluster.wait_for_recovery()
-    intact = [site for site in cluster.members if site not in cluster.acceptors][:2]
+    intact = [site for site in cluster.members if site not in cluster.acceptors][:INTACT_SITE_COUNT]
     restored = [site for site in cluster.members if site not in intact]
     save_counts = dict.fromkeys(SIDES, SHORT_SAVE_COUNT) | {longer_side: LONG_SAVE_COUNT}
-    # Images of a paused walk are from one moment, so none of them exposes another.
-    await asyncio.gather(*map(cluster.kill_node, intact))
-    await wait_for_saves(cluster, 5)
-    await cluster.apply_change("pause")
-    await asyncio.sleep(2)
-    for site_id in restored:
-        await create_backup(cluster, site_id)
-    await cluster.apply_change("resume")
-    await asyncio.gather(*map(cluster.ensure_running, intact))
     await wait_for_saves(cluster, save_counts["intact"])
     await asyncio.gather(*map(cluster.kill_node, cluster.members))
     for site_id in intact:
@@ -57,7 +60,6 @@ async def create_fork(cluster: CheckedCluster, longer_side: str) -> dict[str, li
     for site_id in restored:
         discard_state(cluster, site_id, "disk_image")
     await asyncio.gather(*map(cluster.ensure_running, restored))
-    await cluster.push_manifest(restored)
     await wait_for_saves(cluster, save_counts["restored"])
     return {"intact": intact, "restored": restored}
 
@@ -85,9 +87,10 @@ async def check_alarms(cluster: CheckedCluster) -> None:
 
 
 async def check_fork(arguments: argparse.Namespace, history: History) -> None:
-    cluster = CheckedCluster(
-        create_checked_scenario(1, SITE_COUNT, False), arguments.output, history
-    )
+    scenario = create_checked_scenario(1, SITE_COUNT, False)
+    # The testbed's default `start_site_count` is all sites, which the restored side cannot reach.
+    walk_overrides = {"start_site_count": SITE_COUNT - INTACT_SITE_COUNT}
+    cluster = ImagedCluster(scenario, arguments.output, history, walk_overrides=walk_overrides)
     with cluster.log.append_to_file(arguments.output / "log.jsonl"):
         async with cluster:
             sides = await create_fork(cluster, arguments.longer)
