@@ -101,6 +101,14 @@ def test_site_known_to_be_slow_starts_early_instead_of_yielding(seed):
     # The others may start one update earlier while its visit runs.
     slots = {slot for previous, record in turns for slot in range(previous.slot, record.slot)}
     assert sum(record.kind == "yield" and record.slot in slots for record in records) <= 1
+    # Every turn, however close to the previous one, has the bound of docs/walk.md: one yield that
+    # makes its site late, and one to that site.
+    chosen = simulation.checker.chosen
+    turn_slots = [record.slot for record in records if record.visit]
+    for start_slot, end_slot in pairwise([first_slot, *turn_slots, len(chosen)]):
+        yields = [record for record in chosen[start_slot:end_slot] if record.kind == "yield"]
+        assert sum(record.author == 0 for record in yields) <= 1
+        assert sum(record.next_holder.site == 0 for record in yields) <= 1
 
 
 def test_visit_that_starts_with_the_token_survives_a_yield_to_a_late_site():
