@@ -11,5 +11,5 @@ run. A row with a line number is kept as it is. Checksums are verified.
 
 **Cost.** Such columns are asked about once.
 
-**Test.** `test_partition_directories_are_columns`, `test_lines_of_a_csv_file_are_unchanged` and the
-last two tests of `tests/notes/test_prepare.py`.
+**Test.** `test_partition_directories_are_columns`, `test_lines_of_a_csv_file_are_unchanged`,
+`test_parquet_page_with_a_wrong_checksum_is_refused` and `test_other_list_of_a_json_wrapper_is_asked_about`.
