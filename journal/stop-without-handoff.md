@@ -13,6 +13,6 @@ others can complete, or while weights of the token are in its send queue. A node
 A holder with lookahead also replaced a dropped early visit without asking whether it might still train. It now skips.
 
 **Cost.** A stop on slow links takes as long as the handoff. A first fix stopped after 100 s at any link rate, to fit the
-120 s of the systemd unit. The unit now leaves the limit to the node.
+120 s of the systemd unit. The unit now allows 30 minutes; with no limit, a hung node would block a shutdown.
 
 **Tests:** `tests/simulator/test_turn_endings.py`, `tests/node/test_drain.py`.
