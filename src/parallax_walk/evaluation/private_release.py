@@ -96,9 +96,6 @@ def select_release(
 
     held_out = plan_for_split("held_out", 1.0)
     max_noise = MAX_HELD_OUT_NOISE_FACTOR * plan.target_noise
-    if plan.was_plain_text:
-        # The wider clip of examples costs training budget only once a second report confirms them.
-        max_noise *= MIN_EXAMPLE_RADIUS / MIN_TEXT_RADIUS
     if held_out and held_out.compute_noise_deviation("change") <= max_noise:
         return held_out
     releases = filter(None, [held_out, plan_for_split("training", TRAINING_BUDGET_SHARE)])

@@ -43,8 +43,6 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     max_budget_share: float = 0.0
     # Whether a text's gain counts up to TEXT_RISE_LIMIT too, as far as the budget allows.
     measures_large_gains: bool = False
-    # As `Review.was_plain_text`.
-    was_plain_text: bool = False
 
 
 class EvaluationTask(NamedTuple):

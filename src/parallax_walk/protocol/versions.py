@@ -138,8 +138,6 @@ class Review(Extensible, frozen=True):
     rollback_step: int = 0
     # Counts the measurements since the last publication that pointed to damage.
     failed_check_count: int = 0
-    # Whether the last measurement cleared `is_plain_text`, which its noise alone can do.
-    was_plain_text: bool = False
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""

@@ -82,7 +82,6 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
         is_plain_text=review.is_plain_text,
         # Clipped gains can make a far better version read as worse. Imports have no baseline.
         measures_large_gains=review.baseline is None or review.failed_check_count == 1,
-        was_plain_text=review.was_plain_text,
         loss_cap=_get_loss_cap(review),
         target_noise=noise * math.sqrt(site_count),
         max_budget_share=min(

@@ -65,7 +65,6 @@ def get_review(manifest: Manifest, record: Record) -> Review:
         loss_source=source,
         outlier_site=None,
         is_plain_text=False,
-        was_plain_text=False,
         abstentions=(),
     )
 

@@ -169,10 +169,10 @@ def _record_first_evidence(manifest: Manifest, review: Review, evidence: Evidenc
     if (share := evidence.example_share) is not None:
         is_plain_text = review.is_plain_text or share.value + share.error < 0.5
         is_plain_text = is_plain_text and share.value <= 3 * share.error
-        if was_plain_text := review.is_plain_text and not is_plain_text:
+        if review.is_plain_text and not is_plain_text:
             # Examples cost more. The share for text as a cap would force sites onto training units.
             review = replace(review, budget_share=None)
-        review = replace(review, is_plain_text=is_plain_text, was_plain_text=was_plain_text)
+        review = replace(review, is_plain_text=is_plain_text)
     return review
 
 
