@@ -9,7 +9,7 @@ That trail ended in four ways: at a snapshot that starts a new chain of diffs, a
 weights had replaced, at a diff whose step survived without its proposal, and at a site whose restore looked like a reboot.
 
 **Fix.** Every site reports the bases of its uncommitted diffs, and remembers them after a snapshot replaces the diff.
-A chain of diffs on an unnamed snapshot counts as the newest if the ledger has every row of the last four versions, and
+A chain of diffs on an unnamed snapshot counts as the newest if the whole ledger was searched, and
 names none of its weights. Its site's database must be no older than those versions, and from after the last lossy
 recovery, which bounds the harm if the chain consists of discarded proposals. A first attempt judged that age by the
 site's newest version. It chose abandoned weights, because a restored site fetches versions at once.

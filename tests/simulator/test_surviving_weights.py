@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.admin.changes import order_rollback
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.consensus import recovery
 from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.engine.weights.files import MAX_DIFF_CHAIN_LENGTH
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
@@ -213,6 +214,22 @@ def test_weights_that_a_backup_copied_long_before_its_database_are_not_chosen(re
     simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
     record, backups = next(reversed(simulation.checker.saved.values())), simulation.create_backups()
     backups[0].blobs = blobs
+    restore_all_sites(simulation, backups)
+    assert simulation.run_recover().entry.record.weights_hash == record.weights_hash
+
+
+def test_files_of_an_earlier_backup_in_the_same_directory_are_not_chosen(monkeypatch):
+    simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
+    simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
+    blobs = simulation.create_backups()[0].blobs
+    simulation.wait_for_saves(10)
+    walk = WalkSettings(publish_interval_s=0.5)
+    simulation.authority._push_manifest(replace(simulation.manifest, walk=walk))
+    simulation.wait_for_saves(100)
+    # The search covers the newest versions, but not the earlier backup.
+    monkeypatch.setattr(recovery, "MAX_SEARCHED_ROW_COUNT", 100)
+    record, backups = next(reversed(simulation.checker.saved.values())), simulation.create_backups()
+    backups[0].blobs = blobs | backups[0].blobs
     restore_all_sites(simulation, backups)
     assert simulation.run_recover().entry.record.weights_hash == record.weights_hash
 

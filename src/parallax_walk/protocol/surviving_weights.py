@@ -39,7 +39,7 @@ def select_recovery_point(
 ) -> RecoveryPoint:
     """Return the newest weights in `sources`. `labels` are those that the planning site knows.
 
-    `searched_steps` are the recent steps whose ledger rows it has searched without a gap.
+    `searched_steps` are the recent steps, if it has searched the whole ledger without a gap.
     `recovery_step` is the step of the previous recovery record.
     `unbranched_steps` are the searched steps since the last election, recovery or rollback.
     """

@@ -205,7 +205,8 @@ class RecoveryPlanner:
                 min(item.step for item in listed[-RECENT_VERSION_COUNT:]),
                 newest.anchor.step - get_update_count(newest.anchor.step),
             )
-            is_searched = recent_step in search.steps and newest.anchor.step in search.steps
+            # Only the whole ledger shows that a file is not left from a much older backup.
+            is_searched = 0 in search.steps and newest.anchor.step in search.steps
             steps = range(recent_step, newest.tail.step + 1) if is_searched else range(0)
             point = select_recovery_point(
                 newest,
