@@ -1,5 +1,6 @@
 """The scheduler's order of steps, with a step's duration proportional to its rows."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -9,6 +10,7 @@ from parallax_walk.inference import scheduler as scheduler_module
 from parallax_walk.inference.completion import Completion
 from parallax_walk.inference.scheduler import MAX_CACHE_TOKENS, Scheduler
 from parallax_walk.inference.types import GenerationRequest
+from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.training.replay import load_model
 from tests.inference.generation_helpers import generate_chunks, join_text
 from tests.workers.worker_setup import MODEL
@@ -205,3 +207,13 @@ def test_cache_released_within_the_prompt_scores_each_token_once(scheduler, monk
         return chunks
 
     assert generate_answer(True) == generate_answer(False)
+
+
+def test_samples_of_the_publication_check_share_a_batch(scheduler):
+    async def generate(_, request):
+        scheduler.add_completion(Completion(0, b"", request, load_model(MODEL)))
+        yield SimpleNamespace(text="")
+
+    evaluator = SimpleNamespace(_client=SimpleNamespace(generate=generate), _prompt="")
+    samples = asyncio.run(WorkerEvaluator._draw_samples(evaluator, None))
+    assert len(run_step(scheduler).completions) == len(samples) > 1

@@ -27,7 +27,9 @@ class Completion:
         self.is_finished = False
         self.random = random.Random(request.seed)
         # It runs alone: the rounding of a shared batch could move a draw to any other token.
-        self.is_seeded_sample = request.seed is not None and request.temperature > 0
+        self.is_seeded_sample = (
+            request.seed is not None and request.temperature > 0 and not request.allows_shared_batch
+        )
         self.prompt_tokens = _encode_prompt(request, model)
         self.max_tokens = min(request.max_tokens, model.context_length - len(self.prompt_tokens))
         self.logits_processors = create_logits_processors(

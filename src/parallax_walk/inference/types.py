@@ -27,6 +27,8 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     echoes_prompt: bool = False
     # The worker divides its time equally between clients.
     client_id: int = 0
+    # True if a seeded sample need not repeat exactly.
+    allows_shared_batch: bool = False
 
 
 class TokenLogprob(msgspec.Struct, frozen=True, array_like=True):

@@ -140,7 +140,11 @@ class WorkerEvaluator:
     async def _draw_samples(self, weights: Weights) -> list[str]:
         async def draw_sample(seed: int) -> str:
             request = GenerationRequest(
-                prompt=self._prompt, max_tokens=SAMPLE_TOKEN_COUNT, seed=seed, client_id=CLIENT_ID
+                prompt=self._prompt,
+                max_tokens=SAMPLE_TOKEN_COUNT,
+                seed=seed,
+                client_id=CLIENT_ID,
+                allows_shared_batch=True,
             )
             return "".join([chunk.text async for chunk in self._client.generate(weights, request)])
 
