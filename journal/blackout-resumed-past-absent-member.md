@@ -22,11 +22,26 @@ runs `recover`. That includes an enrolled member that has never started. With 60
    messages in both. A rule that resumes in A resumes in B.
 2. Images put a majority back before the first commit, with all other sites absent. That is a staggered first start.
 
-The published counter cannot be kept rising there either, since A and B must publish the same number. Three ways were
-examined, on paper only. A fixed jump at each blackout repeats when the same images are restored twice, and B usually has
-already made that jump. A random jump is as often lower as higher. A number from the wall clock would renumber the versions at
-every plain blackout, and one clock that is wrong by years, as is common after a power loss, would defeat it for those years. A reader
-that sends `min_step` is refused instead of answered from an older step.
+**Attempt: a rising counter.** Runs A and B must publish the same number, so only a jump at every blackout can help. A fixed
+jump repeats when the same images are restored twice, and a random one is as often lower as higher. A jump from the clock was
+built: the record that ends a blackout moved the step and the published version to a range given by the seconds on its author's
+clock. With 12 simulated sites and the rule on consecutive steps relaxed, readers saw:
 
-**Tests.** `test_images_of_all_other_sites_wait_for_the_member_that_has_the_saves` in `tests/simulator/test_restores.py`,
-and three expected failures beside it.
+| Case | Last read before | First read after |
+|---|---|---|
+| Images of all sites | 30 | 15 x 10^12, with the untrained weights of step 0 |
+| The same images again | 15 x 10^12 + 22 | 25 x 10^12 |
+| The same, with the clock set back, as in a snapshot with memory | 15 x 10^12 + 22 | 1 x 10^12 |
+| A plain blackout | 30 | 33, and soon 15 x 10^12 + 52 |
+
+It was not kept. The counter still goes back with the clock. Every plain blackout breaks the rule that `step` rises by one for
+each update. Ranges of one second pass the integers that JSON clients hold exactly within three hours. Worst, it removes the only
+alarm: today a reader that sends `min_step` is refused after such a restore, and with the jump it gets weights that lost weeks of
+training under a higher number, which no operator has accepted.
+
+**Not built: a first start that waits for every member.** That closes the second case, and no consortium could then start while one
+enrolled hospital is not ready. A time limit on starting with a majority misses the likely case, a pilot that is reset to its
+images within days.
+
+**Tests.** `test_images_of_all_other_sites_wait_for_the_member_that_has_the_saves` and
+`test_images_of_four_of_seven_sites_lose_no_saved_update` in `tests/simulator/test_restores.py`, and the expected failures beside them.

@@ -301,6 +301,27 @@ def test_images_of_all_sites_lose_no_saved_update():
     simulation.expect_pause()
 
 
+@pytest.mark.parametrize(
+    "running_count",
+    [
+        pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="no disk has the saves")),
+        5,
+    ],
+)
+def test_images_of_four_of_seven_sites_lose_no_saved_update(running_count):
+    simulation = ScriptedSimulation(7)
+    simulation.stop_sites(simulation.sites)
+    backups = simulation.create_backups()
+    simulation.start_sites(simulation.sites[:running_count])
+    simulation.wait_for_saves(30)
+    simulation.stop_sites(simulation.sites)
+    simulation.restore_sites(simulation.sites[:4], backups, "block_and_reboot")
+    simulation.start_sites(simulation.list_others([4]))
+    assert simulation.expect_pause().sites == (4,)
+    simulation.start_site(4)
+    assert not simulation.expect_recovery()
+
+
 @pytest.mark.xfail(strict=True, reason="no disk has a trace of the steps that were published")
 def test_images_of_all_sites_serve_no_older_step():
     simulation, published_step = restore_all_sites("block_and_reboot", "block_and_reboot")
