@@ -11,7 +11,7 @@ requests. A new directory inherits the doubt, and the site's list carries the an
 The first attempt took any listed misfiled note for that answer, and a random history then lost a true
 merge after a restore. The answer now has its own kind of entry.
 
-**Cost.** That patient stays in use until the answer. Nobody is asked about a merge that 0.4.0 made, or
-when the list brings a removal from a directory that never saw the move.
+**Cost.** That patient stays in use until the answer. See also
+[merges of 0.4.0](earlier-merge-by-one-note.md) and [listed removals](listed-removal-follows-unconfirmed-merge.md).
 
 **Test.** `tests/notes/test_misfiled_notes.py`.

@@ -1,6 +1,7 @@
 """The notes, answers, merges, retractions and withdrawals that release 0.4.0 stored."""
 
 import json
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -175,10 +176,53 @@ def test_nul_padded_identifier_matches_its_earlier_form(sites):
     assert run_remove(site, "--patient=48210")["removed_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the cause of a merge")
-def test_removal_asks_about_an_earlier_merge_that_rests_on_one_note(sites):
-    run_remove(sites["one_note_merge"], "--patient=1")
-    assert "<kept>" in read_all_notes(sites["one_note_merge"])
+@pytest.mark.parametrize(
+    ("name", "patient_id", "answer", "expected_notes"),
+    [
+        ("one_note_merge", 1, "other-patient", ["<kept>", "<misfiled>"]),
+        ("one_note_merge", 2, "other-patient", ["new"]),
+        ("one_note_merge", 1, "same-patient", []),
+        ("merge_into_older", 1, "other-patient", ["<note 0>", "<note 1>", "<note 2>"]),
+        ("merge_into_older", 2, "other-patient", ["new"]),
+    ],
+)
+def test_removal_asks_about_an_earlier_merge_that_rests_on_one_note(
+    sites, name, patient_id, answer, expected_notes
+):
+    site, request = sites[name], f"--patient={patient_id}"
+    report = run_remove(site, request)
+    assert (report["unanswered"], report["removed_count"]) == (["patient 1"], 0)
+    assert run_unanswered(site, "c.csv", b"mrn,note_id,text\n1,9,new\n")["error"] is None
+    assert run_remove(site, request, f"--moved-notes={answer}")["error"] is None
+    assert read_all_notes(site) == expected_notes
+
+
+@pytest.mark.parametrize("output", ["out", "new"])
+@pytest.mark.parametrize(
+    ("name", "removed_count"), [("changed_number", 3), ("two_note_merge", 3), ("one_note_merge", 0)]
+)
+def test_earlier_merge_of_several_notes_needs_no_answer(sites, name, removed_count, output):
+    content = b"mrn,note_id,text\n2,0,<note 0>\n2,1,<note 1>\n2,2,<note 2>\n"
+    assert run_unanswered(sites[name], "c.csv", content, output=output)["error"] is None
+    report = run_data_command("remove", sites[name] / output, "--patient=1")
+    assert report["removed_count"] == removed_count
+
+
+def test_row_under_the_former_number_makes_an_earlier_merge_ambiguous(sites):
+    site = sites["partial_move"]
+    shutil.copytree(site / "out", site / "backup/out")
+    content = b"mrn,note_id,text\n2,0,<note 0>\n1,1,<note 1>\n1,2,<note 2>\n"
+    assert run_unanswered(site, "c.csv", content)["error"] is None
+    assert run_remove(site, "--patient=1")["unanswered"]
+    run_remove(site, "--patient=1", "--moved-notes=other-patient")
+    for directory in (site, site / "backup"):
+        assert run_unanswered(directory, "c.csv", content)["error"] is None
+        assert read_all_notes(directory) == ["<note 0>"]
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored it like a changed record number")
+def test_removal_asks_about_an_earlier_misfiled_note_under_a_new_number(sites):
+    assert run_remove(sites["partial_move"], "--patient=1")["unanswered"]
 
 
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 listed the text of a removed double entry")

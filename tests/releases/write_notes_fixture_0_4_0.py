@@ -6,8 +6,10 @@ Each site has its exports, the directory `out`, any list of withdrawals, and `ex
 holds the units that the release itself reads from the result.
 """
 
+import contextlib
 import json
 import shlex
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -35,6 +37,15 @@ def build_spelling_site(name, patient_format, note_format, options=""):
         f"prepare {name} -o out --status-column=status {options}",
         f"remove out {requests} {options}",
     ]
+
+
+def build_move_site(patient_ids, moved_indices, target_id):
+    """Note `index` is of `patient_ids[index]`, until a second export moves it to `target_id`."""
+    header = "mrn,note_id,text"
+    return {
+        "a.csv": [header, *(f"{value},{i},<note {i}>" for i, value in enumerate(patient_ids))],
+        "b.csv": [header, *(f"{target_id},{i},<note {i}>" for i in moved_indices)],
+    }, ["prepare a.csv -o out --held-out-fraction=0", "prepare b.csv -o out"]
 
 
 HEADER = "PAT,DOC,STATE,EDITED,WARD,BODY"
@@ -123,6 +134,14 @@ SITES = {
         },
         ["prepare a.csv -o out --held-out-fraction=0", "prepare b.csv -o out"],
     ),
+    "merge_into_older": build_move_site(["2.00", "2.00", "1.00"], [2], "2.00"),
+    "two_note_merge": build_move_site([1, 1, 2], [0, 1], 2),
+    "partial_move": build_move_site([1, 1, 1], [0], 2),
+    "changed_number": build_move_site([1, 1, 1], [0, 1, 2], 2),
+    "short_numbers": (
+        {"a.csv": ["mrn,note_id,text", *(f"{i},{i},<note {i}>" for i in range(30, 41))]},
+        ["prepare a.csv -o out", "remove out --patient=32 --note-id=33", UNMATCHED_REMOVAL],
+    ),
     "guidelines": (
         {"a.csv": ["note_id,text", "1,<guideline>"]},
         ["prepare a.csv -o out --note-id-prefix=guide --patient-column="],
@@ -136,6 +155,15 @@ SITES = {
         ["prepare a.csv -o out", UNMATCHED_REMOVAL],
     ),
     "fhir": ({"a.ndjson": [json.dumps(DOCUMENT)]}, ["prepare a.ndjson -o out"]),
+    "remaining_log": (
+        {
+            "a.csv": ["mrn,note_id,text", "1,1,<first>"],
+            "b.csv": ["mrn,note_id,text", "2,2," + "long " * 4000],
+            "c.csv": ["mrn,note_id,text", "3,3,<third>"],
+            "d.csv": ["mrn,note_id,text", "1,4,<in the log>"],
+        },
+        ["prepare a.csv -o out --held-out-fraction=0"],
+    ),
     "decimal": build_spelling_site("a.csv", "{}.00", "{}.00"),
     "binary": build_spelling_site("a.parquet", "{}", "{}"),
     "prefix": build_spelling_site("a.csv", "{}", "00{}", "--note-id-prefix=lab"),
@@ -154,6 +182,16 @@ def write_source(path, lines):
     pyarrow.parquet.write_table(pyarrow.table(table), path)
 
 
+def write_remaining_log(directory):
+    """Back up before two imports, and leave a third in the write-ahead log of `stopped/out`."""
+    for name in "bc":
+        shutil.copytree(directory / "out", directory / f"before_{name}/out")
+        run_data_command(directory, "prepare", f"{name}.csv", "-o", "out")
+    with contextlib.closing(NoteStore(directory / "out")):
+        run_data_command(directory, "prepare", "d.csv", "-o", "out")
+        shutil.copytree(directory / "out", directory / "stopped/out")
+
+
 def write_site(directory, sources, commands):
     for name, lines in sources.items():
         write_source(directory / name, lines)
@@ -163,6 +201,8 @@ def write_site(directory, sources, commands):
         except subprocess.CalledProcessError:
             if command != UNMATCHED_REMOVAL:
                 raise
+    if sources is SITES["remaining_log"][0]:
+        write_remaining_log(directory)
     store = NoteStore(directory / "out")
     expected = {
         split: [

@@ -26,7 +26,8 @@ NUMBER_INDICES = {
 }
 VERSION_4_SCHEMA = (
     # A patient who was merged because their only note moved, which may have been misfiled.
-    # It has a row for each identifier that the unit `source_id` had before.
+    # It has a row for each identifier that the unit `source_id` had before. For a merge of format
+    # version 3, `id_digest` is UNKNOWN_NOTE_DIGEST, or NULL while nothing suggests two patients.
     """CREATE TABLE unconfirmed_merges (
         digest BLOB PRIMARY KEY, id_digest BLOB, source_id INTEGER) WITHOUT ROWID""",
     "CREATE TABLE identifier_systems (digest BLOB PRIMARY KEY, system_digest BLOB) WITHOUT ROWID",

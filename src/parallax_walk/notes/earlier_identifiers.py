@@ -125,6 +125,9 @@ class IdentifierConverter:
                 alias = tables.add_unit(digest, True, earlier.is_held_out)
                 query = "UPDATE units SET successor_id = ? WHERE unit_id = ?"
                 tables.execute(query, (tables.get_survivor(earlier).unit_id, alias.unit_id))
+                query = """INSERT INTO unconfirmed_merges
+                    SELECT ?, id_digest, source_id FROM unconfirmed_merges WHERE digest = ?"""
+                tables.execute(query, (digest, earlier.digest))
             self._copy_entry((Kind.PATIENT, digests[0]), digest)
             if earlier or form in own_forms:
                 forms.append(form)

@@ -18,6 +18,7 @@ from parallax_walk.notes.database import (
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME, DigestKey, hash_text
 from parallax_walk.notes.tables import NoteTables
 from parallax_walk.notes.version_3_answers import convert_answers
+from parallax_walk.notes.version_3_merges import convert_merges
 from parallax_walk.notes.withdrawals import Kind
 from parallax_walk.notes.writer import StoreWriter
 from parallax_walk.storage.files import write_file
@@ -102,6 +103,8 @@ def _convert_earlier_state(writer: StoreWriter, origin: NotesDatabase) -> None:
     for table in ("note", "unit"):
         last_id = writer.read_integer(f"SELECT max({table}_id) FROM {table}s")
         writer.write_setting(f"last_version_3_{table}_id", last_id)
+    if origin.read_format_version() > 2:
+        convert_merges(writer, origin)
     answers = convert_answers(writer.read_setting("answers", b"{}"))
     if origin.read_format_version() > 1:
         query = "SELECT min(is_patient) FROM units WHERE unit_id IN (SELECT unit_id FROM notes)"

@@ -19,6 +19,7 @@ from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
+from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
 from parallax_walk.notes.undated_deletions import UndatedDeletions
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
@@ -61,6 +62,7 @@ class NoteImporter:
     ) -> None:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients = PatientTracker(withdrawals, answers, held_out_fraction)
+        self._returned_notes = ReturnedNotes(withdrawals)
         self._restores_withdrawn = restores_withdrawn
         self._withdrawal_filter = WithdrawalFilter(withdrawals, self._patients, restores_withdrawn)
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
@@ -123,7 +125,7 @@ class NoteImporter:
             else:
                 if self._restores_withdrawn:
                     self._patients.review_merge(record)
-                self._patients.track_returned_note(record, id_digest)
+                self._returned_notes.track_note(record.patient_id, id_digest)
                 patient = self._patients.register_patient(record)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
@@ -196,7 +198,7 @@ class NoteImporter:
         tables, patients = self._tables, self._patients
         if stored is None and id_digest is not None:
             patients.review_merge(record)
-        patients.track_returned_note(record, id_digest)
+        self._returned_notes.track_note(record.patient_id, id_digest)
         patient = patients.register_patient(record)
         # The unit that this text was when an import named no patient for it.
         text_unit = tables.find_unit("digest = ?", text_digest)

@@ -10,8 +10,8 @@ from parallax_walk.notes.shared_notes import is_certain_merge
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.unconfirmed_merges import (
+    UNKNOWN_NOTE_DIGEST,
     add_unconfirmed_merge,
-    read_returned_notes,
     resolve_merge,
 )
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
@@ -77,9 +77,9 @@ class PatientTracker:
             self._tables.execute(f"CREATE TEMPORARY TABLE {table}")
         # An identifier keeps its unit until `resolve_patients`.
         self._get_unit = functools.lru_cache(_CACHED_PATIENT_COUNT)(self._register_identifier)
-        query = "SELECT digest, source_id FROM unconfirmed_merges"
-        self._unconfirmed_merges = dict(self._tables.execute(query))
-        self._returned_notes = read_returned_notes(self._tables)
+        # Only a removal asks about a merge of format version 3.
+        query = "SELECT digest, source_id FROM unconfirmed_merges WHERE id_digest != ?"
+        self._unconfirmed_merges = dict(self._tables.execute(query, (UNKNOWN_NOTE_DIGEST,)))
         # The location of each move that `--moved-notes` would decide, and whether it requires it.
         self._unanswered_moves: dict[str, bool] = {}
         self._unnamed_suspended_ids = set(self._list_suspended_units())
@@ -109,19 +109,6 @@ class PatientTracker:
         if not is_same_patient:
             withdrawals.clear_entries([entry])
         self._get_unit.cache_clear()
-
-    def track_returned_note(self, record: NoteRecord, id_digest: bytes | None) -> None:
-        """Call it for each stored row, so that undoing a merge gives the note its latest number."""
-        is_relevant = self._unconfirmed_merges or id_digest in self._returned_notes
-        if not is_relevant or id_digest is None or record.patient_id is None:
-            return
-        digest = self._tables.key.digest_patient_id(record.patient_id)
-        if self._returned_notes.get(id_digest, digest) != digest:
-            value = id_digest + self._returned_notes.pop(id_digest)
-            self._withdrawals.clear_entries([(Kind.RETURNED_NOTE, value)])
-        if digest in self._unconfirmed_merges:
-            self._returned_notes[id_digest] = digest
-            self._withdrawals.record_entries([(Kind.RETURNED_NOTE, id_digest + digest)])
 
     def record_skipped_row(self, record: NoteRecord) -> None:
         """A row that stores no note still shows that its record number is in use."""

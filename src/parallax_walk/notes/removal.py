@@ -74,8 +74,9 @@ def remove_notes(
     if report.unanswered:
         question = (
             f"not removed: {', '.join(report.unanswered)}. Each was merged with another record "
-            "number because one note moved; repeat the request with --moved-notes same-patient to "
-            "remove both numbers, or --moved-notes other-patient if that note was misfiled"
+            "number, possibly because one note moved; repeat the request with --moved-notes "
+            "same-patient to remove both numbers, or --moved-notes other-patient if that note was "
+            "misfiled. If release 0.4.0 merged two patients, first import all notes of both again"
         )
         report.error = "; ".join(filter(None, (question, report.error)))
     return report
@@ -131,7 +132,7 @@ def _apply_requests(
             for source_id in [sources[digest]] if digest in sources else sources.values():
                 resolve_merge(withdrawals, source_id, move_answer == SameText.SAME_PATIENT)
         for unit in earlier_units[digest]:
-            withdrawals.withdraw_unit(unit)
+            withdrawals.withdraw_unit(withdrawals.tables.get_unit(unit.unit_id))
         is_matched = digest in separated_digests or withdrawals.removed_count > removed_count
         return _apply_request(withdrawals, entries, is_matched)
 

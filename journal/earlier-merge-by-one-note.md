@@ -1,0 +1,19 @@
+# A removal took both patients whom 0.4.0 had merged because of one note
+
+**Found.** The developer of the first notes fixes, who left it open.
+
+**Cause.** Release 0.4.0 did not store the cause of a merge, and conversion took each as confirmed.
+
+**Fix.** Conversion reads the order of the surviving patient's notes, to which moved notes were
+appended. Unless it shows two moved notes or a changed record number, a removal asks. It also asks
+once a later row has named the former number. Imports never ask, and record each note's number.
+
+**Not fixed.** Release 0.4.0 also merged when one note moved to a new number, and then moved all the
+others. The fixtures `partial_move` and `changed_number` have the same rows apart from their keys. So
+until an export names the former number, only a question about every changed number would catch it.
+Amending the moved note before the upgrade can also make a merge look like a changed number.
+
+**Cost.** Removing a patient asks once after most true merges of two known patients by 0.4.0. The
+answer `other-patient` separates only the notes that were imported since the upgrade.
+
+**Test.** `tests/releases/test_notes_0_4_0.py`.
