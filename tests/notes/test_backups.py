@@ -125,16 +125,7 @@ def test_node_does_not_wait_for_a_long_import(tmp_path, running_node, monkeypatc
     assert read_training_notes(running_node) == []
 
 
-@pytest.mark.parametrize(
-    "revisions_state",
-    [
-        "current",
-        "restored",
-        pytest.param(
-            "absent", marks=pytest.mark.xfail(strict=True, reason="0.4.0 wrote no revisions")
-        ),
-    ],
-)
+@pytest.mark.parametrize("revisions_state", ["current", "restored", "absent"])
 def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
     tmp_path, running_node, monkeypatch, revisions_state
 ):

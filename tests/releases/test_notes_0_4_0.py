@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from parallax_walk.errors import StorageError
 from tests.notes.note_files import (
     build_document,
     encode_json_lines,
@@ -248,3 +249,19 @@ def test_first_export_with_another_subject_form_splits_no_patient(sites):
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 did not mark an unmatched request")
 def test_repeated_request_that_never_matched_is_reported(sites):
     assert run_remove(sites["unmatched_note_id"], "--note-id=404")["unmatched"] == ["note id 1"]
+
+
+def test_remaining_log_is_applied_to_its_own_database(sites):
+    site = sites["remaining_log"]
+    assert run_data_command("erase", site / "stopped/out")["error"] is None
+    assert read_units(site / "stopped") == read_expected_units(site)
+
+
+@pytest.mark.parametrize("backup_name", ["before_b", "before_c"])
+def test_backup_beside_the_remaining_log_is_refused(sites, backup_name):
+    backup, site = (sites["remaining_log"] / name for name in (backup_name, "stopped"))
+    shutil.copytree(backup, site, dirs_exist_ok=True)
+    with pytest.raises(StorageError, match="empty directory"):
+        run_data_command("erase", site / "out")
+    (site / "out/notes.sqlite-wal").unlink()
+    assert read_units(site) == read_units(backup)
