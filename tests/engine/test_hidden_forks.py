@@ -1,6 +1,7 @@
 """No site takes certificates, rows or versions of a history that is not shown to be its own."""
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
@@ -102,8 +103,12 @@ def test_version_list_of_another_history_is_not_merged(monkeypatch):
     assert isinstance(message, VersionList)
     archive = simulation.hosts[simulation.others[0]].engine.publisher.archive
     own_steps = {version.step for version in archive.versions}
-    foreign = {version for version in message.published if version.step not in own_steps}
-    assert foreign
+    # Both histories may have published at the same steps, where a site prefers its own version.
+    unused_step = min(set(range(max(own_steps))) - own_steps)
+    moved = replace(message.published[-1], step=unused_step)
+    message = replace(message, published=[*message.published, moved])
+    foreign = set(message.published) - set(archive.versions)
+    assert moved in foreign
     archive._receive_list(simulation.witness, message)
     simulation.loop.run_for(5)
     assert foreign.isdisjoint(archive.versions)

@@ -2,6 +2,8 @@
 
 from itertools import combinations
 
+import pytest
+
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
 from tests.simulator.scripted import ScriptedSimulation
@@ -47,18 +49,19 @@ def test_slow_backup_link_causes_no_regeneration():
     assert simulation.hosts[1].engine.weights.get_stall_timeout_s() < 3
 
 
-def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead():
+@pytest.mark.parametrize("seed", [0, 14, 20])
+def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed):
     simulation = ScriptedSimulation(
         7,
+        seed,
         link_mbit_s=100,
         uplinks={6: 0.1},
         parameter_count=20_000,
         lookahead_depth=6,
         walk=WalkSettings(publish_interval_s=10),
     )
-    simulation.loop.run_for(60)
-    published = simulation.checker.chosen[-1].published
-    simulation.loop.run_for(10)
     engine = simulation.hosts[6].engine
-    assert len(engine.replica.state.pending_saves) <= 3
+    assert not simulation.loop.run_until(lambda: len(engine.replica.state.pending_saves) > 3, 60)
+    published = simulation.checker.chosen[-1].published
+    assert not simulation.loop.run_until(lambda: len(engine.replica.state.pending_saves) > 3, 10)
     assert engine.publisher.list_published()[-1].step >= published.step > 100

@@ -20,6 +20,7 @@ from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 STALL_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.25
 MAX_BASE_COUNT, MAX_VERSION_BASE_COUNT = 2, 3
+MAX_TRACKED_REQUEST_COUNT = 256
 # A lower limit on the speed of encoding, used in timeouts.
 ENCODED_BYTES_PER_S = 20e6
 
@@ -70,6 +71,8 @@ class Fetcher:
         self._files = files
         self._inbox = inbox
         self._fetches: dict[str, Fetch] = {}
+        # By request ID, oldest first. A reply uses the link also after its request was given up.
+        self._sent_priorities: dict[int, int] = {}
         self._initial = InitialWeights(context)
         # The versions that nearly every site stores, newest first. A diff from one is smaller
         # than a snapshot: see journal/weight-transfers.md.
@@ -205,6 +208,9 @@ class Fetcher:
             if self._files.has_snapshot(version_hash):
                 bases.setdefault(version_hash, None)
         request_id = context.create_id()
+        self._sent_priorities[request_id] = priority
+        if len(self._sent_priorities) > MAX_TRACKED_REQUEST_COUNT:
+            del self._sent_priorities[next(iter(self._sent_priorities))]
         paths = (context.network.get_path(source, length) for length in (CONTROL_SIZE, size))
         path_sites = {site for path in paths for site in path or ()}
         fetch.request = Request(
@@ -228,16 +234,26 @@ class Fetcher:
             fetch.failed_sources.add(origin)
             self._context.request_poll()
 
+    def _record_progress(self, request_id: int, priority: int) -> None:
+        """Restart the stall timeouts of the transfers that may be queued behind this reply."""
+        for fetch in self._fetches.values():
+            request = fetch.request
+            if request and request.request_id > request_id and request.priority == priority:
+                request.updated_at = self._context.get_time()
+        if priority < PUBLICATION_PRIORITY:
+            self._inbox.record_progress()
+
     def _receive_chunk(self, origin: int, chunk: WeightsChunk) -> None:
         found = self._find_fetch(chunk.request_id)
         if found is None:
+            if (priority := self._sent_priorities.get(chunk.request_id)) is not None:
+                self._record_progress(chunk.request_id, priority)
             return
         fetch, request = found
         request.updated_at, fetch.incoming_hash = self._context.get_time(), chunk.weights_hash
         request.assembly.count = chunk.count
         request.assembly.add_chunk(chunk.index, chunk.data)
-        if request.priority < PUBLICATION_PRIORITY:
-            self._inbox.record_progress()
+        self._record_progress(request.request_id, request.priority)
         if request.assembly.is_complete:
             fetch.request = None
             # A source that sent damaged bytes is not asked again. Success ends the fetch.
