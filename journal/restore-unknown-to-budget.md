@@ -11,10 +11,13 @@ empty directory counts as rebooted there, and the engine's first write replaces 
 once the budget files have recorded it. A missing database is evidence too, because enrolment creates
 one. So is an unused database beside a used budget file, as after a second `site init`.
 
-**Cost.** A site whose state directory is wiped waits for every member, unless the copy in memory survived.
+After a second `site init` without a budget file, a site looked new if every member was restored to before
+its first release. The manifest now has the generation in which each site was added. A site that predates a
+recovery with a possible loss, and whose files never saw a quorum, counts as restored.
 
-**Open.** After a second `site init` without a budget file, a site looks new if every member was restored
-to before its first release. It needs a declaration, and cannot tell.
+**Cost.** A site whose state directory is wiped waits for every member, unless the copy in memory survived.
+A site that was added before such a recovery and first starts after it must declare 0.
 
 **Test.** `test_restore_needs_a_declaration_whatever_its_first_process_stored`,
+`test_site_that_is_initialized_again_after_every_member_lost_all_its_releases`,
 `test_missing_database_is_recorded_as_a_restore` and `tests/node/test_budget_histories.py`.

@@ -6,13 +6,21 @@
 processes, so new releases could offset lost ones. A cost followed its proposal in a second message.
 
 **Fix.** A site with evidence of a restore waits for an answer from every member, and after a recovery
-for a declaration. The budget files keep that state over restarts. A reboot can hide a disk image, so the
-site reserves one visit and one report until each member has been reachable. Waiting after every reboot was
-rejected: among 600 members one is always down. A proposal now carries its cost. `docs/privacy.md` had the
+for a declaration. The budget files keep that state over restarts. A proposal now carries its cost. `docs/privacy.md` had the
 operator declare before the restore, which overwrote the declaration; it now says after.
 
-**Cost.** One absent member keeps a restored site from training until it returns or is removed, or the
-operator declares. Every recovery counts as lossy here. A proposal grows by about 400 bytes. An image
-that hides more than one visit and report, all known to absent members only, can still pass the limit.
+A reboot can hide a disk image. Waiting for all members after each was rejected: among 600 one is always down.
+A reserve of one visit and one report was tried, and a larger hidden cost passed it. Now no result leaves
+until a quorum of the acceptors has its cost on disk, and has replied with what it stores. Costs precede every
+other frame on a link, so later acceptors inherit them, and a cost is as safe as a saved update. A majority
+of members would also intersect, but takes 600 writes per release and needs its own rules for blackouts and
+new members. Only a recovery with a possible loss breaks the intersection. A site that rebooted before one
+then waits for every member.
 
-**Test.** `tests/node/test_budget_backup.py` and `tests/node/test_budget_histories.py`.
+**Cost.** One absent member keeps a restored site from training until it returns or is removed, or the
+operator declares. So it does for all sites after a blackout that ends with `parallax recover`. Each release
+takes a round trip and a write at seven acceptors. It starts 0.1 s into the visit, so only shorter visits
+wait for it. A result without a quorum for 60 s is dropped, and stays charged.
+
+**Test.** `tests/node/test_budget_backup.py`, `tests/node/test_budget_histories.py` and
+`tests/simulator/test_spending_quorum.py`.

@@ -76,7 +76,7 @@ class FuzzedNetwork:
         engine.context.network.send(1, messages.AncestryRequest(1))
         costs, runs = {(1, Account(4, "training")): 0.5}, {(1, "training"): RunCost(1, {4: 0.5})}
         engine.spendings.announce_spending(Spending(1, costs, runs))
-        engine.spendings.request_replies()
+        engine.spending_quorum.request_replies()
         simulation.loop.run_for(5)
 
     def choose_frame(self, message_type):

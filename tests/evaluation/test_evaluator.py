@@ -60,7 +60,7 @@ def evaluate_version(
         backup = SimpleNamespace(
             restore_count=0,
             announce_spending=lambda restore_count, callback: callback(budget_error),
-            get_refusal=lambda splits: budget_refusal,
+            get_refusal=lambda: budget_refusal,
         )
         WorkerEvaluator(client, Scheduler(), consent, backup).start_evaluation(
             replace(manifest, training=training),

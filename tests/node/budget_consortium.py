@@ -1,6 +1,7 @@
 """Simulated engines, of which site 0 has real budget files and the node's budget code."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -23,6 +24,8 @@ class BudgetConsortium(ScriptedSimulation):
         self.directory, self.backup_count, self.hung_jobs = directory, 0, None
         # Every release that left site 0, which is the true spending.
         self.releases = []
+        # Results that were charged, and never left it.
+        self.withheld_results = []
         names = ["site", *["share"] * has_share, "runtime"]
         for name in names:
             (directory / name).mkdir()
@@ -53,7 +56,7 @@ class BudgetConsortium(ScriptedSimulation):
 
     def release_result(self, mechanism, end_position=None):
         """Return whether the site released it, as the trainer and the evaluator decide."""
-        if self.backup.get_refusal([mechanism.split]):
+        if self.backup.get_refusal():
             return False
         restore_count, errors = self.backup.restore_count, []
         try:
@@ -62,9 +65,23 @@ class BudgetConsortium(ScriptedSimulation):
             return False
         self.backup.announce_spending(restore_count, errors.append)
         self.loop.run_for(0.2)
+        self.loop.run_until(lambda: errors, 10)
         assert errors == [None]
         self.releases.append(mechanism)
         return True
+
+    def charge_in_partition(self, mechanism, neighbor):
+        """Charge a result while site 0 reaches only `neighbor`, and then stop both sites."""
+        errors = []
+        self.set_isolated([0, neighbor], True)
+        with suppress(PrivacyBudgetError):
+            self.budget.charge_release(mechanism, self.settings)
+            self.withheld_results.append(mechanism)
+            self.backup.announce_spending(self.backup.restore_count, errors.append)
+        self.loop.run_for(3)
+        assert not errors
+        self.stop_sites([0, neighbor])
+        self.set_isolated([0, neighbor], False)
 
     def set_privacy(self, **fields):
         training = replace(self.manifest.training, privacy=replace(self.settings, **fields))
@@ -117,15 +134,15 @@ class BudgetConsortium(ScriptedSimulation):
         if (self.directory / names[0]).exists():
             (self.directory / names[0]).rename(self.directory / names[1])
 
-    def compute_true_shares(self):
+    def compute_true_shares(self, other_charges=()):
         accountant = create_filter(self.settings.epsilon, self.settings.delta)
         costs = dict.fromkeys(SPLITS, 0.0)
-        for split, noise_multiplier, sample_rate in self.releases:
+        for split, noise_multiplier, sample_rate in (*self.releases, *other_charges):
             costs[split] += accountant.compute_cost(sample_rate, noise_multiplier)
         return {split: cost / accountant.limit for split, cost in costs.items()}
 
     def check_recorded_spending(self):
-        expected = tuple(self.compute_true_shares().values())
+        expected = tuple(self.compute_true_shares(self.withheld_results).values())
         for status in (self.backup.get_status(), self.budget.read_status(self.settings)):
-            assert status.error is None
+            assert status.error is None, status.error
             assert (status.spent_share, status.held_out_spent_share) == pytest.approx(expected)

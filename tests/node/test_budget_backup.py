@@ -4,11 +4,13 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from parallax_walk.admin import changes
 from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node import asyncio_host
-from parallax_walk.node.budget_backup import EXCHANGE_TIMEOUT_S
+from parallax_walk.node.budget_backup import CONFIRMATION_TIMEOUT_S, EXCHANGE_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
@@ -19,6 +21,7 @@ from parallax_walk.training.privacy.budget import Mechanism
 from tests.node.budget_consortium import REPORT, SITE_COUNT, STEP, BudgetConsortium
 
 LAST_SITE = SITE_COUNT - 1
+LARGE_STEP = Mechanism("training", 1.5, 1.0)
 
 
 @pytest.fixture
@@ -98,24 +101,83 @@ def test_restored_site_waits_for_the_member_that_alone_knows_of_a_release(consor
     consortium.check_recorded_spending()
 
 
-def test_disk_image_that_looks_like_a_reboot_leaves_room_for_the_last_release(consortium):
-    lose_release(consortium, STEP, "block_and_reboot")
+def spend_budget(consortium):
+    assert consortium.backup.get_refusal() is None
     while consortium.release_result(STEP):
         pass
-    assert 0.9 < consortium.compute_true_shares()["training"] <= 1
-    assert f"waits for s00{LAST_SITE};" in create_trainer(consortium)[0].get_error()
+    assert 0.98 < consortium.compute_true_shares()["training"] <= 1
+
+
+def test_result_does_not_leave_while_only_a_minority_has_its_cost(consortium):
+    backup = consortium.back_up_machine()
+    consortium.charge_in_partition(LARGE_STEP, LAST_SITE)
+    consortium.restore_machine(backup, "block_and_reboot")
+    consortium.start_node(12)
+    spend_budget(consortium)
+
+
+def test_result_without_a_quorum_is_dropped_after_the_timeout(consortium):
+    errors = []
+    consortium.set_isolated([0], True)
+    consortium.budget.charge_release(STEP, consortium.settings)
+    consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
+    consortium.loop.run_for(CONFIRMATION_TIMEOUT_S + 2)
+    assert ["no quorum" in str(error) for error in errors] == [True]
+
+
+def test_disk_image_with_those_of_a_minority_hides_no_release(consortium):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(LARGE_STEP)
+    consortium.stop_sites(consortium.sites)
+    consortium.restore_sites([1], backup[1], "block_and_reboot")
+    consortium.restore_machine(backup, "block_and_reboot")
+    consortium.start_sites(range(1, LAST_SITE))
+    consortium.start_node(12)
+    expected = consortium.compute_true_shares()["training"]
+    assert consortium.backup.get_status().spent_share == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_disk_images_that_hide_a_large_cost_from_every_present_member(consortium, is_recovered):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(LARGE_STEP)
+    consortium.stop_sites(consortium.sites)
+    consortium.restore_sites(range(1, LAST_SITE), backup[1], "block_and_reboot")
+    consortium.restore_machine(backup, "block_and_reboot")
+    consortium.start_sites(range(1, LAST_SITE))
+    consortium.start_node(15)
+    if is_recovered:
+        assert consortium.run_recover().may_have_lost_saved_updates
+        consortium.wait_for_saves(3)
+        consortium.stop_sites([0])
+        consortium.start_node()
+        assert f"waits for s00{LAST_SITE};" in consortium.backup.get_status().error
+    errors = []
+    consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
+    consortium.loop.run_for(5)
+    assert None not in errors
     consortium.start_site(LAST_SITE)
-    consortium.loop.run_for(8)
-    assert consortium.release_result(STEP)
+    consortium.loop.run_for(15)
+    if is_recovered:
+        assert "was recovered" in consortium.backup.get_refusal()
+        consortium.budget.declare_spending({"training": 0.0}, consortium.settings)
+        consortium.loop.run_for(2)
+    spend_budget(consortium)
     consortium.check_recorded_spending()
 
 
-@pytest.mark.xfail(strict=True, reason="the reserve after a reboot covers one visit and one report")
-def test_disk_image_that_hides_a_large_cost_from_every_present_member(consortium):
-    lose_release(consortium, Mechanism("training", 1.5, 1.0), "block_and_reboot")
-    while consortium.release_result(STEP):
-        pass
-    assert consortium.compute_true_shares()["training"] <= 1
+def test_removal_of_the_absent_member_ends_the_wait_after_a_blackout_and_recovery(consortium):
+    consortium.cut_power(consortium.sites)
+    consortium.reboot_machine()
+    consortium.start_sites(range(1, LAST_SITE))
+    consortium.start_node(15)
+    assert consortium.run_recover().may_have_lost_saved_updates
+    consortium.wait_for_saves(3)
+    manifest = changes.remove_site(consortium.manifest, f"s00{LAST_SITE}")
+    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1))
+    consortium.install_newest_manifest(0)
+    consortium.loop.run_for(4)
+    spend_budget(consortium)
 
 
 def test_declaration_ends_the_wait_and_covers_the_release_that_arrives_later(consortium):
@@ -190,9 +252,9 @@ def test_missing_database_is_recorded_as_a_restore(tmp_path, monkeypatch, is_enr
             assert store.continuity is Continuity.REBOOTED
 
 
-@pytest.mark.xfail(strict=True, reason="the site is indistinguishable from one that never started")
+@pytest.mark.parametrize("is_started_late", [False, True])
 def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, is_started_late
 ):
     consortium = BudgetConsortium(tmp_path, monkeypatch)
     backup = consortium.back_up_machine()
@@ -202,10 +264,36 @@ def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases
     for path in (tmp_path / "site").iterdir():
         path.unlink()
     consortium.start_sites(consortium.sites[1:])
-    consortium.start_node()
+    if not is_started_late:
+        consortium.start_node()
     consortium.expect_recovery()
+    if is_started_late:
+        consortium.start_node(12)
     consortium.loop.run_for(3)
     assert not consortium.release_result(STEP)
+    assert "declare-budget" in consortium.backup.get_status().error
+    consortium.budget.declare_spending({"training": 0.1}, consortium.settings)
+    consortium.loop.run_for(2)
+    assert consortium.release_result(STEP)
+
+
+def test_site_that_was_added_after_a_recovery_needs_no_declaration(tmp_path, monkeypatch):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    backup = consortium.back_up_machine()
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup, "empty_state")
+    for path in (tmp_path / "site").iterdir():
+        path.unlink()
+    consortium.start_sites(consortium.sites[1:])
+    consortium.expect_recovery()
+    manifest = consortium.manifest
+    site, *other_sites = manifest.sites
+    added = changes.add_site(manifest, replace(site, site_id="new"), ["s001"]).sites[-1]
+    sites = (replace(added, site_id=site.site_id), *other_sites)
+    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1, sites=sites))
+    consortium.install_newest_manifest(1)
+    consortium.start_node(12)
+    assert consortium.release_result(STEP)
 
 
 def test_restart_leaves_the_files_as_they_are(consortium):

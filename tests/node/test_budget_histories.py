@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from parallax_walk.status import PauseCause
 from parallax_walk.training.privacy.budget import Mechanism
 from tests.node.budget_consortium import SITE_COUNT, BudgetConsortium
 
@@ -49,9 +50,6 @@ class RandomHistory:
 
     def restore_machine(self):
         method = self.random.choice([*EVIDENT_RESTORE_METHODS, "block_and_reboot"])
-        if not self.consortium.hosts[ABSENT_SITE].is_alive:
-            # The reserve after an undetected restore is smaller than these releases.
-            method = self.random.choice(EVIDENT_RESTORE_METHODS)
         self.consortium.restore_machine(self.random.choice(self.backups), method)
         self.consortium.set_share_mounted(self.random.random() < 0.6)
         self.consortium.start_node()
@@ -71,10 +69,40 @@ class RandomHistory:
         consortium.start_node()
         assert consortium.backup.get_refusal()
 
+    def restore_disk_images(self):
+        """Restore site 0 and up to all members but the absent one, as if they had rebooted."""
+        consortium = self.consortium
+        self.return_absent_member()
+        backup = consortium.back_up_machine()
+        self.release_results()
+        consortium.charge_in_partition(self.random.choice(MECHANISMS), ABSENT_SITE)
+        sites = self.random.sample(range(1, ABSENT_SITE), self.random.choice([0, 1, 3, 5]))
+        consortium.restore_sites(sites, backup[1], "block_and_reboot")
+        consortium.restore_machine(backup, "block_and_reboot")
+        (consortium.directory / "share" / "copy").unlink(missing_ok=True)
+        consortium.start_sites(sites)
+        consortium.start_node(12)
+        errors = []
+        consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
+        consortium.loop.run_for(2)
+        if errors == [None]:
+            status, shares = consortium.backup.get_status(), consortium.compute_true_shares()
+            assert status.spent_share >= shares["training"] - 1e-9
+            assert status.held_out_spent_share >= shares["held_out"] - 1e-9
+            self.release_results()
+        self.return_absent_member()
+
     def return_absent_member(self):
-        self.consortium.start_site(ABSENT_SITE)
-        self.consortium.set_share_mounted(True)
-        self.consortium.loop.run_for(12)
+        consortium = self.consortium
+        consortium.start_site(ABSENT_SITE)
+        consortium.set_share_mounted(True)
+        consortium.loop.run_for(12)
+        if (pause := consortium.get_pause(0)) and pause.cause is PauseCause.NEEDS_RECOVERY:
+            consortium.run_recover()
+            consortium.loop.run_for(12)
+            if "was recovered" in (consortium.backup.get_refusal() or ""):
+                consortium.budget.declare_spending({"training": 0.0}, consortium.settings)
+                consortium.loop.run_for(2)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -89,6 +117,7 @@ def test_true_spending_stays_within_the_limit_and_is_recorded(tmp_path, monkeypa
         history.reboot_machine,
         history.restore_machine,
         history.lose_releases_except_at_absent_member,
+        history.restore_disk_images,
         history.return_absent_member,
     ]
     for run_operation in history.random.choices(operations, k=10):

@@ -65,6 +65,7 @@ def add_site(manifest: Manifest, site: Site, neighbor_ids: Sequence[str]) -> Man
             f"site id {site.site_id} is in use, or was used by a removed site; to replace a "
             "member's key, run `parallax consortium renew --request`"
         )
+    site = replace(site, joined_generation=manifest.generation)
     sites, index = (*manifest.sites, site), len(manifest.sites)
     neighbors = [get_member_index(manifest, site_id) for site_id in neighbor_ids]
     neighbors = neighbors or propose_neighbors(sites, manifest.links, index)

@@ -29,6 +29,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     address: str | None = None
     uplink_mbit_s: float | None = None
     removed: bool = False
+    # `Manifest.generation` when the site was added. No recovery up to it has lost its releases.
+    joined_generation: int = 0
 
 
 class Link(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -168,14 +168,23 @@ class Spendings(Message, frozen=True, tag=52):
 
 
 class SpendingRequest(Message, frozen=True, tag=57):
-    """A restored site asks what the receiver knows of its spending. A reply repeats `boot_id`."""
+    """Asks for the sender's spending, once that is on the receiver's disk."""
 
     boot_id: int
+    request_id: int
+    # The sender's newest run.
+    spending: Spending
 
 
 class SpendingReply(Message, frozen=True, tag=58):
+    # Both ids are those of the request.
     boot_id: int
+    request_id: int
     spending: Spending
+    # None while the sender may not vote.
+    voter_id: int | None
+    # The generation and the term that follow the sender's last accepted record.
+    open_term: tuple[int, int]
 
 
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(

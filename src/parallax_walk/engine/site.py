@@ -16,6 +16,7 @@ from parallax_walk.engine.consensus.recovery import RecoveryPlanner
 from parallax_walk.engine.consensus.regenerator import Regenerator
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.resumer import Resumer
+from parallax_walk.engine.consensus.spending_quorum import SpendingQuorum
 from parallax_walk.engine.consensus.surveys import Surveys
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
@@ -72,6 +73,7 @@ class SiteEngine:
             context, replica, self._surveys, self.publisher.archive
         )
         self.spendings = spendings = SpendingTable(context, replica.writer, neighbors)
+        self.spending_quorum = SpendingQuorum(context, replica, spendings)
         self._link_state = link_state = LinkState(
             context, neighbors, spendings, replica.anchor.position
         )
@@ -175,6 +177,7 @@ class SiteEngine:
         self._proposer.poll()
         self.publisher.poll()
         self.weights.poll()
+        self.spending_quorum.poll()
         self._quorum_reads.poll()
         self.reads.poll()
         self._fork_checks.poll()

@@ -4,7 +4,7 @@ A copy can be on a network share that hangs, so the event loop touches no file.
 """
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
-from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
+from parallax_walk.protocol.steps import STEPS_PER_GENERATION
 from parallax_walk.storage.layout import ACCEPTOR_KEY, PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import BudgetStatus
@@ -22,9 +22,10 @@ from parallax_walk.training.privacy.budget import PrivacyBudget
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S, EXCHANGE_TIMEOUT_S = 1.0, 20.0
+POLL_INTERVAL_S, EXCHANGE_TIMEOUT_S, CONFIRMATION_TIMEOUT_S = 1.0, 20.0, 60.0
 MAX_LISTED_SITE_COUNT = 5
 _OUTDATED_FILE_MESSAGE = "the result was charged to an outdated privacy budget file"
+_UNCONFIRMED_MESSAGE = "no quorum of the acceptors has stored this site's privacy spending"
 _DECLARE_COMMAND = "`parallax site declare-budget`"
 
 JobRunner = Callable[
@@ -43,6 +44,7 @@ class BudgetBackup:
         self._context = site.context
         self._replica = site.replica
         self._table = site.spendings
+        self._quorum = site.spending_quorum
         self._run_job = run_job
         store = site.context.host.disk.store
         self._pending_restore = _detect_restore(store)
@@ -61,7 +63,10 @@ class BudgetBackup:
         self._running_callbacks: list[Callable[[], None]] = []
         self._queued_callbacks: list[Callable[[], None]] = []
         self._is_exchange_requested = False
+        self._was_confirmed_at_exchange = False
         self._table.own_change_listeners.append(self.request_exchange)
+        self._quorum.on_progress = self.request_exchange
+        self._quorum.request_confirmation()
         self._poll_files()
 
     @property
@@ -78,8 +83,8 @@ class BudgetBackup:
             return replace(self._result.status, error=error)
         return BudgetStatus(None, None, None, settings.epsilon, error) if error else None
 
-    def get_refusal(self, splits: Sequence[Split] = ()) -> str | None:
-        """Return why no result may leave, or why none may be charged to one of `splits`."""
+    def get_refusal(self) -> str | None:
+        """Return why no result may be charged or leave the site."""
         if not self._context.manifest.training.privacy.enabled:
             return None
         if self.storage_error is not None or (result := self._result) is None:
@@ -90,12 +95,11 @@ class BudgetBackup:
                 f"have lost releases of this site; run {_DECLARE_COMMAND}"
             )
         if result.is_restored:
-            return f"{result.status.error}; {self._describe_wait(self._table.list_unanswered())}"
-        if any(split in result.reserved_splits for split in splits) and not result.status.error:
-            wait = self._describe_wait(self._table.list_unreached())
+            return f"{result.status.error}; {self._describe_wait()}"
+        if result.needs_all_replies and not result.status.error:
             return (
-                "the rest of the privacy budget is reserved for releases that members absent since "
-                f"this site's reboot may know of; {wait}"
+                "the spent privacy budget is unknown: this site's reboot may have been a restore, "
+                f"and a recovery may have lost its releases; {self._describe_wait()}"
             )
         return result.status.error
 
@@ -123,16 +127,24 @@ class BudgetBackup:
     ) -> None:
         """A charged result may be sent once `callback` gets None, and must be dropped otherwise.
 
+        None means that a quorum has stored its cost, and knew of no cost that the files lacked.
         `restore_count` is the value from before the charge, whose check ignored any later restore.
         """
+        deadline = self._context.get_time() + CONFIRMATION_TIMEOUT_S
 
         def finish_announcement() -> None:
             if self.storage_error is not None:
                 callback(StorageError(self.storage_error))
             elif restore_count != self.restore_count:
                 callback(WorkerError(_OUTDATED_FILE_MESSAGE))
-            else:
+            elif refusal := self.get_refusal():
+                callback(WorkerError(refusal))
+            elif self._was_confirmed_at_exchange and self._quorum.is_confirmed:
                 callback(None)
+            elif self._context.get_time() > deadline:
+                callback(WorkerError(_UNCONFIRMED_MESSAGE))
+            else:
+                self._queued_callbacks.append(finish_announcement)
 
         self.request_exchange(finish_announcement)
 
@@ -141,8 +153,8 @@ class BudgetBackup:
         if self._result is None or not self._result.has_missing_steps:
             self._table.announce_spending(Spending(end_position))
 
-    def _describe_wait(self, sites: list[int]) -> str:
-        if not sites:
+    def _describe_wait(self) -> str:
+        if not (sites := self._quorum.list_unanswered()):
             return "it waits for a quorum of the acceptors"
         names = ", ".join(map(self._context.get_site_id, sites[:MAX_LISTED_SITE_COUNT]))
         if len(sites) > MAX_LISTED_SITE_COUNT:
@@ -153,8 +165,8 @@ class BudgetBackup:
 
     def _poll_files(self) -> None:
         self._context.host.clock.call_later(POLL_INTERVAL_S, self._poll_files)
-        if self._result is not None and self._result.is_restored:
-            self._table.request_replies()
+        if self._result is not None and self._result.needs_all_replies:
+            self._quorum.request_replies()
         if self._started_at is None:
             self._start_exchange()
         elif self._context.get_time() - self._started_at > EXCHANGE_TIMEOUT_S:
@@ -169,14 +181,17 @@ class BudgetBackup:
     def _start_exchange(self) -> None:
         self._started_at, self._is_exchange_requested = self._context.get_time(), False
         self._running_callbacks, self._queued_callbacks = self._queued_callbacks, []
+        self._was_confirmed_at_exchange = self._quorum.is_confirmed
+        generation = self._replica.anchor.step // STEPS_PER_GENERATION
+        joined_generation = self._context.manifest.sites[self._context.site].joined_generation
         request = ExchangeRequest(
             self._table.get_own_spending(),
             self._context.manifest.training.privacy,
-            self._replica.anchor.generation,
+            generation if generation > joined_generation else 0,
             self._replica.is_caught_up,
             self._replica.has_rejoined,
-            has_reached_all=not self._table.list_unreached(),
-            has_all_replies=not self._table.list_unanswered(),
+            is_confirmed=self._quorum.is_confirmed,
+            has_all_replies=not self._quorum.list_unanswered(),
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False
@@ -184,7 +199,7 @@ class BudgetBackup:
         self._run_job(job, self._finish_exchange)
 
     def _finish_exchange(self, result: ExchangeResult | ParallaxError) -> None:
-        previous_refusal = self.get_refusal(["training"])
+        previous_refusal = self.get_refusal()
         if isinstance(result, ParallaxError):
             self._set_storage_error(str(result))
         elif result.write_error is not None:
@@ -197,12 +212,14 @@ class BudgetBackup:
                 self._replica.writer.set_value(PENDING_RESTORE_KEY, b"")
                 self._replica.writer.call_when_stored(lambda: None)
             self._table.announce_spending(result.changes)
+            if result.changes.runs or result.changes.declarations:
+                self._quorum.request_confirmation()
             if result.has_restored_costs:
                 self.restore_count += 1
                 logger.warning("privacy_spending_restored")
-                self._table.request_replies()
+                self._quorum.request_replies()
                 self.on_restore()
-        if (refusal := self.get_refusal(["training"])) != previous_refusal:
+        if (refusal := self.get_refusal()) != previous_refusal:
             self._context.request_poll()
             if refusal is None:
                 self.on_restore()

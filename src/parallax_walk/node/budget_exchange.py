@@ -3,29 +3,26 @@
 from typing import NamedTuple
 
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.engine.versions.planning import MAX_BUDGET_SHARE
 from parallax_walk.errors import StorageError
-from parallax_walk.evaluation.private_release import TRAINING_BUDGET_SHARE
-from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
 from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.training.contribution import BudgetStatus
-from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.privacy.history import History
 from parallax_walk.training.privacy.lost_costs import describe_spending, restore_costs
-from parallax_walk.training.privacy.plan import get_spent_share
 
 
 class ExchangeRequest(NamedTuple):
     known: Spending
     settings: PrivacySettings
+    # That of the last recovery since the site was added that may have lost updates, or 0.
     generation: int
     is_caught_up: bool
     has_rejoined: bool
-    # Whether every member has been reachable, or has answered a request, since the node started.
-    has_reached_all: bool
+    # Whether a quorum of the acceptors has `known` on disk, and `known` has all that it stores.
+    is_confirmed: bool
+    # Whether every member has answered since the node started.
     has_all_replies: bool
 
 
@@ -37,8 +34,7 @@ class ExchangeResult(NamedTuple):
     has_missing_steps: bool
     is_restored: bool
     needs_declaration: bool
-    # The splits of which only the reserve for releases that absent members may know of is left.
-    reserved_splits: tuple[Split, ...]
+    needs_all_replies: bool
     # If this is set, the other fields describe a history that could not be stored.
     write_error: str | None
 
@@ -61,7 +57,7 @@ class BudgetExchange:
         files = self._budget.files
         revisions = files.get_revisions()
         if self._result is not None and not tests_writing and (request, revisions) == self._key:
-            return self._result._replace(has_restored_costs=False)
+            return self._result._replace(has_restored_costs=False, changes=Spending())
         write_error, has_restored_costs, changes, self._key = None, False, Spending(), None
         try:
             with files.edit_history(tests_writing) as history:
@@ -83,7 +79,7 @@ class BudgetExchange:
             history.missing_step_count > 0,
             history.is_restored,
             _needs_declaration(history, request),
-            _list_reserved_splits(history, request.settings),
+            _needs_all_replies(history, request),
             write_error,
         )
         return self._result
@@ -105,45 +101,31 @@ class BudgetExchange:
 def _verify_history(history: History, request: ExchangeRequest) -> None:
     if not request.is_caught_up:
         return
-    # Until a restored site has rejoined, a recovery may still follow.
-    if history.is_declared:
-        is_complete = request.has_rejoined
-    elif history.is_restored:
-        is_complete = request.has_rejoined and request.has_all_replies
-    else:
-        is_complete = request.has_reached_all
+    # Files that `site init` has just created look like those of a site that never released.
+    is_unused = not (history.verified_run_id or history.charges)
+    if is_unused and _has_new_recovery(history, request):
+        history.restored_run_id = history.run_id
+    # Until a site has rejoined, a recovery may still follow.
+    is_complete = request.has_rejoined and request.is_confirmed
+    if _needs_all_replies(history, request):
+        is_complete &= request.has_all_replies
     if is_complete and not _needs_declaration(history, request):
         history.verified_run_id = history.run_id
-    if not history.is_restored:
+    if not _needs_all_replies(history, request):
         history.spending = history.spending.merge_copy(Spending(generation=request.generation))
+
+
+def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
+    """Return whether a recovery since the files were last complete may have lost a release."""
+    uses_privacy = request.settings.enabled or bool(history.charges or history.spending.runs)
+    return uses_privacy and history.spending.generation < request.generation
+
+
+def _needs_all_replies(history: History, request: ExchangeRequest) -> bool:
+    """A reboot can hide a disk image, whose releases no quorum need know after a recovery."""
+    return history.is_restored or (not history.is_verified and _has_new_recovery(history, request))
 
 
 def _needs_declaration(history: History, request: ExchangeRequest) -> bool:
     """Return whether every member may have lost a release of this site, as a recovery suggests."""
-    uses_privacy = request.settings.enabled or bool(history.charges or history.spending.runs)
-    return history.is_restored and uses_privacy and history.spending.generation < request.generation
-
-
-def _list_reserved_splits(history: History, settings: PrivacySettings) -> tuple[Split, ...]:
-    """A restore from a disk image looks like a reboot, unless a member knows of a later release.
-
-    Absent members alone can know of the last survey, visit and report before the site stopped. A
-    split is listed if the next release might not fit beside those.
-    """
-    if history.is_verified:
-        return ()
-    accountant = create_filter(settings.epsilon, settings.delta)
-    filters = {split: history.select_filter(split, accountant) for split in SPLITS}
-    costs = history.compute_run_costs("held_out", filters["held_out"])
-    verified_cost = sum(cost for run_id, cost in costs.items() if run_id <= history.verified_run_id)
-    training_share = get_spent_share(settings.planned_visit_count, visit_count=2)
-    training_share += TRAINING_BUDGET_SHARE * MAX_BUDGET_SHARE
-    reserves: dict[Split, float] = {
-        "training": 2 * training_share * accountant.limit,
-        "held_out": (accountant.limit - verified_cost) * MAX_BUDGET_SHARE / (1 - MAX_BUDGET_SHARE),
-    }
-    return tuple(
-        split
-        for split, reserve in reserves.items()
-        if 0 < filters[split].limit - history.compute_cost(split, filters[split]) < reserve
-    )
+    return history.is_restored and _has_new_recovery(history, request)

@@ -14,7 +14,6 @@ from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
-from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.note import decode_note
 from parallax_walk.protocol.versions import MAX_LOSS, AbstentionCause, Measurement
 from parallax_walk.workers.inference_client import InferenceClient
@@ -76,7 +75,7 @@ class WorkerEvaluator:
         if privacy.enabled and not request.pinned_texts and request.abstention_cause is None:
             # The worker also serves analysts, so it must not meet a budget file that hangs.
             await self._announce_spending(self._backup.restore_count)
-            if self._backup.get_refusal(SPLITS):
+            if self._backup.get_refusal():
                 request = replace(request, abstention_cause=AbstentionCause.UNREADABLE)
         restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)

@@ -27,7 +27,7 @@ FIRST_EXCHANGE_TIMEOUT_S = 3.0
 
 
 class PrivateVisit:
-    """Passes on no part of a visit's update before its cost has been announced.
+    """Passes on no part of a visit's update before a quorum has stored its cost.
 
     Every step is charged before the first deltas exist, so one announcement covers the visit.
     """
@@ -212,7 +212,7 @@ class WorkerTrainer:
             send_visit(finish_plain_visit, report_deltas)
 
     def _get_budget_refusal(self) -> str | None:
-        return self._backup.get_refusal(["training"]) if self.consent.has_notes else None
+        return self._backup.get_refusal() if self.consent.has_notes else None
 
     def _poll_charge(self, visit: PrivateVisit) -> None:
         if visit.is_running:

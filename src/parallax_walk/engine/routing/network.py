@@ -47,7 +47,9 @@ class Network:
         self._host = host
         self.site = site
         self.topology = Topology(site, create_static_view(manifest))
-        self._router = Router(site, host.send_frame, partial(host.clock.call_later, 0))
+        # Called before each frame that this site sends or relays. It may send frames itself.
+        self.before_send: Callable[[], None] = lambda: None
+        self._router = Router(site, self._send_frame, partial(host.clock.call_later, 0))
         self._handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._trees: dict[tuple[int, int | None], PathTree] = {}
         self._tree_edges: object = None
@@ -205,6 +207,10 @@ class Network:
             queued_size = BOTTLENECK_QUEUE_LENGTH * self._parameter_count
             self._queue_delay_s = queued_size / rate if is_congested else 0.0
         return self._queue_delay_s
+
+    def _send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
+        self.before_send()
+        self._host.send_frame(neighbor, frame, priority)
 
     def _deliver_payload(self, origin: int, payload: memoryview) -> None:
         if 0 <= origin < len(self.topology.static_view.edges):

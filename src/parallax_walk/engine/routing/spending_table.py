@@ -1,7 +1,7 @@
 """Every site's privacy spending, which all sites store so that no restore refunds a release.
 
-A link delivers control messages in order, and changes are sent before any status or advertisement.
-So a site that has caught up has the table of each site from which it concluded that.
+A link delivers control messages in order, and a site sends new costs before any other frame. So
+whoever receives a message has every cost that its sender had, also across relays.
 """
 
 from collections.abc import Callable
@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from parallax_walk.engine.context import Context
-from parallax_walk.engine.messages import Propose, SpendingReply, SpendingRequest, Spendings
+from parallax_walk.engine.messages import Propose, Spendings
 from parallax_walk.engine.replica_view import Writer
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import InvalidMessageError
@@ -32,19 +32,19 @@ class SpendingTable:
             if (value := context.host.disk.store.read_value(get_spending_key(site)))
         }
         self._unsent: dict[int, Spending] = {}
-        # The members that have been reachable, or have replied, since this process started.
-        self._reached_sites = {context.site}
-        self._answered_sites = {context.site}
-        # Called when a member knows something of this site that the table lacked, or has replied.
+        self._has_unsent_costs = False
+        context.network.before_send = self._send_costs
+        # Called when a member knows something of this site that the table lacked.
         self.own_change_listeners: list[Callable[[], None]] = []
         context.network.subscribe(Spendings, self._receive_spendings)
-        context.network.subscribe(SpendingRequest, self._receive_request)
-        context.network.subscribe(SpendingReply, self._receive_reply)
         # This handler precedes the replica's, so an acceptor stores a cost with its vote.
         context.network.subscribe(Propose, self._receive_proposal)
 
     def get_own_spending(self) -> Spending:
-        return self._spendings.get(self._context.site, Spending())
+        return self.get_spending(self._context.site)
+
+    def get_spending(self, site: int) -> Spending:
+        return self._spendings.get(site, Spending())
 
     def announce_spending(self, spending: Spending) -> None:
         """Whatever this site sends from now on reaches each neighbor after `spending`."""
@@ -53,27 +53,17 @@ class SpendingTable:
             if _has_more_than_position(spending):
                 self._start_write()
 
-    def list_unreached(self) -> list[int]:
-        """Return the members whose tables may not have been flooded to this process."""
-        view = self._context.topology.get_view()
-        self._reached_sites |= view.reachable
-        return sorted(view.members - self._reached_sites)
-
-    def list_unanswered(self) -> list[int]:
-        """Return the members that have not answered `request_replies`."""
-        return sorted(self._context.topology.static_view.members - self._answered_sites)
-
-    def request_replies(self) -> None:
-        if sites := self.list_unanswered():
-            self._context.network.multicast(sites, SpendingRequest(self._context.holder.boot_id))
-
     def send_table(self, neighbor: int) -> None:
         self._send_spendings([neighbor], self._spendings)
 
     def send_changes(self) -> None:
         if self._unsent:
-            unsent, self._unsent = self._unsent, {}
+            unsent, self._unsent, self._has_unsent_costs = self._unsent, {}, False
             self._send_spendings(self._neighbors.list_live(), unsent)
+
+    def _send_costs(self) -> None:
+        if self._has_unsent_costs:
+            self.send_changes()
 
     def _send_spendings(self, neighbors: list[int], spendings: dict[int, Spending]) -> None:
         items = list(spendings.items())
@@ -82,38 +72,25 @@ class SpendingTable:
             self._context.network.send_to_neighbors(neighbors, message)
 
     def _receive_spendings(self, origin: int, message: Spendings) -> None:
-        changed_sites = self._merge_received(message.spendings)
+        changed_sites = self.merge_received(message.spendings)
         is_from_author = origin in changed_sites and origin in self._neighbors.list_live()
         if is_from_author and _has_more_than_position(message.spendings[origin]):
             self._start_write()
 
     def _receive_proposal(self, origin: int, message: Propose) -> None:
         if message.spending is not None:
-            self._merge_received({origin: message.spending})
+            self.merge_received({origin: message.spending})
 
-    def _receive_request(self, origin: int, message: SpendingRequest) -> None:
-        reply = SpendingReply(message.boot_id, self._spendings.get(origin, Spending()))
-        self._context.network.send(origin, reply)
-
-    def _receive_reply(self, origin: int, message: SpendingReply) -> None:
-        self._merge_received({self._context.site: message.spending})
-        if message.boot_id == self._context.holder.boot_id and origin not in self._answered_sites:
-            self._answered_sites.add(origin)
-            self._notify_listeners()
-
-    def _merge_received(self, spendings: dict[int, Spending]) -> list[int]:
+    def merge_received(self, spendings: dict[int, Spending]) -> list[int]:
         """Return the sites whose entries have changed."""
         items = spendings.items()
         if not all(0 <= site < MAX_SITE_COUNT and spending.is_valid for site, spending in items):
             raise InvalidMessageError("a site's spending has a number outside its range")
         changed_sites = [site for site, spending in items if self._merge_spending(site, spending)]
         if self._context.site in changed_sites:
-            self._notify_listeners()
+            for listener in self.own_change_listeners:
+                listener()
         return changed_sites
-
-    def _notify_listeners(self) -> None:
-        for listener in self.own_change_listeners:
-            listener()
 
     def _merge_spending(self, site: int, spending: Spending) -> bool:
         """Return whether the table has changed. Only the changed part is flooded."""
@@ -122,6 +99,7 @@ class SpendingTable:
             return False
         self._spendings[site] = merged = known.merge_copy(changes)
         self._unsent[site] = self._unsent.get(site, Spending()).merge_copy(changes)
+        self._has_unsent_costs |= _has_more_than_position(changes)
         self._writer.set_value(get_spending_key(site), msgspec.msgpack.encode(merged))
         return True
 
