@@ -70,14 +70,18 @@ def test_totals_that_release_0_4_0_announced_are_counted_once(tmp_path, suffixes
     check_costs(4.0)
 
 
-@pytest.mark.xfail(strict=True, reason="format 2 stores a duplicate cost like a declaration")
-def test_cost_that_release_0_4_0_counted_twice_is_counted_once(tmp_path):
-    """The copy has a step, and that step's cost as the members reported it before a late copy."""
-    privacy, step = PrivacySettings(), Mechanism("training", 2.0, 1.0)
-    accountant = create_filter(privacy.epsilon, privacy.delta)
-    cost = accountant.compute_cost(step.sample_rate, step.noise_multiplier)
-    declarations = {("training", accountant.order): cost}
-    history = {"charges": {step: 1}, "declarations": declarations, "data_position": 1}
-    (tmp_path / "copy").write_bytes(msgspec.msgpack.encode(history))
-    budget = PrivacyBudget(tmp_path / "budget", [tmp_path / "copy"])
-    assert budget.get_spent_cost("training", privacy) == pytest.approx(cost)
+def test_overcharge_of_release_0_4_0_is_kept_because_real_spending_gives_the_same_files(tmp_path):
+    """The site has released one step in `late_copy`, and two in `second_step`."""
+    for suffix in ("sqlite", "copy", "spending"):
+        overcharged, correct = (
+            Path(__file__).with_name(f"overcharge_0_4_0_{name}.{suffix}").read_bytes()
+            for name in ("late_copy", "second_step")
+        )
+        assert overcharged == correct
+        (tmp_path / suffix).write_bytes(correct)
+    budget, privacy = PrivacyBudget(tmp_path / "sqlite", [tmp_path / "copy"]), PrivacySettings()
+    known = msgspec.msgpack.decode((tmp_path / "spending").read_bytes(), type=Spending)
+    with budget.files.edit_history() as history:
+        restore_costs(history, known)
+    step_cost = create_filter(privacy.epsilon, privacy.delta).compute_cost(1.0, 2.0)
+    assert budget.get_spent_cost("training", privacy) == pytest.approx(2 * step_cost)
