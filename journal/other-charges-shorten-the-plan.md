@@ -1,13 +1,16 @@
-# Other charges shorten `planned_visit_count` (open)
+# Other charges shortened `planned_visit_count`
 
 **Found.** A review of the manual. Reports on training patients, dropped early visits and surveys beyond
-the reserve are charged to the training budget, as in 0.4.0, and the site then gets fewer visits than planned.
+the reserve are charged to the training budget, and the site then got fewer visits than planned.
 
-**Cause.** A step's allowance follows from the spent share alone, so any charge advances the schedule.
+**Cause.** A step's allowance followed from the spent share alone, so any charge advanced the schedule.
 
-**Why it is open.** Reports and surveys are releases, and a dropped visit may have been sent, so none can go
-uncharged. No fixed reserve is enough, because dropped visits have no bound. Spreading what is left over the
-remaining visits would work, but needs a count of committed private visits that survives restores. The
-token's data position is not one: it counts steps, also those without privacy. That was not built.
+**Fix.** None of these can go uncharged, and no fixed reserve is enough, because dropped visits have no bound.
+So the remaining visits share what is left, in the proportions of the schedule. That needs the number of committed
+private visits. The token's data position is not that: it counts steps, also those without privacy. The budget
+now counts each charge that is the first beyond the token's position, and the members store the count with
+the costs. Files of earlier releases start from an upper bound of it.
 
-**Test.** `test_budget_lasts_the_planned_visits_beside_a_report_on_training_patients`, an expected failure.
+**Cost.** After such charges, later steps have more noise. A rest below a millionth of the budget counts as spent.
+
+**Test.** The two `test_budget_lasts_the_planned_visits_beside` tests in `tests/training/test_budget_recovery.py`.

@@ -4,6 +4,7 @@ import itertools
 import shutil
 import sqlite3
 from contextlib import closing
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -15,7 +16,8 @@ from parallax_walk.errors import PrivacyBudgetError, StorageError
 from parallax_walk.protocol.spending import Spending
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
-from parallax_walk.training.privacy.lost_costs import restore_costs
+from parallax_walk.training.privacy.history import History
+from parallax_walk.training.privacy.lost_costs import describe_spending, restore_costs
 from parallax_walk.training.privacy.plan import plan_step
 
 SHORT_PLAN, LONG_PLAN = (PrivacySettings(planned_visit_count=count) for count in (10, 1000))
@@ -30,12 +32,16 @@ def budget(tmp_path):
     return PrivacyBudget(path, copy_paths)
 
 
-def charge_step(budget, position, privacy=SHORT_PLAN):
-    budget.verify_history(position)
-    settings = TrainingSettings(steps_per_visit=1, privacy=privacy)
-    plan = plan_step(settings, 20_000, budget.get_spent_cost("training", privacy))
+def charge_step(budget, position, privacy=SHORT_PLAN, step_count=1, survey_count=0):
+    visit_count = budget.verify_history(position)
+    settings = TrainingSettings(steps_per_visit=step_count, privacy=privacy)
+    spent = budget.get_spent_cost("training", privacy)
+    plan = plan_step(settings, 20_000, spent, committed_visit_count=visit_count)
     mechanism = Mechanism("training", plan.noise_multiplier, plan.sample_rate)
-    budget.charge_release(mechanism, privacy, position + 1)
+    for _ in range(survey_count):
+        budget.charge_release(mechanism, privacy)
+    for index in range(step_count):
+        budget.charge_release(mechanism, privacy, position + index + 1)
 
 
 def run_site(budget, backup_directory):
@@ -124,12 +130,38 @@ def test_declaration_stays_usable_under_a_slightly_lower_epsilon(budget, epsilon
     assert budget.read_status(settings).epsilon == pytest.approx(true_epsilon)
 
 
-@pytest.mark.xfail(strict=True, reason="the plan reserves nothing for reports or dropped visits")
 def test_budget_lasts_the_planned_visits_beside_a_report_on_training_patients(budget):
     budget.charge_release(Mechanism("training", 1.7, 1.0), SHORT_PLAN)
     for position in range(SHORT_PLAN.planned_visit_count + 1):
         # The first charge stands for the length survey.
         charge_step(budget, position)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_budget_lasts_the_planned_visits_beside_other_charges_and_plain_steps(budget, seed):
+    random, position = Random(seed), 0
+    for visit_count in range(SHORT_PLAN.planned_visit_count):
+        position += random.choice([0, 0, 50])
+        with budget.files.edit_history() as history:
+            restore_costs(history, Spending(position))
+        assert budget.verify_history(position) == visit_count
+        step_count = random.choice([1, 3])
+        # All attempts but the last are dropped.
+        for _ in range(random.randint(1, 3)):
+            charge_step(budget, position, SHORT_PLAN, step_count, random.randint(0, 1))
+        position += step_count
+    with pytest.raises(PrivacyBudgetError, match="budget is spent"):
+        for index in range(3):
+            charge_step(budget, position + index)
+    assert 0.95 < budget.read_status(SHORT_PLAN).spent_share <= 1
+
+
+def test_other_sites_restore_the_visit_count(budget):
+    for position in (0, 1, 1, 2):
+        charge_step(budget, position)
+    history = History(token_position=3)
+    restore_costs(history, describe_spending(budget.files.read_history(), Spending(), SHORT_PLAN))
+    assert history.committed_visit_count == 3
 
 
 def test_steps_without_privacy_are_not_missing(budget, tmp_path):

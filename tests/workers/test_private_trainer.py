@@ -18,11 +18,12 @@ PRIVATE_SETTINGS = replace(SETTINGS, steps_per_visit=1, privacy=PRIVACY)
 def test_worker_is_not_ready_from_a_spent_budget_until_the_limit_is_raised(fork_server, tmp_path):
     notes = replace(NOTES, privacy_budget_file=str(tmp_path / "budget"))
     config = replace(fork_server.create_config(), notes=notes)
+    results = []
 
     async def train_once(trainer, settings=PRIVATE_SETTINGS):
-        # The position stays 0, as if no visit were committed.
-        trainer.prepare(settings, 0)
-        return await trainer.train(INITIAL_WEIGHTS, settings, 0, 0, TIMEOUT_S)
+        trainer.prepare(settings, len(results))
+        results.append(await trainer.train(INITIAL_WEIGHTS, settings, 0, len(results), TIMEOUT_S))
+        return results[-1]
 
     async def run():
         async with start_trainer(config) as trainer:

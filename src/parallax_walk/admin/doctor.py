@@ -17,8 +17,8 @@ from parallax_walk.admin.listener_check import check_listen_address, has_common_
 from parallax_walk.admin.notes_check import find_notes_problem
 from parallax_walk.admin.training_check import (
     check_budget_files,
+    plan_next_step,
     predict_contribution,
-    read_spent_cost,
 )
 from parallax_walk.config.keys import (
     get_certificate_serial,
@@ -43,7 +43,6 @@ from parallax_walk.serving.listener import create_tls_context, parse_listen_addr
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
-from parallax_walk.training.privacy.plan import plan_step
 from parallax_walk.training.supervised import Outcome
 
 CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
@@ -260,7 +259,7 @@ def _check_privacy(config: NodeConfig, manifest: Manifest) -> Check | str:
     if status.error is not None:
         return Check("privacy", "failed", detail, "see docs/privacy.md, A lost budget file")
     try:
-        plan_step(manifest.training, 1, read_spent_cost(config, manifest))
+        plan_next_step(config, manifest, unit_count=1)
     except PrivacyBudgetError:
         fix = "the site still votes and serves; it trains again if training.privacy.epsilon rises"
         return Check("privacy", "warning", f"{detail}, and the rest covers no full step", fix)

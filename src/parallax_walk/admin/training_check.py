@@ -18,7 +18,7 @@ from parallax_walk.training.contribution import (
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget, add_budget_copies, open_budget
 from parallax_walk.training.privacy.layout import StepPlan
-from parallax_walk.training.privacy.plan import describe_plan, plan_step
+from parallax_walk.training.privacy.plan import SitePlan, describe_plan, plan_step
 from parallax_walk.training.privacy.step_size import select_step_size
 
 FILE_TIMEOUT_S = 10.0
@@ -58,6 +58,13 @@ def read_spent_cost(config: NodeConfig, manifest: Manifest) -> float:
     return share * create_filter(privacy.epsilon, privacy.delta).limit
 
 
+def plan_next_step(config: NodeConfig, manifest: Manifest, unit_count: int) -> SitePlan:
+    """Raise PrivacyBudgetError if the budget is spent."""
+    visit_count = open_site_budget(config, manifest).files.read_history().committed_visit_count
+    spent = read_spent_cost(config, manifest)
+    return plan_step(manifest.training, unit_count, spent, committed_visit_count=visit_count)
+
+
 def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution:
     """Raise PrivacyBudgetError if the budget is spent, or UntrainableNotesError."""
     settings, notes = manifest.training, open_notes(config.notes)
@@ -67,7 +74,7 @@ def predict_contribution(config: NodeConfig, manifest: Manifest) -> Contribution
     from parallax_walk.training.privacy.survey import SURVEY_SUFFIX, LengthSurveys
 
     spent = read_spent_cost(config, manifest)
-    plan = plan_step(settings, max(1, notes.training_unit_count), spent)
+    plan = plan_next_step(config, manifest, max(1, notes.training_unit_count))
     survey_path = Path(config.notes.privacy_budget_file).with_suffix(SURVEY_SUFFIX)
     step = StepPlan(plan.sample_rate, plan.noise_multiplier, settings.sequence_length)
     LengthSurveys(lambda *_: None, survey_path).check_stored_survey(step, notes)

@@ -79,6 +79,8 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
     # The generation of the newest lossy recovery after which the site's spending was known.
     generation: int = 0
     guarantee: Guarantee | None = None
+    # The private visits up to `data_position`. A repetition of a dropped visit does not count.
+    visit_count: int = 0
 
     @property
     def is_valid(self) -> bool:
@@ -96,7 +98,7 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
     def select_newest_run(self) -> "Spending":
         run_id = max((run_id for run_id, _ in self.runs), default=0)
         runs = {key: run for key, run in self.runs.items() if key[0] == run_id}
-        return Spending(self.data_position, runs=runs)
+        return Spending(self.data_position, runs=runs, visit_count=self.visit_count)
 
     def select_changes(self, other: "Spending") -> "Spending":
         """Return the part of `other` that this value lacks, which is `Spending()` if none."""
@@ -112,6 +114,7 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
             _select_greater(other.declarations, self.declarations),
             other.generation if other.generation > self.generation else 0,
             None if guarantee == self.guarantee else guarantee,
+            other.visit_count if other.visit_count > self.visit_count else 0,
         )
 
     def merge_copy(self, other: "Spending") -> "Spending":
@@ -123,6 +126,7 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
             self.declarations | changes.declarations,
             changes.generation or self.generation,
             changes.guarantee or self.guarantee,
+            changes.visit_count or self.visit_count,
         )
 
 

@@ -84,19 +84,19 @@ class PrivacyBudget:
             if not spent <= accountant.limit:
                 raise create_budget_error(accountant)
             if end_position is not None:
-                # A site with a restored state directory can start a visit at an old position.
-                history.advance_position(max(history.token_position, end_position))
-                history.expired_waiver_count = history.waiver_count
+                history.record_step(end_position)
         return spent
 
-    def verify_history(self, data_position: int) -> None:
-        """Raise PrivacyBudgetError if the token counts steps of this site that no file has.
+    def verify_history(self, data_position: int) -> int:
+        """Return the number of committed private visits, given the token's `data_position`.
 
-        Their settings and the releases that were never committed are then unknown too.
+        Raises PrivacyBudgetError if the token counts steps of this site that no file has. Their
+        settings and the releases that were never committed are then unknown too.
         """
         with self.files.edit_history() as history:
             history.token_position = max(history.token_position, data_position)
         self._check_complete(history)
+        return history.committed_visit_count
 
     def declare_spending(self, shares: Mapping[Split, float], settings: PrivacySettings) -> None:
         """Raise each split's spent share to that in `shares`, which accounts for missing steps."""

@@ -60,6 +60,11 @@ class History(msgspec.Struct):
         return self.spending.data_position
 
     @property
+    def committed_visit_count(self) -> int:
+        """The number of private visits that the token counted when the site last saw it."""
+        return max(0, self.spending.visit_count - (self.data_position > self.token_position))
+
+    @property
     def has_waiver(self) -> bool:
         return self.waiver_count > self.expired_waiver_count
 
@@ -83,6 +88,14 @@ class History(msgspec.Struct):
 
     def advance_position(self, data_position: int) -> None:
         self.spending = self.spending.merge_copy(Spending(data_position))
+
+    def record_step(self, end_position: int) -> None:
+        if self.data_position <= self.token_position < end_position:
+            visit_count = self.spending.visit_count + 1
+            self.spending = self.spending.merge_copy(Spending(visit_count=visit_count))
+        # A site with a restored state directory can start a visit at an old position.
+        self.advance_position(max(self.token_position, end_position))
+        self.expired_waiver_count = self.waiver_count
 
     def start_run(self) -> int:
         """The time makes the id differ from that of any run that the files have lost."""

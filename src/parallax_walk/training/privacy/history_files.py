@@ -31,7 +31,7 @@ _MIGRATION_STATEMENTS = (
 # A copy is this prefix, a checksum and the history.
 _COPY_PREFIX, _CHECKSUM_SIZE = b"parallax-budget-3\n", 8
 _LOCK_TIMEOUT_S = 5.0
-_DECODE_ERRORS = (CorruptDataError, msgspec.MsgspecError, TypeError, ValueError)
+_DECODE_ERRORS = (CorruptDataError, msgspec.MsgspecError, LookupError, TypeError, ValueError)
 
 
 class _Format2History(msgspec.Struct, forbid_unknown_fields=True):
@@ -48,7 +48,10 @@ class _Format2History(msgspec.Struct, forbid_unknown_fields=True):
         declarations = {
             (0, Account(order, split)): cost for (split, order), cost in self.declarations.items()
         }
-        spending = Spending(self.data_position, declarations=declarations)
+        release_count = sum(count for key, count in self.charges.items() if key.split == "training")
+        # Both numbers are upper bounds of the private visits.
+        visit_count = min(release_count, self.data_position)
+        spending = Spending(self.data_position, declarations=declarations, visit_count=visit_count)
         if not spending.is_valid or not all(
             1e-3 < noise < 1e9 and 0 < rate <= 1 and count > 0
             for (_, noise, rate), count in self.charges.items()
@@ -209,14 +212,16 @@ def _read_database(database: sqlite3.Connection) -> History:
 def _decode_rows(
     charges: list[Any], declarations: list[Any], fields: bytes, checksum: bytes
 ) -> History:
-    history = msgspec.msgpack.decode(fields, type=History)
-    history.charges = {(run_id, Mechanism(*key)): count for *key, count, run_id in charges}
-    history.spending.declarations.update(
-        ((run_id, Account(order, split)), cost) for split, order, cost, run_id in declarations
-    )
-    if _compute_checksum(msgspec.msgpack.encode(history)) != checksum:
+    # The checksum covers only the fields that the writer had, so they are decoded without a type.
+    values = msgspec.msgpack.decode(fields)
+    values["charges"] = {(run_id, tuple(key)): count for *key, count, run_id in charges}
+    values["spending"][Spending.__struct_fields__.index("declarations")] = {
+        (run_id, (order, split)): cost for split, order, cost, run_id in declarations
+    }
+    data = msgspec.msgpack.encode(values)
+    if _compute_checksum(data) != checksum:
         raise CorruptDataError("its checksum does not match")
-    return history
+    return msgspec.msgpack.decode(data, type=History)
 
 
 def _write_database(database: sqlite3.Connection, history: History, checksum: bytes) -> None:

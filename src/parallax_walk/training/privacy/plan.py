@@ -32,6 +32,8 @@ _SURVEY_SHARE = 0.01
 _SURVEY_COUNT = 2
 _RUN_GROWTH = 0.1
 _MIN_SAMPLE_RATE = 1e-9
+# A smaller share of the budget counts as spent, however many planned visits remain.
+_MIN_REMAINING_SHARE = 1e-6
 
 
 class SitePlan(NamedTuple):
@@ -55,17 +57,24 @@ def get_public_count(unit_count: int) -> int:
 
 
 def plan_step(
-    settings: TrainingSettings, unit_count: int, spent: float, max_batch_size: float = math.inf
+    settings: TrainingSettings,
+    unit_count: int,
+    spent: float,
+    max_batch_size: float = math.inf,
+    committed_visit_count: float = math.inf,
 ) -> SitePlan:
     """Return the next step of a site whose training has cost `spent` so far.
 
-    `max_batch_size` limits its notes. Raises PrivacyBudgetError if the budget is spent.
+    `max_batch_size` limits its notes. With `committed_visit_count`, the step leaves a share for
+    each of the remaining planned visits. Raises PrivacyBudgetError if the budget is spent.
     """
     privacy = settings.privacy
     accountant = create_filter(privacy.epsilon, privacy.delta)
     public_count = get_public_count(unit_count)
     step_count = settings.get_planned_step_count(public_count)
-    allowance = _compute_step_allowance(settings, accountant, spent, step_count)
+    allowance = _compute_step_allowance(
+        settings, accountant, spent, step_count, committed_visit_count
+    )
     batch_size = min(privacy.expected_batch_size, max(1.0, max_batch_size))
     max_rate = min(privacy.max_sample_rate, batch_size / public_count)
     min_noise = privacy.noise_multiplier or 0.0
@@ -135,12 +144,25 @@ def _get_log_horizon(planned_visit_count: int) -> float:
 
 
 def _compute_step_allowance(
-    settings: TrainingSettings, accountant: RenyiFilter, spent: float, steps_per_visit: int
+    settings: TrainingSettings,
+    accountant: RenyiFilter,
+    spent: float,
+    steps_per_visit: int,
+    committed_visit_count: float,
 ) -> float:
-    """The allowance depends on `spent` alone, so what a visit leaves is used later."""
+    """The allowance follows from `spent`, so what a visit leaves is used later.
+
+    If other charges have put `spent` ahead of the visits, the remaining visits share what is left.
+    """
     planned_count, share = settings.privacy.planned_visit_count, spent / accountant.limit
     visit_count = _SPENDING_OFFSET * math.expm1(min(1.0, share) * _get_log_horizon(planned_count))
     increment = get_spent_share(planned_count, visit_count + 1 / steps_per_visit) - share
+    if committed_visit_count < planned_count and 1 - share > _MIN_REMAINING_SHARE:
+        # The surveys' reserve stays ahead, so that even the last visit leaves most of the rest.
+        start = committed_visit_count * (1 + _SURVEY_SHARE)
+        before = get_spent_share(planned_count, start)
+        after = get_spent_share(planned_count, start + 1 / steps_per_visit)
+        increment = min(increment, (after - before) * (1 - share) / (1 - before))
     if 1 - share < increment / 2:
         raise create_budget_error(accountant)
     return min(increment, 1 - share) * accountant.limit

@@ -81,6 +81,7 @@ class PrivateTrainer:
         self._surveys = surveys
         self._steps = PrivateSteps(model, notes, surveys, hides_timing=hides_timing)
         self._settings = TrainingSettings()
+        self._committed_visit_count = 0
         self._plan: VisitPlan | None = None
         self._executor = ThreadPoolExecutor(1, "charge")
         # The first job starts the thread, which would delay the first visit.
@@ -192,11 +193,17 @@ class PrivateTrainer:
         """Run a length survey if one is due, and return the cost of training before it."""
         self._settings = settings
         self._surveys.max_duration_s = limit_s * _SURVEY_DEADLINE_UTILIZATION
-        self._budget.verify_history(data_position)
+        self._committed_visit_count = self._budget.verify_history(data_position)
         spent = self._budget.get_spent_cost("training", settings.privacy)
-        site = plan_step(settings, self._notes.training_unit_count, spent)
+        site = self._plan_step(settings, spent)
         self._steps.plan_layout(_create_step_plan(settings, site))
         return spent
+
+    def _plan_step(
+        self, settings: TrainingSettings, spent: float, max_batch_size: float = math.inf
+    ) -> SitePlan:
+        unit_count = self._notes.training_unit_count
+        return plan_step(settings, unit_count, spent, max_batch_size, self._committed_visit_count)
 
     def _fit_to_machine(
         self, settings: TrainingSettings, spent: float, limit_s: float
@@ -205,8 +212,7 @@ class PrivateTrainer:
 
         Neither the speed nor the shapes depend on a sample, so the result reveals nothing.
         """
-        unit_count, target_s = self._notes.training_unit_count, settings.privacy.target_step_s
-        site = plan_step(settings, unit_count, spent)
+        site, target_s = self._plan_step(settings, spent), settings.privacy.target_step_s
         if limit_s == math.inf:
             return site, False, 0.0
         token_count = self._steps.count_tokens(_create_step_plan(settings, site))
@@ -225,7 +231,7 @@ class PrivateTrainer:
             # A smaller batch has a larger share of padding, so one reduction may not suffice.
             factor = min(_MAX_BATCH_REDUCTION_FACTOR, max_step_s / step_s)
             max_batch_size = max(min_batch_size, factor * max_batch_size)
-            previous, site = site, plan_step(settings, unit_count, spent, max_batch_size)
+            previous, site = site, self._plan_step(settings, spent, max_batch_size)
             is_slow |= min_batch_size == 1 and site.sample_rate < previous.sample_rate
 
     def _take_plan(self, request: VisitRequest) -> VisitPlan:
