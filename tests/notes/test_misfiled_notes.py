@@ -215,3 +215,22 @@ def test_removal_in_another_directory_confirms_no_merge(tmp_path, answer, expect
     assert "--moved-notes" in prepare_rows(tmp_path, (2, 3, "c"))["error"]
     prepare_rows(tmp_path, (2, 3, "c"), options=[f"--moved-notes={answer}"])
     assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_same_patient_answer_decides_no_later_template(tmp_path, is_removed):
+    rows = [(1, "", "a"), (2, "", "template"), (3, "", "c")]
+    prepare_rows(tmp_path, *rows, options=NO_HELD_OUT)
+    prepare_rows(tmp_path, (9, "", "a"), options=["--same-text=same-patient"])
+    if is_removed:
+        run_remove(tmp_path, "--patient=2")
+    assert "--same-text" in prepare_rows(tmp_path, (3, "", "template"))["error"]
+    prepare_rows(tmp_path, (3, "", "template"), options=["--same-text=other-patient"])
+    assert prepare_rows(tmp_path, (3, "", "a"))["error"] is None
+    assert ["a", "c", "template"] in list_units(tmp_path)
+
+
+def test_question_names_every_equal_text_that_its_answer_decides(tmp_path):
+    prepare_rows(tmp_path, (1, "", "a"), (2, "", "b"))
+    error = prepare_rows(tmp_path, (8, "", "a"), (9, "", "b"))["error"]
+    assert "line 2" in error and "line 3" in error

@@ -7,6 +7,7 @@ import msgspec
 from parallax_walk.errors import ParallaxError
 from parallax_walk.notes.source_answers import (
     TRANSIENT_QUESTIONS,
+    SameText,
     SourceAnswers,
     SourceKey,
     StoredSource,
@@ -127,7 +128,8 @@ class Answers:
             for source in sources:
                 values = source.stored.values
                 earlier_answers = () if self._replaces_stored else values.get(question, ())
-                values[question] = sorted({*earlier_answers, answer})
+                # `same-patient` is about the patients of one run, and not about their source.
+                values[question] = sorted({*earlier_answers, answer} - {SameText.SAME_PATIENT})
         for source in self._open_sources.values():
             source.stored.subject_forms |= dict.fromkeys(source.used_subject_forms, last_unit_id)
         return msgspec.json.encode(self.stored)

@@ -6,8 +6,9 @@ from collections.abc import Iterator
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text, is_hash_held_out
 from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.patient_questions import PatientQuestions
 from parallax_walk.notes.shared_notes import is_certain_merge
-from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
+from parallax_walk.notes.source_answers import Question, SameText
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.unconfirmed_merges import (
     UNKNOWN_NOTE_DIGEST,
@@ -22,7 +23,6 @@ MIN_HELD_OUT_UNIT_COUNT = 32
 _MAX_HELD_OUT_FRACTION_FACTOR = 2.5
 _WITHDRAWN_UNIT_ID = 0
 _CACHED_PATIENT_COUNT = 1 << 16
-_MAX_LISTED_MOVE_COUNT = 20
 
 _TEMPORARY_TABLES = (
     # The patients that this import names, with the last file that does.
@@ -68,7 +68,7 @@ class PatientTracker:
         self._read_integer = self._tables.writer.read_integer
         self._last_old_unit_id = self._read_integer("SELECT max(unit_id) FROM units")
         self._last_old_note_id = self._tables.last_note_id
-        self._answers_by_location: dict[str, SourceAnswers] = {}
+        self._questions = PatientQuestions(answers)
         # The pairs of units whose equal texts may be templates, however many they are.
         self._doubtful_pairs: set[tuple[int, int]] = set()
         # By unit, the withdrawn patients who had each of its withdrawn texts.
@@ -80,8 +80,6 @@ class PatientTracker:
         # Only a removal asks about a merge of format version 3.
         query = "SELECT digest, source_id FROM unconfirmed_merges WHERE id_digest != ?"
         self._unconfirmed_merges = dict(self._tables.execute(query, (UNKNOWN_NOTE_DIGEST,)))
-        # The location of each move that `--moved-notes` would decide, and whether it requires it.
-        self._unanswered_moves: dict[str, bool] = {}
         self._unnamed_suspended_ids = set(self._list_suspended_units())
 
     def register_patient(self, record: NoteRecord) -> Unit | None:
@@ -104,7 +102,7 @@ class PatientTracker:
         # Only a request that names this number records `folded_entry`.
         if other_entries or all(map(withdrawals.is_withdrawn, (entry, folded_entry))):
             return
-        is_same_patient = self._is_move_a_merge(record.format_location())
+        is_same_patient = self._questions.is_move_a_merge(record.format_location())
         resolve_merge(withdrawals, self._unconfirmed_merges.pop(digest), is_same_patient)
         if not is_same_patient:
             withdrawals.clear_entries([entry])
@@ -254,14 +252,11 @@ class PatientTracker:
         merged_count = sum(self._merge_units(*link) for link in links)
         for row in self._list_evidence("move"):
             merged_count += self._resolve_moves(*row)
-        try:
-            for row in self._list_evidence("text"):
-                merged_count += self._resolve_same_texts(*row)
-            for row in self._tables.execute(_SHARED_NOTES).fetchall():
-                self._resolve_shared_notes(*row)
-        finally:
-            # This question takes precedence, because its answer may settle one about texts.
-            self._check_moves_answered()
+        for row in self._list_evidence("text"):
+            merged_count += self._resolve_same_texts(*row)
+        for row in self._tables.execute(_SHARED_NOTES).fetchall():
+            self._resolve_shared_notes(*row)
+        self._questions.check_answers()
         for row in self._list_evidence("conflict"):
             self._check_conflict(*row)
         self._record_misfiled_notes()
@@ -311,14 +306,14 @@ class PatientTracker:
         if note_count == 1 and moved_note and not has_notes:
             denials = [(Kind.DENIED_MERGE, moved_note[0] + self._tables.get_unit(source).digest)]
         if has_notes or (note_count == 1 and (is_in_use or is_answered)):
-            if not self._is_move_a_merge(location):
+            if not self._questions.is_move_a_merge(location):
                 self._withdrawals.record_entries(denials)
                 return False
         elif denials:
             # A restored store repeats a move for which the site's list has the answer.
             if self._withdrawals.is_withdrawn(denials[0]):
                 return False
-            self._unanswered_moves.setdefault(location, False)
+            self._questions.add_optional_move(location)
             add_unconfirmed_merge(self._tables, source, moved_note[0])
         return self._merge_units(source, target)
 
@@ -365,10 +360,10 @@ class PatientTracker:
             return False
         is_denied = self._answers.given.get(Question.SAME_TEXT) == SameText.OTHER_PATIENT
         is_in_doubt = is_named or (source, target) in self._doubtful_pairs
-        if (is_in_doubt or not is_complete) and not self._is_same_patient(location):
+        if (is_in_doubt or not is_complete) and not self._questions.is_same_patient(location):
             return False
         # A complete copy is a changed number, and the option may have been meant for other rows.
-        if is_denied and not self._is_move_a_merge(location):
+        if is_denied and not self._questions.is_move_a_merge(location):
             return False
         if is_withdrawn:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))
@@ -382,7 +377,9 @@ class PatientTracker:
         withdrawals, survivor_id = self._withdrawals, self._get_survivor_id(unit_id)
         self._tables.execute("DELETE FROM suspensions WHERE unit_id = ?", (survivor_id,))
         is_merge = is_certain_merge(shared_count, total_count) or self._is_withdrawn(survivor_id)
-        ask_question = self._is_move_a_merge if shared_count else self._is_same_patient
+        ask_question = (
+            self._questions.is_move_a_merge if shared_count else self._questions.is_same_patient
+        )
         if is_merge or ask_question(location):
             withdrawals.withdraw_unit(self._tables.get_unit(survivor_id))
             return
@@ -392,35 +389,6 @@ class PatientTracker:
             if withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, id_digest)):
                 withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
                 withdrawals.clear_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
-
-    def _is_move_a_merge(self, location: str) -> bool:
-        """Return this run's answer. Without one, `_check_moves_answered` fails the run."""
-        answer = self._answers.given.get(Question.MOVED_NOTES)
-        if answer is None:
-            self._unanswered_moves[location] = True
-        return answer == SameText.SAME_PATIENT
-
-    def _check_moves_answered(self) -> None:
-        if any(self._unanswered_moves.values()):
-            raise UncertainSourcesError(
-                " and ".join(list(self._unanswered_moves)[:_MAX_LISTED_MOVE_COUNT]),
-                "some notes have moved between this patient and another or a withdrawn one; pass "
-                "--moved-notes same-patient if the two record numbers are one patient, or "
-                "--moved-notes other-patient if the notes were misfiled. The answer applies to "
-                f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately",
-            )
-
-    def _is_same_patient(self, location: str) -> bool:
-        """Return the answer for the row's source, or raise UncertainSourcesError without one."""
-        answer = self._answers_by_location[location].get_answer(Question.SAME_TEXT)
-        if answer is None:
-            raise UncertainSourcesError(
-                location,
-                "this patient has notes whose text is that of another or a withdrawn patient; pass "
-                "--same-text same-patient if the record number has changed, or --same-text "
-                "other-patient if different patients have such texts or the notes were misfiled",
-            )
-        return answer == SameText.SAME_PATIENT
 
     def _check_conflict(self, source: int, target: int, _: int, location: str) -> None:
         """A conflict is settled if other notes of the import show that the patients are one."""
@@ -506,20 +474,21 @@ class PatientTracker:
         self, record: NoteRecord, unit: Unit, id_digest: bytes | None, total_count: int
     ) -> None:
         text_digest = self._tables.key.digest_hash(hash_text(record.text))
-        row = (unit.unit_id, id_digest, total_count, self._register_location(record), text_digest)
+        row = (
+            unit.unit_id,
+            id_digest,
+            total_count,
+            self._questions.register_location(record),
+            text_digest,
+        )
         self._tables.execute("INSERT INTO shared_notes VALUES (?, ?, ?, ?, ?)", row)
 
     def _add_evidence(self, kind: str, source: int, target: int, record: NoteRecord) -> None:
         self._tables.execute(
             """INSERT INTO evidence VALUES (?, ?, ?, 1, ?, ?) ON CONFLICT (kind, source, target)
             DO UPDATE SET note_count = note_count + 1""",
-            (kind, source, target, self._register_location(record), record.file_index),
+            (kind, source, target, self._questions.register_location(record), record.file_index),
         )
-
-    def _register_location(self, record: NoteRecord) -> str:
-        location = record.format_location()
-        self._answers_by_location[location] = record.answers
-        return location
 
     def _list_evidence(self, kind: str) -> Iterator[tuple[int, int, int, str]]:
         query = "SELECT source, target, note_count, location FROM evidence WHERE kind = ?"

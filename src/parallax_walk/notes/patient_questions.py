@@ -1,0 +1,66 @@
+"""Asks whether two record numbers are one patient, and lists every pair that an answer decides."""
+
+from collections.abc import Iterable
+
+from parallax_walk.notes.answers import Answers, UncertainSourcesError
+from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
+
+_MAX_LISTED_LOCATION_COUNT = 20
+
+
+class PatientQuestions:
+    """Valid for one import. A missing answer counts as false, and fails `check_answers`."""
+
+    def __init__(self, answers: Answers) -> None:
+        self._given = answers.given
+        self._answers_by_location: dict[str, SourceAnswers] = {}
+        # The location of each move that `--moved-notes` would decide, and whether it requires it.
+        self._unanswered_moves: dict[str, bool] = {}
+        self._unanswered_texts: dict[str, None] = {}
+
+    def register_location(self, record: NoteRecord) -> str:
+        location = record.format_location()
+        self._answers_by_location[location] = record.answers
+        return location
+
+    def add_optional_move(self, location: str) -> None:
+        self._unanswered_moves.setdefault(location, False)
+
+    def is_move_a_merge(self, location: str) -> bool:
+        answer = self._given.get(Question.MOVED_NOTES)
+        if answer is None:
+            self._unanswered_moves[location] = True
+        return answer == SameText.SAME_PATIENT
+
+    def is_same_patient(self, location: str) -> bool:
+        """A stored `same-patient` is ignored, because it was about the patients of another run."""
+        answer = self._answers_by_location[location].get_answer(Question.SAME_TEXT)
+        if answer != SameText.OTHER_PATIENT and Question.SAME_TEXT not in self._given:
+            self._unanswered_texts[location] = None
+            return False
+        return answer == SameText.SAME_PATIENT
+
+    def check_answers(self) -> None:
+        """The question about moves comes first, because its answer may settle one about texts."""
+        if any(self._unanswered_moves.values()):
+            raise UncertainSourcesError(
+                _join_locations(self._unanswered_moves),
+                "some notes have moved between this patient and another or a withdrawn one; pass "
+                "--moved-notes same-patient if the two record numbers are one patient, or "
+                "--moved-notes other-patient if the notes were misfiled. The answer applies to "
+                f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately",
+            )
+        if self._unanswered_texts:
+            raise UncertainSourcesError(
+                _join_locations(self._unanswered_texts),
+                "this patient has notes whose text is that of another or a withdrawn patient; pass "
+                "--same-text same-patient if the record number has changed, or --same-text "
+                "other-patient if different patients have such texts or the notes were misfiled. "
+                f"The answer applies to {len(self._unanswered_texts):,} patient(s); if they "
+                "differ, import them separately",
+            )
+
+
+def _join_locations(locations: Iterable[str]) -> str:
+    return " and ".join(list(locations)[:_MAX_LISTED_LOCATION_COUNT])
