@@ -234,3 +234,11 @@ def test_question_names_every_equal_text_that_its_answer_decides(tmp_path):
     prepare_rows(tmp_path, (1, "", "a"), (2, "", "b"))
     error = prepare_rows(tmp_path, (8, "", "a"), (9, "", "b"))["error"]
     assert "line 2" in error and "line 3" in error
+
+
+def test_few_texts_of_a_removed_patient_withdraw_nobody_unasked(tmp_path):
+    prepare_rows(tmp_path, *((1, "", text) for text in "abcde"))
+    run_remove(tmp_path, "--patient=1")
+    assert "--same-text" in prepare_rows(tmp_path, (8, "", "a"), (8, "", "b"))["error"]
+    assert prepare_rows(tmp_path, *((9, "", text) for text in "abcde"))["error"] is None
+    assert read_all_notes(tmp_path) == []

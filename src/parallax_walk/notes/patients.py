@@ -355,6 +355,9 @@ class PatientTracker:
         if note_count == 0 or match_count < min_match_count:
             return False
         is_complete, is_named = match_count >= max(2, note_count), self._is_named(source)
+        if is_withdrawn and is_complete:
+            text_counts = map(self._withdrawals.count_owner_texts, self._common_owners[target])
+            is_complete = any(is_certain_merge(match_count, count) for count in text_counts)
         # Two patients of one import may share templates, so only a full and exclusive copy counts.
         if is_named and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target)):
             return False

@@ -106,10 +106,12 @@ class Withdrawals:
         ):
             return True
         # Format version 3 did not mark an unmatched request.
-        query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND substr(value, ?) = ?"
-        return bool(
-            self.tables.writer.read_integer(query, Kind.TEXT_OF_PATIENT, KEY_BYTES + 1, value)
-        )
+        return self.count_owner_texts(value) > 0
+
+    def count_owner_texts(self, digest: bytes) -> int:
+        """Count the TEXT_OF_PATIENT entries of the patient with this `digest`."""
+        query = "SELECT count(*) FROM withdrawal_entries WHERE kind = ? AND substr(value, ?) = ?"
+        return self.tables.writer.read_integer(query, Kind.TEXT_OF_PATIENT, KEY_BYTES + 1, digest)
 
     def find_entries(self, record: NoteRecord, text_hash: bytes) -> list[Entry]:
         """Return the entries that withdraw `record`."""
