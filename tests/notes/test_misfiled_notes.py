@@ -242,3 +242,14 @@ def test_few_texts_of_a_removed_patient_withdraw_nobody_unasked(tmp_path):
     assert "--same-text" in prepare_rows(tmp_path, (8, "", "a"), (8, "", "b"))["error"]
     assert prepare_rows(tmp_path, *((9, "", text) for text in "abcde"))["error"] is None
     assert read_all_notes(tmp_path) == []
+
+
+@pytest.mark.parametrize("moved_count", [1, 2])
+def test_changed_number_beside_a_misfiled_note_asks(tmp_path, moved_count):
+    prepare_rows(tmp_path, *TWO_PATIENTS, (1, 5, "misfiled"), options=NO_HELD_OUT)
+    rows = [(2, 5, "misfiled"), *[(9, 1, "a"), (9, 2, "b")][:moved_count]]
+    error = prepare_rows(tmp_path, *rows)["error"]
+    assert "line 3" in error and "1 move(s)" in error
+    prepare_rows(tmp_path, *rows, options=["--moved-notes=same-patient"])
+    assert list_units(tmp_path) == [["a", "b"], ["c", "d", "misfiled"]]
+    assert run_remove(tmp_path, "--patient=1")["removed_count"] == 2

@@ -288,24 +288,30 @@ class PatientTracker:
             self._add_shared_note(record, patient, None, 1)
 
     def _resolve_moves(self, source: int, target: int, note_count: int, location: str) -> bool:
-        query = "SELECT count(*), min(file_index) FROM evidence WHERE kind = 'move' AND source = ?"
+        moves = "FROM evidence WHERE kind = 'move' AND source = ?"
+        query = f"SELECT count(*), min(file_index) {moves}"
         [(target_count, file_index)] = self._tables.execute(query, (source,))
-        if target_count > 1 or self._get_survivor_id(source) == self._get_survivor_id(target):
+        has_notes = self._tables.find_note("unit_id = ?", source) is not None
+        # Only one target can be this patient. While `source` has notes, it is a new number.
+        query = f"SELECT target {moves} ORDER BY target > ? DESC, note_count DESC, target DESC"
+        main_target = self._read_integer(query, source, self._last_old_unit_id if has_notes else 0)
+        if target != main_target or self._get_survivor_id(source) == self._get_survivor_id(target):
+            return False
+        if target_count > 1 and self._get_survivor_id(source) != source:
             return False
         # An earlier file may be the export of a night before the number changed.
         query = "SELECT 1 FROM named WHERE unit_id = ? AND file_index >= ?"
         is_in_use = self._read_integer(query, source, file_index)
-        has_notes = self._tables.find_note("unit_id = ?", source) is not None
         # A note that moves between two patients who both remain was filed wrongly.
         if has_notes and (is_in_use or target <= self._last_old_unit_id):
             return False
         is_answered = Question.MOVED_NOTES in self._answers.given
-        query = "SELECT id_digest FROM moved_notes WHERE source = ?"
-        moved_note = self._tables.execute(query, (source,)).fetchone()
+        query = "SELECT id_digest FROM moved_notes WHERE source = ? AND target = ?"
+        moved_note = self._tables.execute(query, (source, target)).fetchone()
         denials = []
         if note_count == 1 and moved_note and not has_notes:
             denials = [(Kind.DENIED_MERGE, moved_note[0] + self._tables.get_unit(source).digest)]
-        if has_notes or (note_count == 1 and (is_in_use or is_answered)):
+        if has_notes or target_count > 1 or (note_count == 1 and (is_in_use or is_answered)):
             if not self._questions.is_move_a_merge(location):
                 self._withdrawals.record_entries(denials)
                 return False
