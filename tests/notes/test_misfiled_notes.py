@@ -253,3 +253,9 @@ def test_changed_number_beside_a_misfiled_note_asks(tmp_path, moved_count):
     prepare_rows(tmp_path, *rows, options=["--moved-notes=same-patient"])
     assert list_units(tmp_path) == [["a", "b"], ["c", "d", "misfiled"]]
     assert run_remove(tmp_path, "--patient=1")["removed_count"] == 2
+
+
+def test_merge_keeps_equal_texts_with_different_identifiers(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS[:2], options=NO_HELD_OUT)
+    prepare_rows(tmp_path, (9, 1, "a"), (9, 7, "b"), options=["--moved-notes=same-patient"])
+    assert read_all_notes(tmp_path) == ["a", "b", "b"]

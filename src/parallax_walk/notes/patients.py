@@ -377,7 +377,7 @@ class PatientTracker:
         if is_withdrawn:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))
             return False
-        return self._merge_units(source, target)
+        return self._merge_units(source, target, has_copies=True)
 
     def _resolve_shared_notes(
         self, unit_id: int, shared_count: int, total_count: int, location: str
@@ -413,7 +413,8 @@ class PatientTracker:
             "its notes separately, or --note-id-column '' if the column does not identify a note",
         )
 
-    def _merge_units(self, source_id: int, target_id: int) -> bool:
+    def _merge_units(self, source_id: int, target_id: int, has_copies: bool = False) -> bool:
+        """With `has_copies`, equal texts are one note even if their identifiers differ."""
         tables = self._tables
         source_id, target_id = self._get_survivor_id(source_id), self._get_survivor_id(target_id)
         if source_id == target_id:
@@ -426,10 +427,12 @@ class PatientTracker:
                 value = note.id_digest + tables.get_unit(target_id).digest
                 self._withdrawals.clear_entries([(Kind.MISFILED_NOTE, value)])
             copy = tables.find_note(
-                "text_digest = ? AND unit_id = ? AND note_id > ? AND is_held_out IS NULL",
+                """text_digest = ? AND unit_id = ? AND note_id > ? AND is_held_out IS NULL
+                AND (id_digest IS NULL OR ?)""",
                 note.text_digest,
                 target_id,
                 self._last_old_note_id,
+                has_copies or note.id_digest is None,
             )
             if copy is None or (note.is_held_out is None and note.id_digest is not None):
                 tables.move_note(note, target_id)
