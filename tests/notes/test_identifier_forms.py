@@ -109,3 +109,32 @@ def test_old_identifier_of_a_contained_patient_carries_a_withdrawal(tmp_path):
     document = build_document("b", contained=[patient], subject={"reference": "#p"})
     assert prepare_resources(tmp_path, document)["error"] is None
     assert read_all_notes(tmp_path) == []
+
+
+def build_migrated_document(number, legacy_number):
+    identifiers = [
+        {"system": "urn:mrn", "value": number},
+        {"system": "urn:legacy", "value": legacy_number, "use": "old"},
+    ]
+    patient = {"id": "p", "identifier": identifiers}
+    return build_document(f"<{number}>", contained=[patient], subject={"reference": "#p"})
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_old_identifier_of_another_system_merges_no_current_number(tmp_path, step):
+    documents = [build_migrated_document(*numbers) for numbers in ("12", "23", "44")][::step]
+    assert "--patient-system" in prepare_resources(tmp_path, *documents)["error"]
+    prepare_resources(tmp_path, *documents, options=["--patient-system=urn:mrn"])
+    assert list_units(tmp_path) == [["<1>"], ["<2>"], ["<4>"]]
+
+
+@pytest.mark.parametrize(
+    ("option", "unit_count"), [("--moved-notes=same-patient", 1), ("--patient-system=urn:mrn", 2)]
+)
+def test_old_identifier_that_equals_a_number_without_a_system_asks(tmp_path, option, unit_count):
+    prepare_rows(tmp_path, (2, 1, "a"))
+    document = build_migrated_document("1", "2")
+    assert "--patient-system" in prepare_resources(tmp_path, document)["error"]
+    for options in ([option], []):
+        assert prepare_resources(tmp_path, document, options=options)["error"] is None
+    assert len(list_units(tmp_path)) == unit_count

@@ -1,9 +1,15 @@
 """Detects FHIR identifiers that have the same value and different systems."""
 
-from parallax_walk.notes.answers import UncertainSourcesError
-from parallax_walk.notes.note import NoteRecord
-from parallax_walk.notes.source_answers import Question
+from parallax_walk.notes.answers import Answers, UncertainSourcesError
+from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.source_answers import Question, SameText
 from parallax_walk.notes.tables import NoteTables
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+_PATIENT_SYSTEM_REASON = (
+    "a patient of another identifier system has the same value; pass --patient-system URL with a "
+    "system whose values are unique within the site"
+)
 
 
 def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
@@ -24,11 +30,35 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
         if _replace_system(tables, digest, record.patient_system) and not record.answers.get_answer(
             Question.PATIENT_SYSTEM
         ):
+            raise UncertainSourcesError(record.format_location(), _PATIENT_SYSTEM_REASON)
+
+
+def confirm_link(withdrawals: Withdrawals, link: PatientLink, answers: Answers) -> bool:
+    """Return whether `link` holds. Its `foreign_identifier` may equal another patient's number."""
+    if link.foreign_identifier is None:
+        return True
+    tables, (value, system) = withdrawals.tables, link.foreign_identifier
+    digests = set(map(tables.key.digest_patient_id, (link.former_patient_id, link.patient_id)))
+    units = {digest: tables.find_unit("digest = ?", digest) for digest in digests}
+    if len({tables.get_survivor(unit).digest if unit else key for key, unit in units.items()}) == 1:
+        return True
+    digest, location = tables.key.digest_patient_id(value), f"{link.file!r}, {link.position}"
+    is_known = units[digest] or withdrawals.is_withdrawn((Kind.PATIENT, digest))
+    query = "SELECT 1 FROM identifier_systems WHERE digest = ?"
+    if is_known and not tables.writer.read_integer(query, digest):
+        answer = answers.given.get(Question.MOVED_NOTES)
+        if answer is None:
             raise UncertainSourcesError(
-                record.format_location(),
-                "a patient of another identifier system has the same value; pass --patient-system "
-                "URL with a system whose values are unique within the site",
+                location,
+                "a linked identifier of another system equals a known record number; pass "
+                "--moved-notes same-patient if they are one patient, or else --patient-system URL "
+                "with the system of the current record numbers",
             )
+        if answer == SameText.OTHER_PATIENT:
+            return False
+    if _replace_system(tables, digest, system):
+        raise UncertainSourcesError(location, _PATIENT_SYSTEM_REASON)
+    return True
 
 
 def _replace_system(tables: NoteTables, digest: bytes, system: str) -> bool:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
-from parallax_walk.notes.identifier_systems import check_identifier_systems
+from parallax_walk.notes.identifier_systems import check_identifier_systems, confirm_link
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     RETRACTED_STATUSES,
@@ -63,7 +63,7 @@ class NoteImporter:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients = PatientTracker(withdrawals, answers, held_out_fraction)
         self._returned_notes = ReturnedNotes(withdrawals)
-        self._restores_withdrawn = restores_withdrawn
+        self._answers, self._restores_withdrawn = answers, restores_withdrawn
         self._withdrawal_filter = WithdrawalFilter(withdrawals, self._patients, restores_withdrawn)
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
@@ -85,7 +85,8 @@ class NoteImporter:
             if isinstance(record, PatientLink):
                 self._converter.convert_patient(record.former_patient_id)
                 self._converter.convert_patient(record.patient_id)
-                self._patients.record_link(record)
+                if confirm_link(self._withdrawals, record, self._answers):
+                    self._patients.record_link(record)
                 continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id

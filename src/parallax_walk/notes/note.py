@@ -87,6 +87,10 @@ class PatientLink(msgspec.Struct, gc=False):
     patient_id: str
     # If set, `former_patient_id` names this patient only among the units up to this one.
     last_unit_id: int | None = None
+    # The value and system of the linked identifier, if the Patient's own has another system.
+    foreign_identifier: tuple[str, str] | None = None
+    position: str = ""
+    file: str = ""
 
 
 # A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.

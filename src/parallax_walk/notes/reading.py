@@ -165,6 +165,7 @@ class SourceReader:
                         continue
                     if isinstance(row, PatientLink):
                         self.report.patient_link_count += 1
+                        row.file = str(path)
                         yield row
                         continue
                     position = row.position

@@ -242,15 +242,24 @@ def _read_links(
     ]
     for link in links:
         try:
-            patient_ids = [
-                _select_patient_id(item, system)
-                for item in (patient, _resolve_reference(link.other, [], options, context))
-            ]
+            patients = (patient, _resolve_reference(link.other, [], options, context))
+            patient_ids = [_select_patient_id(item, system) for item in patients]
         except ValueError:
             yield BadRow(position, "a linked Patient has no identifier; check --patient-system")
         else:
             is_replaced = link.type in ("replaced-by", "refer")
-            yield PatientLink(*(patient_ids if is_replaced else reversed(patient_ids)))
+            former_id, patient_id = patient_ids if is_replaced else patient_ids[::-1]
+            row = PatientLink(former_id, patient_id, position=position)
+            own_system, other_system = map(_find_identifier_system, patients, patient_ids)
+            if own_system and other_system and own_system != other_system:
+                row.foreign_identifier = (patient_ids[1], other_system)
+            yield row
+
+
+def _find_identifier_system(patient: Patient, patient_id: str) -> str | None:
+    items = [item for item in patient.identifier if item.value == patient_id and item.system]
+    systems = [item.system for item in items if item.use != "old" or len(items) == 1]
+    return None if patient.id == patient_id else min(filter(None, systems), default=None)
 
 
 def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOptions) -> Row:
@@ -307,10 +316,7 @@ def _read_document(
         if document.subject is not None:
             patient = _resolve_reference(document.subject, document.contained, options, context)
             row.patient_id = _get_patient_id(patient, options)
-            systems = (item.system for item in patient.identifier if item.value == row.patient_id)
-            row.patient_system = (
-                None if patient.id == row.patient_id else min(filter(None, systems), default=None)
-            )
+            row.patient_system = _find_identifier_system(patient, row.patient_id)
             yield from _link_earlier_forms(patient, row.patient_id, options)
             if (document.subject.reference or "").startswith("#"):
                 yield from _read_links(position, patient, options, context)
