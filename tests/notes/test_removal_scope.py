@@ -117,3 +117,29 @@ def test_removed_identifier_erases_a_copy_that_was_stored_without_one(tmp_path):
     run_remove(tmp_path, "--note-id=1")
     prepare_rows(tmp_path, *TWO_PATIENTS[:2])
     assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.parametrize(
+    ("text", "status"), [("b", "entered-in-error"), ("", "entered-in-error"), ("b", "final")]
+)
+@pytest.mark.parametrize(
+    ("answer", "expected_notes"), [("same-patient", []), ("other-patient", ["new"])]
+)
+def test_new_number_with_a_retracted_or_removed_note_of_a_removed_patient_asks(
+    tmp_path, text, status, answer, expected_notes
+):
+    prepare_rows(tmp_path, *TWO_PATIENTS[:2])
+    if status == "final":
+        run_remove(tmp_path, "--note-id=2")
+    run_remove(tmp_path, "--patient=1")
+
+    def prepare_patient(patient_id, *options):
+        rows = [(patient_id, 2, text, status), (patient_id, 5, "new", "final")]
+        options = ["--status-column=state", *options]
+        return prepare_rows(tmp_path, *rows, header=(*HEADER, "state"), options=options)
+
+    assert prepare_patient(1)["error"] is None
+    assert "--moved-notes" in prepare_patient(9)["error"]
+    for options in ([f"--moved-notes={answer}"], []):
+        assert prepare_patient(9, *options)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

@@ -131,6 +131,8 @@ class NoteImporter:
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
         stored = self._find_by_id(record, id_digest, is_converted)
+        if stored is None and record.status not in CURRENT_STATUSES:
+            self._withdrawal_filter.review_patient(record, text_hash)
         if stored and not self._ignores_versions and compare_record(record, stored.version) < 0:
             counts.outdated_count += 1
         elif record.status == NoteStatus.UNREADABLE:

@@ -230,7 +230,7 @@ class PatientTracker:
             withdrawals.withdraw_entries(withdrawals.list_patient_entries(record.patient_id or ""))
         else:
             total_count = withdrawals.count_patient_texts(text_hash)
-            self._add_shared_note(record, patient, id_digest, total_count)
+            self.add_shared_note(record, patient, id_digest, total_count)
 
     def withdraw_former_identifier(
         self, record: NoteRecord, stored: StoredNote, text_hash: bytes
@@ -241,7 +241,7 @@ class PatientTracker:
         if not owner.is_patient:
             self._withdrawals.withdraw_unit(owner)
         elif is_same_text or record.answers.trusts_note_ids:
-            self._add_shared_note(record, owner, stored.id_digest, self._count_notes(owner.unit_id))
+            self.add_shared_note(record, owner, stored.id_digest, self._count_notes(owner.unit_id))
             self._withdrawals.withdraw_notes("note_id = ?", stored.note_id)
         else:
             self._add_withdrawn_conflict(record, owner)
@@ -285,7 +285,7 @@ class PatientTracker:
         if owners and (
             record.note_id is None or self._withdrawals.count_patient_texts(text_hash) == 1
         ):
-            self._add_shared_note(record, patient, None, 1)
+            self.add_shared_note(record, patient, None, 1)
 
     def _resolve_moves(self, source: int, target: int, note_count: int, location: str) -> bool:
         moves = "FROM evidence WHERE kind = 'move' AND source = ?"
@@ -345,7 +345,7 @@ class PatientTracker:
             self._unnamed_suspended_ids.remove(unit.unit_id)
             query = "SELECT id_digest FROM suspensions WHERE unit_id = ?"
             for (id_digest,) in self._tables.execute(query, (unit.unit_id,)):
-                self._add_shared_note(record, unit, id_digest, 0)
+                self.add_shared_note(record, unit, id_digest, 0)
 
     def _list_suspended_units(self) -> list[int]:
         return [row[0] for row in self._tables.execute("SELECT DISTINCT unit_id FROM suspensions")]
@@ -397,7 +397,8 @@ class PatientTracker:
         for (id_digest,) in self._tables.execute(query, (unit_id,)):
             if withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, id_digest)):
                 withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
-                withdrawals.clear_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
+            if withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
+                withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)], is_withdrawn=False)
 
     def _check_conflict(self, source: int, target: int, _: int, location: str) -> None:
         """A conflict is settled if other notes of the import show that the patients are one."""
@@ -482,7 +483,7 @@ class PatientTracker:
     def _add_withdrawn_conflict(self, record: NoteRecord, unit: Unit | None) -> None:
         self._add_evidence("conflict", _WITHDRAWN_UNIT_ID, unit.unit_id if unit else -1, record)
 
-    def _add_shared_note(
+    def add_shared_note(
         self, record: NoteRecord, unit: Unit, id_digest: bytes | None, total_count: int
     ) -> None:
         text_digest = self._tables.key.digest_hash(hash_text(record.text))

@@ -58,6 +58,8 @@ class WithdrawalFilter:
         else:
             if Kind.PATIENT_NOTE_ID in kinds and record.patient_id is not None:
                 self._patients.withdraw_new_identifier(record, text_hash)
+            elif Kind.NOTE_ID in kinds:
+                self.review_patient(record, text_hash)
             if stored is not None:
                 withdrawals.withdraw_notes("note_id = ?", stored.note_id)
             elif Kind.NOTE_ID in kinds and patient is not None:
@@ -71,6 +73,25 @@ class WithdrawalFilter:
         if not (has_other_copy or withdrawals.is_withdrawn(text)):
             withdrawals.withdraw_entries([text])
         return True
+
+    def review_patient(self, record: NoteRecord, text_hash: bytes) -> None:
+        """Ask if `record`, which stores nothing, has a withdrawn patient's note and a new number."""
+        withdrawals, key = self._withdrawals, self._tables.key
+        if withdrawals.is_empty or record.note_id is None or record.patient_id is None:
+            return
+        id_digest = key.digest_note_id(record.note_id)
+        state = withdrawals.read_state((Kind.PATIENT_NOTE_ID, id_digest))
+        if state is None and withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
+            # The note may have been removed before its patient.
+            state = set(withdrawals.read_owner_states(text_hash).values()) == {1}
+        digest = key.digest_patient_id(record.patient_id)
+        if (
+            state
+            and withdrawals.read_state((Kind.PATIENT, digest)) is None
+            and withdrawals.is_evidence_of_withdrawal(id_digest, text_hash, digest)
+            and (patient := self._patients.register_patient(record))
+        ):
+            self._patients.add_shared_note(record, patient, id_digest, total_count=0)
 
     def _skip_patient_note(
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
