@@ -161,3 +161,17 @@ def test_recreation_without_versions_asks(tmp_path, answer, expected_notes):
     for _ in range(2):
         report = prepare_resources(tmp_path, *resources, options=[f"--deleted-notes={answer}"])
         assert report["error"] is None and read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    "retraction",
+    [
+        build_version("a", 2, status="entered-in-error"),
+        build_version("b", 2, id="2", **REPLACEMENT),
+    ],
+)
+def test_restoration_keeps_a_retraction_of_its_own_export(tmp_path, retraction, step):
+    resources = [retraction, build_version("a", 1)][::step]
+    report = prepare_resources(tmp_path, *resources, options=["--restore-withdrawn"])
+    assert report["error"] is None and "a" not in read_all_notes(tmp_path)

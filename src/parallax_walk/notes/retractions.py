@@ -16,6 +16,8 @@ class Retractions:
 
     def __init__(self, tables: NoteTables) -> None:
         self._tables = tables
+        # The rows that this run has retracted, with the index of the last file that did.
+        self._file_indices: dict[bytes, int] = {}
 
     def list_digests(
         self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
@@ -32,6 +34,7 @@ class Retractions:
             stored.version if stored and record.status == NoteStatus.DELETED else record.version
         )
         earlier_versions = self.read_versions(digest)
+        self._file_indices[digest] = record.file_index
         if all(
             earlier is None or compare_record(record, earlier) > 0 for earlier in earlier_versions
         ):
@@ -43,8 +46,12 @@ class Retractions:
     ) -> bool:
         """Return False if a retraction still holds for the current `record`."""
         rows = [(digest, version) for digest in digests for version in self.read_versions(digest)]
-        for digest, version in () if is_forced else rows:
+        for digest, version in rows:
+            if is_forced and (record.version is None or digest not in self._file_indices):
+                continue
             order = compare_record(record, version)
+            if is_forced and order == 0 and self._file_indices[digest] < record.file_index:
+                continue
             # Format version 3 did not store the cause, but only a label retracts a current version.
             is_label = digest == digests[2] or (isinstance(version, float) and record.version)
             if order < 0 or (
