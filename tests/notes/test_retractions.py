@@ -3,7 +3,7 @@
 import pytest
 
 from tests.notes.note_files import build_document, read_all_notes
-from tests.notes.test_nightly_exports import prepare_resources
+from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
 RESTRICTED = {"securityLabel": [{"coding": [{"code": "R"}]}]}
 REPLACEMENT = {"relatesTo": [{"code": "replaces", "target": {"reference": "DocumentReference/1"}}]}
@@ -175,3 +175,24 @@ def test_restoration_keeps_a_retraction_of_its_own_export(tmp_path, retraction, 
     resources = [retraction, build_version("a", 1)][::step]
     report = prepare_resources(tmp_path, *resources, options=["--restore-withdrawn"])
     assert report["error"] is None and "a" not in read_all_notes(tmp_path)
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["<3>"]), ("erase", [])])
+def test_version_after_a_retracted_row_without_one_asks(
+    tmp_path, is_stored, answer, expected_notes
+):
+    def prepare_versions(versions, *options):
+        header = ("mrn", "note_id", "text", "state", "changed")
+        rows = [
+            (1, 1, f"<{item}>", "final" if item else "entered-in-error", item) for item in versions
+        ]
+        options = ["--status-column=state", "--version-column=changed", *options]
+        return prepare_rows(tmp_path, *rows, header=header, options=options)
+
+    for versions in ([1, 2], [""], [1, 2])[not is_stored :]:
+        assert prepare_versions(versions)["error"] is None
+    assert "--deleted-notes" in prepare_versions([3])["error"]
+    for options in ([f"--deleted-notes={answer}"], []):
+        assert prepare_versions([3], *options)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

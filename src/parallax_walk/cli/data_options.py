@@ -89,7 +89,7 @@ MovedNotes = Annotated[
 ]
 DeletedNotesOption = Annotated[
     DeletedNotes | None,
-    _create_option("--deleted-notes", "Decides FHIR deletions whose order is not known."),
+    _create_option("--deleted-notes", "Decides deletions whose order is not known."),
 ]
 EarlierIdTypeOption = Annotated[
     EarlierIdType | None,

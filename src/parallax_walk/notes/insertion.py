@@ -347,6 +347,7 @@ class NoteImporter:
         has_other_patient = record.patient_id is not None and owner.is_patient and owner != patient
         if has_other_patient and stored.text_digest != digest:
             self._patients.record_conflict(record, owner, patient)
+        self._deletions.record_preceding_version(record, stored)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
 
@@ -358,12 +359,10 @@ class NoteImporter:
         text_digest: bytes,
     ) -> bool:
         """An export that is older than a retraction or an amendment must not undo it."""
-        if (
-            id_digest
-            and not self._restores_withdrawn
-            and self._deletions.is_deleted(record, id_digest, stored)
-        ):
-            return True
+        if id_digest and not self._restores_withdrawn:
+            if self._deletions.is_deleted(record, id_digest, stored):
+                return True
+            self._deletions.review_retraction(record, id_digest)
         # With `restores_withdrawn`, the later row prevails.
         self._deletions.pending.pop(id_digest or b"", None)
         digests = self._retractions.list_digests(record, id_digest, text_digest)

@@ -1,4 +1,4 @@
-"""Orders a FHIR deletion without a time among the versions of its document, or asks."""
+"""Orders a deletion or retraction without a time among the versions of its note, or asks."""
 
 import time
 
@@ -11,6 +11,8 @@ from parallax_walk.notes.tables import StoredNote
 # These follow the digest of an identifier in the table `retractions`. The first row has the time
 # at which a deletion was imported. The second marks a document that was created again.
 _IMPORT_TIME_SUFFIX, _RECREATED_SUFFIX = b"deleted", b"recreated"
+# This row has the latest version that precedes a table's retraction without a version.
+_PRECEDING_VERSION_SUFFIX = b"preceding"
 
 
 class UndatedDeletions:
@@ -21,6 +23,8 @@ class UndatedDeletions:
         self.pending: dict[bytes, NoteRecord] = {}
         # The latest record without a version that cancelled a deletion of this run.
         self.recreating_record: NoteRecord | None = None
+        # The notes whose preceding version was unknown before this run.
+        self._unordered_digests: set[bytes] = set()
 
     def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
         self.pending[id_digest] = record
@@ -70,13 +74,34 @@ class UndatedDeletions:
         retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
         return False
 
+    def record_preceding_version(self, record: NoteRecord, stored: StoredNote) -> None:
+        """Call it when `record` retracts `stored`."""
+        if record.version is None and stored.version is not None and stored.id_digest:
+            digest = stored.id_digest + _PRECEDING_VERSION_SUFFIX
+            self._retractions.write_version(digest, stored.version)
+
+    def review_retraction(self, record: NoteRecord, id_digest: bytes) -> None:
+        """Ask whether the current table row `record` follows a retraction without a version."""
+        retractions, digest = self._retractions, id_digest + _PRECEDING_VERSION_SUFFIX
+        is_versioned_row = record.version is not None and record.answers.stored.key.names
+        if not is_versioned_row or retractions.read_versions(id_digest) != [None]:
+            return
+        if not (versions := retractions.read_versions(digest)):
+            self._unordered_digests.add(id_digest)
+        elif compare_record(record, versions[0]) <= 0:
+            return
+        if id_digest not in self._unordered_digests and _is_document_kept(record):
+            retractions.delete_row(id_digest)
+        else:
+            retractions.write_version(digest, record.version)
+
 
 def _is_document_kept(record: NoteRecord) -> bool:
     answer = record.answers.get_answer(Question.DELETED_NOTES)
     if answer is None:
         raise UncertainSourcesError(
             record.format_location(),
-            "a deletion without a time may precede or follow the latest version of this document; "
-            "pass --deleted-notes keep if the document exists now, or else --deleted-notes erase",
+            "a deletion or retraction without a version may precede or follow this note's latest "
+            "one; pass --deleted-notes keep if the note exists now, or else --deleted-notes erase",
         )
     return answer == DeletedNotes.KEEP
