@@ -196,3 +196,19 @@ def test_version_after_a_retracted_row_without_one_asks(
     for options in ([f"--deleted-notes={answer}"], []):
         assert prepare_versions([3], *options)["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("has_label", [False, True])
+def test_label_that_a_bundle_has_from_one_entry_retracts_no_other(tmp_path, has_label):
+    document = build_version("a", 1, securityLabel=[{"coding": [{"code": "N"}]}] * has_label)
+    entries = [
+        {"resource": item} for item in (document, build_version("b", 1, id="2", **RESTRICTED))
+    ]
+    meta = {"security": [{"code": "R"}]}
+    prepare_resources(tmp_path, document)
+    bundle = wrap_entries(*entries, meta=meta)
+    assert (prepare_resources(tmp_path, bundle)["error"] is None) == has_label
+    assert prepare_resources(tmp_path, bundle, options=["--skip-bad-rows"])["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]
+    prepare_resources(tmp_path, wrap_entries(entries[0], meta=meta))
+    assert read_all_notes(tmp_path) == []

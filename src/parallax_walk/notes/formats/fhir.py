@@ -143,6 +143,8 @@ class Context(msgspec.Struct):
     patients: Mapping[str, Patient] = {}
     status: NoteStatus = NoteStatus.CURRENT
     depth: int = 0
+    # A Bundle repeats the restricting labels of its entries, which need not apply to the others.
+    has_summary_label: bool = False
 
 
 def open_fhir_source(options: ReadOptions) -> SourceAnswers:
@@ -207,6 +209,12 @@ def _read_bundle(
             if is_doubtful and get_patient_system(options) is None:
                 patient = Patient()
             patients |= dict.fromkeys(references, patient)
+    labels = _list_labels(bundle).difference(_UNRESTRICTED_LABELS, options.allowed_security_labels)
+    is_summary = bool(labels) and not labels.difference(
+        *(_list_labels(msgspec.convert(entry.resource, Resource)) for entry in bundle.entry)
+    )
+    has_summary_label = is_summary or context.has_summary_label
+    restrictions = msgspec.structs.replace(bundle, meta=None) if is_summary else bundle
     # A history lists the newest change first.
     is_history, later_references = bundle.type == "history", set()
     for number, entry in enumerate(bundle.entry, 1):
@@ -224,8 +232,8 @@ def _read_bundle(
             reason = "a PATCH is not applied, and may retract a note; export the changed resource"
             yield BadRow(entry_position, reason, is_uncertain)
         else:
-            status = _apply_restrictions(context.status, bundle, [entry], options)
-            inner_context = Context(patients, status, context.depth + 1)
+            status = _apply_restrictions(context.status, restrictions, [entry], options)
+            inner_context = Context(patients, status, context.depth + 1, has_summary_label)
             yield from read_resource(entry_position, entry.resource, options, inner_context)
 
 
@@ -328,6 +336,11 @@ def _read_document(
         is_draft = document.doc_status in ("preliminary", "partial", "registered")
         row.status = NoteStatus.DRAFT
         yield BadRow(position, "status is not current or docStatus is not final", not is_draft, row)
+        return
+    is_unlabelled = context.has_summary_label and not _list_labels(document)
+    if is_current and is_unlabelled and not options.is_removal:
+        reason = "has no security label, and its Bundle has that of a restricted entry"
+        yield BadRow(position, reason, is_uncertain=True, source=row)
         return
     is_retracted_by_id = not is_current and row.note_id is not None
     try:
@@ -465,14 +478,18 @@ def _apply_restrictions(
     status: NoteStatus, resource: Resource, parts: list[Element], options: ReadOptions
 ) -> NoteStatus:
     """A modifierExtension or implicitRules can change the meaning of a resource."""
-    codings = [
-        *(resource.meta.security if resource.meta else ()),
-        *(coding for label in resource.security_label for coding in label.coding or [Coding()]),
-    ]
-    labels = {coding.code for coding in codings}.difference(_UNRESTRICTED_LABELS)
+    labels = _list_labels(resource).difference(_UNRESTRICTED_LABELS)
     is_modified = any(part.modifier_extension for part in (resource, *parts))
     if is_modified or resource.implicit_rules or status == NoteStatus.RETRACTED:
         return NoteStatus.RETRACTED
     if labels.difference(options.allowed_security_labels):
         return NoteStatus.RESTRICTED
     return NoteStatus.ADMITTED if labels and status == NoteStatus.CURRENT else status
+
+
+def _list_labels(resource: Resource) -> set[str | None]:
+    codings = [
+        *(resource.meta.security if resource.meta else ()),
+        *(coding for label in resource.security_label for coding in label.coding or [Coding()]),
+    ]
+    return {coding.code for coding in codings}
