@@ -134,7 +134,7 @@ def test_new_number_with_a_retracted_or_removed_note_of_a_removed_patient_asks(
     run_remove(tmp_path, "--patient=1")
 
     def prepare_patient(patient_id, *options):
-        rows = [(patient_id, 2, text, status), (patient_id, 5, "new", "final")]
+        rows = [(patient_id, 2, text, status), (patient_id, 10 + patient_id, "new", "final")]
         options = ["--status-column=state", *options]
         return prepare_rows(tmp_path, *rows, header=(*HEADER, "state"), options=options)
 

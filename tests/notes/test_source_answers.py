@@ -69,7 +69,7 @@ def test_version_format_belongs_to_its_table(tmp_path):
 
 @pytest.mark.parametrize(
     ("option", "row"),
-    [("--trust-note-ids", (2, 1, "b")), ("--same-text=same-patient", (2, 2, "a"))],
+    [("--trust-note-ids", (2, 1, "b")), ("--same-text=other-patient", (2, 2, "a"))],
 )
 def test_answer_about_identity_belongs_to_its_table(tmp_path, option, row):
     prepare_rows(tmp_path, (1, 1, "a"), options=[option])

@@ -75,7 +75,7 @@ class WithdrawalFilter:
         return True
 
     def review_patient(self, record: NoteRecord, text_hash: bytes) -> None:
-        """Ask if `record`, which stores nothing, has a withdrawn patient's note and a new number."""
+        """Ask if the skipped `record` has a withdrawn patient's note and a new number."""
         withdrawals, key = self._withdrawals, self._tables.key
         if withdrawals.is_empty or record.note_id is None or record.patient_id is None:
             return
