@@ -1,0 +1,14 @@
+# A misfiled note changed its split after a restore
+
+**Found.** The property test of random histories, at seed 1319. A training note became a held-out
+one.
+
+**Cause.** The backup had the note under a patient who was removed later. The site's list deleted
+it, and the repeated export added it as a new note of its right patient.
+
+**Fix.** That deletion keeps the split under the digest of the text, unless another note has the
+text.
+
+**Cost.** None.
+
+**Test.** `tests/notes/test_random_histories.py`.
