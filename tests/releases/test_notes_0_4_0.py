@@ -233,10 +233,17 @@ def test_list_alone_keeps_the_original_of_a_removed_double_entry(sites):
     assert report["added_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored lab0 and 4 like lab and 04")
 def test_removal_takes_no_note_of_a_prefix_with_a_further_zero(sites):
     report = run_remove(sites["similar_prefixes"], "--note-id=4", "--note-id-prefix=lab")
-    assert report["removed_count"] == 0
+    assert report["removed_count"] == 0 and report["unmatched"] and report["hints"]
+
+
+def test_padded_note_id_is_removed_as_exported_or_after_an_import(sites):
+    site, option = sites["prefix"], "--note-id-prefix=lab"
+    assert run_remove(site, "--note-id=0070004", option)["removed_count"] == 1
+    content = b"mrn,note_id,status,text\n1,0080000,final,new\n"
+    assert run_unanswered(site, "b.csv", content, option)["error"] is None
+    assert run_remove(site, "--note-id=70005", option)["removed_count"] == 1
 
 
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the form of FHIR subjects")

@@ -195,6 +195,7 @@ def remove_data(
     lines = [
         *format_problems(reader.report),
         f"Removed: {report.removed_count:,}. The site's list is {report.withdrawals_file}.",
+        *report.hints,
     ]
     if patient_ids and report.has_notes_without_patient:
         lines.append(

@@ -63,6 +63,8 @@ class IdentifierConverter:
         self.note_ids = BinaryIdentifiers(writer, NOTE_ID_TYPE_SETTING)
         # The prefixes under which this run has found a stored note by a guessed form.
         self._reformatted_prefixes: set[str] = set()
+        # Whether a `--note-id` argument may name a stored note that it did not match.
+        self.has_ambiguous_padding = False
         self._convert_unit_once = functools.lru_cache(_CACHED_PATIENT_COUNT, typed=True)(
             self._convert_unit
         )
@@ -146,31 +148,39 @@ class IdentifierConverter:
                 continue
             earlier_digest = key.digest_note_id(form)
             if prefix and form not in own_forms:
-                if converted_count or not self._is_same_note(record, prefix, earlier_digest):
+                if converted_count or not self._is_same_note(record, prefix, form):
                     continue
                 self._reformatted_prefixes.add(prefix)
-            converted_count += tables.execute(
+            row_count = tables.execute(
                 "UPDATE notes SET id_digest = ? WHERE id_digest IN (?, ?) AND +note_id <= ?",
                 (digest, earlier_digest, key.digest_folded_note_id(form), self._last_note_id),
             ).rowcount
+            converted_count += row_count
+            setting_name = _get_padding_setting(prefix, form)
+            if setting_name and record.file and (row_count or form in own_forms):
+                tables.writer.write_setting(setting_name, 1)
             self._move_retractions(earlier_digest, digest)
             for kind in (Kind.NOTE_ID, Kind.PATIENT_NOTE_ID):
                 self._copy_entry((kind, earlier_digest), digest)
             self._copy_version_2_entry(NoteRecord(b"", note_id=form), (Kind.NOTE_ID, digest))
         return converted_count > 0
 
-    def _is_same_note(self, record: NoteRecord, prefix: str, guessed_digest: bytes) -> bool:
+    def _is_same_note(self, record: NoteRecord, prefix: str, guessed_form: str) -> bool:
         """A guess may belong to another prefix: clinic1 and 057 were stored as clinic10 and 57."""
-        tables = self._tables
+        tables, guessed_digest = self._tables, self._tables.key.digest_note_id(guessed_form)
         note, is_delimited = (
             tables.find_note("id_digest = ?", guessed_digest),
             not prefix[-1].isdigit(),
         )
+        # An argument of `data remove --note-id` has no file, and nothing to compare.
+        setting_name = None if record.file else _get_padding_setting(prefix, guessed_form)
+        if setting_name and not tables.writer.read_setting(setting_name):
+            self.has_ambiguous_padding |= note is not None
+            return False
         if note is None:
             return is_delimited and prefix in self._reformatted_prefixes
         is_same_text = note.text_digest == tables.key.digest_hash(hash_text(record.text))
         if record.patient_id is None or not tables.get_unit(note.unit_id).is_patient:
-            # An argument of `data remove --note-id` has no file, and nothing to compare.
             return is_same_text or (is_delimited and not record.file)
         unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id))
         is_same_patient = unit is not None and tables.get_survivor(unit).unit_id == note.unit_id
@@ -201,3 +211,9 @@ class IdentifierConverter:
         for (value,) in rows.fetchall():
             query = "UPDATE OR IGNORE retractions SET digest = ? WHERE digest = ?"
             self._tables.execute(query, (digest + value[len(digest) :], value))
+
+
+def _get_padding_setting(prefix: str, form: str) -> str | None:
+    """Name the setting that shows that `prefix` had numbers padded like `form`, if it is padded."""
+    is_padded = prefix and form.startswith(f"{prefix}0")
+    return f"earlier_padding {len(form)} {prefix}" if is_padded else None

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import msgspec
 
-from parallax_walk.notes.binary_identifiers import NOTE_ID_TYPE_SETTING, PATIENT_ID_TYPE_SETTING
 from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.database import (
     NOTES_FORMAT_VERSION,
@@ -135,8 +134,9 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
             if previous.read_format_version() == 3:
                 _clear_double_entry_texts(writer, key, previous)
             writer.write_setting("answers", previous.read_setting("answers", b"{}"))
-            for name in ("last_version_3_unit_id", PATIENT_ID_TYPE_SETTING, NOTE_ID_TYPE_SETTING):
-                writer.write_setting(name, previous.read_setting(name))
+            for name, value in previous.read_rows("SELECT * FROM settings"):
+                if name == "last_version_3_unit_id" or name.startswith("earlier_"):
+                    writer.write_setting(name, value)
             _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
 
 

@@ -34,6 +34,7 @@ class RemovalReport:
     removed_count: int = 0
     unmatched: list[str] = field(default_factory=list)
     unanswered: list[str] = field(default_factory=list)
+    hints: list[str] = field(default_factory=list)
     has_notes_without_patient: bool = False
     error: str | None = None
 
@@ -52,6 +53,7 @@ def remove_notes(
     """
     list_path = find_site(directory, config_file).withdrawals_path
     report = RemovalReport(str(list_path))
+    hints: set[str] = set()
     with contextlib.closing(StoreWriter(directory)) as writer:
         with writer.open_transaction():
             withdrawals = Withdrawals(open_tables(writer))
@@ -59,7 +61,9 @@ def remove_notes(
             if answers is not None:
                 answers.inherit_answers(writer.read_setting("answers", b"{}"))
             move_answer = answers.given.get(Question.MOVED_NOTES) if answers else None
-            matches = _apply_requests(withdrawals, patient_ids, note_ids, records, move_answer)
+            matches = _apply_requests(
+                withdrawals, patient_ids, note_ids, records, move_answer, hints
+            )
             for kind, results in matches.items():
                 for number, is_matched in enumerate(results, 1):
                     if not is_matched:
@@ -71,6 +75,7 @@ def remove_notes(
             report.has_notes_without_patient = unit is not None
             writer.record_command()
         report.error = complete_removal(writer, list_path)
+    report.hints = sorted(hints) if report.unmatched else []
     if report.unanswered:
         question = (
             f"not removed: {', '.join(report.unanswered)}. Each was merged with another record "
@@ -108,8 +113,12 @@ def _apply_requests(
     note_ids: Sequence[str],
     records: Iterable[NoteRecord | PatientLink],
     move_answer: str | None,
+    hints: set[str],
 ) -> dict[str, Iterable[bool | None]]:
-    """Return lazily whether each request has matched a note, or None if it needs `move_answer`."""
+    """Return lazily whether each request has matched a note, or None if it needs `move_answer`.
+
+    `hints` receives advice about requests without a match.
+    """
     separated_digests: set[bytes] = set()
     earlier_units: dict[bytes, list[Unit]] = collections.defaultdict(list)
     converter = IdentifierConverter(
@@ -139,6 +148,11 @@ def _apply_requests(
     def withdraw_record(record: NoteRecord) -> bool:
         record.text = select_text_form(withdrawals, record)
         converter.convert_record(record)
+        if converter.has_ambiguous_padding:
+            hints.add(
+                "An earlier release stored such a --note-id with leading zeros, or under a prefix "
+                "with a further 0. To remove that note, pass the zeros as in its export, or --notes."
+            )
         return _withdraw_record(withdrawals, record)
 
     return {
