@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from parallax_walk.errors import StorageError
+from parallax_walk.notes.answers import UncertainSourcesError
 from tests.notes.note_files import (
     build_document,
     encode_json_lines,
@@ -158,10 +159,31 @@ def test_short_binary_identifiers_stay_distinct(sites, output, field):
     assert run_unanswered(site, "a.parquet", None, output=output)[field] == len(indices)
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored the binary identifier 12 as 3132")
-def test_removal_of_a_short_binary_identifier_keeps_out_no_other_patient(sites):
-    report = run_unanswered(sites["short_binary"], "b.csv", b"mrn,text\n3132,b\n")
-    assert report["added_count"] == 1
+@pytest.mark.parametrize(("answer", "expected_note"), [("binary", "long"), ("other", "short")])
+def test_removal_of_a_short_binary_identifier_keeps_out_no_other_patient(
+    sites, answer, expected_note
+):
+    site, content = sites["short_binary"], b"mrn,text\n3132,long\n12,short\n"
+    assert "--earlier-id-type" in run_unanswered(site, "b.csv", content)["error"]
+    for options in ([f"--earlier-id-type={answer}"], []):
+        assert run_unanswered(site, "b.csv", content, *options)["error"] is None
+    assert read_all_notes(site) == [expected_note]
+
+
+def test_removal_before_any_import_asks_about_short_binary_identifiers(sites):
+    site, requests = sites["short_binary_range"], ["--patient=31", "--note-id=33", "--patient=4"]
+    with pytest.raises(UncertainSourcesError, match="--earlier-id-type"):
+        run_remove(site, *requests)
+    notes = set(read_all_notes(site))
+    run_remove(site, *requests, "--earlier-id-type=binary")
+    assert notes - set(read_all_notes(site)) == {"<note 31>", "<note 33>", "<note 4>"}
+
+
+def test_numbers_that_equal_encoded_forms_need_no_answer(sites):
+    site = sites["short_numbers"]
+    assert run_remove(site, "--patient=31", "--note-id=34")["removed_count"] == 2
+    report = run_unanswered(site, "a.csv", None)
+    assert (report["error"], report["duplicate_count"], report["withdrawn_count"]) == (None, 7, 4)
 
 
 def test_absence_of_patients_stays_with_its_prefix(sites):

@@ -93,7 +93,9 @@ DeletedNotesOption = Annotated[
 ]
 EarlierIdTypeOption = Annotated[
     EarlierIdType | None,
-    _create_option("--earlier-id-type", "The type that a binary column had before release 0.5.0."),
+    _create_option(
+        "--earlier-id-type", "The type of the identifiers' column before release 0.5.0."
+    ),
 ]
 HasCompleteNotes = Annotated[
     bool, _create_option("--complete-notes", "The export has every line of a changed note.")

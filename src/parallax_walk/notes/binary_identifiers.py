@@ -6,49 +6,127 @@ There, 12 was stored as 3132. So in such a store 3132 keeps its own earlier form
 import re
 
 from parallax_walk.notes.answers import UncertainSourcesError
-from parallax_walk.notes.identifiers import Identifier, add_prefix
+from parallax_walk.notes.digests import DIGEST_BYTES, NOTE_ID_KIND, PATIENT_ID_KIND
+from parallax_walk.notes.identifiers import (
+    Identifier,
+    add_prefix,
+    normalize_identifier,
+)
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.source_answers import EarlierIdType, Question
-from parallax_walk.notes.writer import StoreWriter
+from parallax_walk.notes.tables import NoteTables
 
-PATIENT_ID_TYPE_SETTING, NOTE_ID_TYPE_SETTING = "earlier_patient_id_type", "earlier_note_id_type"
-_SHORT_NUMBER = re.compile(r"\d{1,4}")
-_ENCODED_SHORT_NUMBER = re.compile(r"(3\d){1,4}")
+_SETTING_NAMES = {PATIENT_ID_KIND: "earlier_patient_id_type", NOTE_ID_KIND: "earlier_note_id_type"}
+_SELECT_EARLIER_DIGESTS = {
+    PATIENT_ID_KIND: """SELECT digest FROM units WHERE is_patient
+        AND unit_id <= (SELECT value FROM settings WHERE name = 'last_version_3_unit_id')""",
+    NOTE_ID_KIND: """SELECT id_digest FROM notes WHERE id_digest IS NOT NULL
+        AND note_id <= (SELECT value FROM settings WHERE name = 'last_version_3_note_id')""",
+}
+_ENCODED_SHORT_NUMBER = re.compile(r"(3[0-9]){1,4}")
+_AMBIGUOUS_NUMBER = re.compile(r"[0-9]{1,4}|(3[0-9]){1,4}")
+# A column of numbers has this many encoded forms and no neighbor with probability 3^-16.
+_MIN_ENCODED_FORM_COUNT = 16
 
 
 class BinaryIdentifiers:
-    """The patient or note identifiers of a store with data of format version 3 or earlier."""
+    """The identifiers of one `kind` and `prefix`, in a store with data of an earlier format.
 
-    def __init__(self, writer: StoreWriter, setting_name: str) -> None:
-        self._writer, self._setting_name = writer, setting_name
-        self._earlier_type = writer.read_setting(setting_name)
+    A setting has the earlier type. Each source without a binary column has its own, because it may
+    be another system.
+    """
+
+    def __init__(self, tables: NoteTables, kind: bytes, prefix: str) -> None:
+        self._tables, self._kind, self._prefix = tables, kind, prefix
+        self._setting_name = _SETTING_NAMES[kind] + (prefix and repr(prefix))
+        self._settings = dict(tables.writer.read_rows("SELECT * FROM settings"))
 
     def read_identifier(self, identifier: str, record: NoteRecord) -> str:
-        """Return the form in which the store has the `identifier` of `record`."""
-        if not (isinstance(identifier, Identifier) and identifier.is_binary):
+        """Return the form in which the store has `identifier`. An argument's record has no file."""
+        text = getattr(identifier, "earlier_text", identifier)
+        if is_binary := getattr(identifier, "is_binary", False):
+            text = bytes.fromhex(text).decode()
+        number = normalize_identifier(text.rstrip("\0")).decode(errors="replace")
+        if not _AMBIGUOUS_NUMBER.fullmatch(number):
             return identifier
-        text = bytes.fromhex(identifier.earlier_text).decode()
-        if not (_SHORT_NUMBER.fullmatch(text) or _ENCODED_SHORT_NUMBER.fullmatch(text)):
-            return identifier
-        if not self._earlier_type:
-            self._earlier_type = record.answers.get_answer(Question.EARLIER_ID_TYPE)
-            if self._earlier_type is None:
-                raise UncertainSourcesError(
-                    record.format_location(),
-                    "an earlier release stored a short binary identifier like another number; pass "
-                    "--earlier-id-type binary if this column was binary before the upgrade too, "
-                    "or else --earlier-id-type other",
-                )
-            self._writer.write_setting(self._setting_name, self._earlier_type)
-        if self._earlier_type == EarlierIdType.OTHER:
-            return add_prefix(identifier.prefix, text)
-        return self._encode_identifier(identifier, text)
+        earlier_type = self._settings.get(self._setting_name)
+        if not is_binary:
+            earlier_type = self._select_source_type(record)
+        elif _AMBIGUOUS_NUMBER.fullmatch(text) and not earlier_type:
+            earlier_type = self._write_setting("", _require_answer(record))
+        if earlier_type != EarlierIdType.BINARY:
+            is_changed = is_binary and earlier_type and _AMBIGUOUS_NUMBER.fullmatch(text)
+            return add_prefix(self._prefix, text) if is_changed else identifier
+        if not is_binary:
+            text = text if text.isdigit() else number
+        if not _ENCODED_SHORT_NUMBER.fullmatch(number):
+            binary_text = Identifier(number)
+            binary_text.earlier_text = text.encode().hex()
+            return add_prefix(self._prefix, binary_text)
+        encoded = Identifier(normalize_identifier(self._prefix + number.encode().hex()).decode())
+        encoded.prefix, encoded.earlier_text = self._prefix, text.encode().hex()
+        return encoded
 
-    def read_argument(self, identifier: str) -> str:
-        """Return the form in which the store has an `identifier` of the command line."""
-        return self._encode_identifier(identifier, getattr(identifier, "earlier_text", identifier))
+    def _select_source_type(self, record: NoteRecord) -> str:
+        """Return the earlier type for a column that is not binary, or for an argument."""
+        earlier_type = self._settings.get(self._setting_name)
+        if earlier_type == EarlierIdType.OTHER or not (earlier_type or self._may_be_binary()):
+            return EarlierIdType.OTHER
+        suffix = f" source {sorted(record.answers.stored.key.names)}"
+        if record.file:
+            answer = self._settings.get(self._setting_name + suffix)
+            answer = answer or self._write_setting(suffix, _require_answer(record))
+        else:
+            answers = {
+                value
+                for name, value in self._settings.items()
+                if value and name.partition(" source ")[0] == self._setting_name
+            }
+            answer = answers.pop() if len(answers) == 1 else _require_answer(record)
+        if answer == EarlierIdType.BINARY and not earlier_type:
+            self._write_setting("", answer)
+        return answer
 
-    def _encode_identifier(self, identifier: str, text: str) -> str:
-        if self._earlier_type == EarlierIdType.BINARY and _ENCODED_SHORT_NUMBER.fullmatch(text):
-            return getattr(identifier, "prefix", "") + text.encode().hex()
-        return identifier
+    def _may_be_binary(self) -> bool:
+        """The result is stored, because converting identifiers changes the digests."""
+        suffix = " evidence"
+        evidence = self._settings.get(self._setting_name + suffix) or self._write_setting(
+            suffix, EarlierIdType.BINARY if self._has_encoded_forms() else EarlierIdType.OTHER
+        )
+        return evidence == EarlierIdType.BINARY
+
+    def _has_encoded_forms(self) -> bool:
+        """A column of numbers has 3122 and 3142 as often as 3132, and a binary one has neither."""
+        forms = [int(str(number).encode().hex()) for number in range(10_000)]
+        form_digests = self._digest_numbers(forms)
+        neighbors = self._digest_numbers([form + offset for form in forms for offset in (-10, 10)])
+        total_count = form_count = 0
+        for (digest,) in self._tables.execute(_SELECT_EARLIER_DIGESTS[self._kind]):
+            if digest in neighbors:
+                return False
+            total_count += 1
+            form_count += digest in form_digests
+        return form_count >= min(total_count, _MIN_ENCODED_FORM_COUNT) > 0
+
+    def _digest_numbers(self, numbers: list[int]) -> set[bytes]:
+        identifiers = (f"{self._prefix}{number}" for number in numbers)
+        digests = self._tables.key.digest_identifiers(self._kind, identifiers)
+        offsets = range(0, len(digests), DIGEST_BYTES)
+        return {digests[offset : offset + DIGEST_BYTES] for offset in offsets}
+
+    def _write_setting(self, suffix: str, value: str) -> str:
+        self._settings[self._setting_name + suffix] = value
+        self._tables.writer.write_setting(self._setting_name + suffix, value)
+        return value
+
+
+def _require_answer(record: NoteRecord) -> str:
+    answer = record.answers.get_answer(Question.EARLIER_ID_TYPE)
+    if answer is None:
+        raise UncertainSourcesError(
+            record.format_location() if record.file else "an identifier to remove",
+            "an earlier release stored a short binary identifier like another number; pass "
+            "--earlier-id-type binary if these identifiers were in a binary Parquet column before "
+            "the upgrade, or else --earlier-id-type other",
+        )
+    return answer

@@ -6,11 +6,7 @@ A digest does not reveal its identifier, so each is converted when an import or 
 import functools
 from collections.abc import Callable, Sequence
 
-from parallax_walk.notes.binary_identifiers import (
-    NOTE_ID_TYPE_SETTING,
-    PATIENT_ID_TYPE_SETTING,
-    BinaryIdentifiers,
-)
+from parallax_walk.notes.binary_identifiers import BinaryIdentifiers
 from parallax_walk.notes.digests import (
     DIGEST_BYTES,
     NOTE_ID_KIND,
@@ -59,8 +55,9 @@ class IdentifierConverter:
             UNION ALL SELECT 1 FROM units WHERE folded_digest IS NOT NULL""",
             Kind.VERSION_2,
         )
-        self.patient_ids = BinaryIdentifiers(writer, PATIENT_ID_TYPE_SETTING)
-        self.note_ids = BinaryIdentifiers(writer, NOTE_ID_TYPE_SETTING)
+        self._get_binary_identifiers = functools.cache(
+            functools.partial(BinaryIdentifiers, self._tables)
+        )
         # The prefixes under which this run has found a stored note by a guessed form.
         self._reformatted_prefixes: set[str] = set()
         # Whether a `--note-id` argument may name a stored note that it did not match.
@@ -68,6 +65,13 @@ class IdentifierConverter:
         self._convert_unit_once = functools.lru_cache(_CACHED_PATIENT_COUNT, typed=True)(
             self._convert_unit
         )
+
+    def read_identifier(self, kind: bytes, identifier: str, record: NoteRecord) -> str:
+        """Return the form in which the store has `identifier`, if a binary column changed that."""
+        if not self._has_earlier_data:
+            return identifier
+        identifiers = self._get_binary_identifiers(kind, getattr(identifier, "prefix", ""))
+        return identifiers.read_identifier(identifier, record)
 
     def convert_patient(self, patient_id: str | None) -> Sequence[str]:
         """Return the earlier forms of `patient_id` that may have rows."""
@@ -77,10 +81,12 @@ class IdentifierConverter:
         """Return whether a stored note got the record's identifier, which two may then have."""
         if not self._has_earlier_data:
             return False
-        record.patient_id = record.patient_id and self.patient_ids.read_identifier(
-            record.patient_id, record
+        record.patient_id = record.patient_id and self.read_identifier(
+            PATIENT_ID_KIND, record.patient_id, record
         )
-        record.note_id = record.note_id and self.note_ids.read_identifier(record.note_id, record)
+        record.note_id = record.note_id and self.read_identifier(
+            NOTE_ID_KIND, record.note_id, record
+        )
         key, text_hash = self._tables.key, hash_text(record.text)
         text, patient = (
             key.encrypt_hashes(text_hash),

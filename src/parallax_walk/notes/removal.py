@@ -8,12 +8,12 @@ from pathlib import Path
 
 from parallax_walk.errors import StorageError
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
-from parallax_walk.notes.digests import hash_folded_patient_id, hash_text
+from parallax_walk.notes.digests import PATIENT_ID_KIND, hash_folded_patient_id, hash_text
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.site_files import find_site
-from parallax_walk.notes.source_answers import Question, SameText
+from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers, StoredSource
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.unconfirmed_merges import list_unconfirmed_sources, resolve_merge
@@ -60,10 +60,8 @@ def remove_notes(
             apply_list(withdrawals, list_path)
             if answers is not None:
                 answers.inherit_answers(writer.read_setting("answers", b"{}"))
-            move_answer = answers.given.get(Question.MOVED_NOTES) if answers else None
-            matches = _apply_requests(
-                withdrawals, patient_ids, note_ids, records, move_answer, hints
-            )
+            given = SourceAnswers(StoredSource(), answers.given if answers else {})
+            matches = _apply_requests(withdrawals, patient_ids, note_ids, records, given, hints)
             for kind, results in matches.items():
                 for number, is_matched in enumerate(results, 1):
                     if not is_matched:
@@ -112,13 +110,14 @@ def _apply_requests(
     patient_ids: Sequence[str],
     note_ids: Sequence[str],
     records: Iterable[NoteRecord | PatientLink],
-    move_answer: str | None,
+    answers: SourceAnswers,
     hints: set[str],
 ) -> dict[str, Iterable[bool | None]]:
-    """Return lazily whether each request has matched a note, or None if it needs `move_answer`.
+    """Return lazily whether each request has matched a note, or None if it needs an answer.
 
     `hints` receives advice about requests without a match.
     """
+    move_answer = answers.get_answer(Question.MOVED_NOTES)
     separated_digests: set[bytes] = set()
     earlier_units: dict[bytes, list[Unit]] = collections.defaultdict(list)
     converter = IdentifierConverter(
@@ -126,6 +125,8 @@ def _apply_requests(
     )
 
     def withdraw_patient(patient_id: str) -> bool | None:
+        record = NoteRecord(b"", answers=answers)
+        patient_id = converter.read_identifier(PATIENT_ID_KIND, patient_id, record)
         converter.convert_patient(patient_id)
         entries, removed_count = (
             withdrawals.list_patient_entries(patient_id),
@@ -156,10 +157,10 @@ def _apply_requests(
         return _withdraw_record(withdrawals, record)
 
     return {
-        "patient": map(withdraw_patient, map(converter.patient_ids.read_argument, patient_ids)),
+        "patient": map(withdraw_patient, patient_ids),
         "note id": (
-            withdraw_record(NoteRecord(b"", note_id=note_id))
-            for note_id in map(converter.note_ids.read_argument, note_ids)
+            withdraw_record(NoteRecord(b"", note_id=note_id, answers=answers))
+            for note_id in note_ids
         ),
         "note": (
             withdraw_record(record)
