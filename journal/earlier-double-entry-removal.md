@@ -7,7 +7,9 @@
 **Fix.** Converting or replacing the old directory clears that entry if a copy with an identifier
 survived there.
 
-**Cost.** None. Without the old directory the list alone cannot tell, and the note needs
-`--restore-withdrawn`.
+Without the old directory, the list cannot tell an original from a removed note under a new identifier.
+The import then asks for `--double-entries`, and the list keeps the answer.
+
+**Cost.** That question, once.
 
 **Test.** `tests/releases/test_notes_0_4_0.py`.

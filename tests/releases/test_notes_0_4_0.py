@@ -14,6 +14,7 @@ from tests.notes.note_files import (
     encode_json_lines,
     list_units,
     read_all_notes,
+    read_splits,
     read_units,
     run_data_command,
     run_remove,
@@ -248,11 +249,15 @@ def test_removal_asks_about_an_earlier_misfiled_note_under_a_new_number(sites):
     assert run_remove(sites["partial_move"], "--patient=1")["unanswered"]
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 listed the text of a removed double entry")
-def test_list_alone_keeps_the_original_of_a_removed_double_entry(sites):
-    content = b"mrn,note_id,text\n105,5,<note 5>\n"
-    report = run_unanswered(sites["nightly"], "a.csv", content, "--no-previous", output="new")
-    assert report["added_count"] == 1
+@pytest.mark.parametrize(("answer", "added_count"), [("keep", 1), ("erase", 0)])
+def test_list_alone_asks_about_the_original_of_a_removed_double_entry(sites, answer, added_count):
+    content = b"mrn,note_id,text\n105,5,<note 5>\n105,200,<note 5>\n108,8,<note 8>\n"
+    arguments = (sites["nightly"], "a.csv", content, "--no-previous")
+    assert "--double-entries" in run_unanswered(*arguments, output="new")["error"]
+    for output, options in (("new", [f"--double-entries={answer}"]), ("newer", [])):
+        report = run_unanswered(*arguments, *options, output=output)
+        assert (report["error"], report["added_count"]) == (None, added_count)
+        assert len(read_splits(sites["nightly"], output)) == added_count
 
 
 def test_removal_takes_no_note_of_a_prefix_with_a_further_zero(sites):

@@ -77,6 +77,7 @@ def prepare_data(
     same_text: options.SameTextOption = None,
     moved_notes: options.MovedNotes = None,
     deleted_notes: options.DeletedNotesOption = None,
+    double_entries: options.DoubleEntries = None,
     earlier_id_type: options.EarlierIdTypeOption = None,
     has_complete_notes: options.HasCompleteNotes = False,
     ignores_versions: options.IgnoresVersions = False,

@@ -91,6 +91,10 @@ DeletedNotesOption = Annotated[
     DeletedNotes | None,
     _create_option("--deleted-notes", "Decides deletions whose order is not known."),
 ]
+DoubleEntries = Annotated[
+    DeletedNotes | None,
+    _create_option("--double-entries", "Decides notes whose copy release 0.4.0 removed."),
+]
 EarlierIdTypeOption = Annotated[
     EarlierIdType | None,
     _create_option(

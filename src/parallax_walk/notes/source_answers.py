@@ -16,6 +16,7 @@ class Question(StrEnum):
     SAME_TEXT = "same_text"
     MOVED_NOTES = "moved_notes"
     DELETED_NOTES = "deleted_notes"
+    DOUBLE_ENTRIES = "double_entries"
     EARLIER_ID_TYPE = "earlier_id_type"
     ALLOWS_MISSING_SUBJECT = "allows_missing_subject"
     TRUSTS_NOTE_IDS = "trusts_note_ids"
@@ -23,7 +24,12 @@ class Question(StrEnum):
 
 
 # An answer to these is not about a source, so none stores it.
-TRANSIENT_QUESTIONS = (Question.MOVED_NOTES, Question.DELETED_NOTES, Question.EARLIER_ID_TYPE)
+TRANSIENT_QUESTIONS = (
+    Question.MOVED_NOTES,
+    Question.DELETED_NOTES,
+    Question.DOUBLE_ENTRIES,
+    Question.EARLIER_ID_TYPE,
+)
 _FHIR_QUESTIONS = (Question.PATIENT_SYSTEM, Question.FHIR_NOTE_ID, Question.ALLOWS_MISSING_SUBJECT)
 
 

@@ -1,9 +1,11 @@
 """Keeps withdrawn records out of an import, and follows their patients to other numbers."""
 
+from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.source_answers import DeletedNotes, Question
 from parallax_walk.notes.tables import StoredNote
-from parallax_walk.notes.withdrawals import Kind, Withdrawals
+from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 
 
 class WithdrawalFilter:
@@ -45,6 +47,9 @@ class WithdrawalFilter:
         ):
             # The note has survived these entries, so they are from the removal of a double entry.
             withdrawals.clear_entries(entries if patient else ())
+            return False
+        if kinds == {Kind.TEXT_OF_PATIENT} and self._is_original_kept(record, entries[0]):
+            withdrawals.clear_entries(entries)
             return False
         if kinds == {Kind.PATIENT} and record.note_id is not None:
             # A restored store may still have the note under another of its former patients.
@@ -92,6 +97,30 @@ class WithdrawalFilter:
             and (patient := self._patients.register_patient(record))
         ):
             self._patients.add_shared_note(record, patient, id_digest, total_count=0)
+
+    def _is_original_kept(self, record: NoteRecord, entry: Entry) -> bool:
+        """Format version 3 wrote `entry` for either copy of a double entry."""
+        withdrawals, writer = self._withdrawals, self._tables.writer
+        query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND changed_ms < ?"
+        if (
+            record.note_id is None
+            or writer.read_setting("last_version_3_unit_id")
+            or not withdrawals.is_from_version_3(entry)
+            or not writer.read_integer(query, Kind.NOTE_ID, withdrawals.read_version_4_start_ms())
+        ):
+            return False
+        answer = record.answers.get_answer(Question.DOUBLE_ENTRIES)
+        if answer is None:
+            raise UncertainSourcesError(
+                record.format_location(),
+                "release 0.4.0 removed this patient's text under another identifier or none; name "
+                "its directory with --previous, or pass --double-entries keep if only double "
+                "entries of such notes were removed, or else --double-entries erase",
+            )
+        if answer == DeletedNotes.ERASE:
+            id_digest = self._tables.key.digest_note_id(record.note_id)
+            withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
+        return answer == DeletedNotes.KEEP
 
     def _skip_patient_note(
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None

@@ -163,6 +163,10 @@ class Withdrawals:
             text + b"\xff" * DIGEST_BYTES,
         )
 
+    def is_from_version_3(self, entry: Entry) -> bool:
+        query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND value = ? AND changed_ms < ?"
+        return bool(self.tables.writer.read_integer(query, *entry, self.read_version_4_start_ms()))
+
     def read_version_4_start_ms(self) -> int:
         read_integer = self.tables.writer.read_integer
         query = "SELECT changed_ms FROM withdrawal_entries WHERE kind = ?"
