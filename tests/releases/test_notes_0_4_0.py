@@ -280,9 +280,14 @@ def test_first_export_with_another_subject_form_splits_no_patient(sites):
     assert len(list_units(sites["fhir"])) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not mark an unmatched request")
 def test_repeated_request_that_never_matched_is_reported(sites):
     assert run_remove(sites["unmatched_note_id"], "--note-id=404")["unmatched"] == ["note id 1"]
+    assert run_remove(sites["short_numbers"], "--note-id=33")["error"] is None
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not link a removed text to its request")
+def test_repeated_request_that_never_matched_is_reported_beside_other_removals(sites):
+    assert run_remove(sites["short_numbers"], "--note-id=404")["unmatched"] == ["note id 1"]
 
 
 def test_remaining_log_is_applied_to_its_own_database(sites):

@@ -99,13 +99,16 @@ class Withdrawals:
         kind, value = entry
         if not self.is_withdrawn(entry) or self.is_withdrawn((Kind.UNMATCHED, value)):
             return False
+        # Format version 3 did not mark an unmatched request, but listed the text of each match.
+        if kind == Kind.NOTE_ID and self.is_from_version_3(entry):
+            query = "SELECT 1 FROM withdrawal_entries WHERE kind = ?"
+            return bool(self.tables.writer.read_integer(query, Kind.TEXT_WITHOUT_PATIENT))
         if (
             kind != Kind.PATIENT
             or self.tables.last_folded_note_id
             or self.tables.find_unit("digest = ?", value)
         ):
             return True
-        # Format version 3 did not mark an unmatched request.
         return self.count_owner_texts(value) > 0
 
     def count_owner_texts(self, digest: bytes) -> int:
