@@ -12,8 +12,7 @@ or a removal names its identifier. A FHIR source whose subjects change their for
 `--patient-system`, and Patient resources then link the two forms. Linking them always was rejected:
 an id can equal another patient's record number.
 
-**Cost.** A converted store makes up to 37 more sets of lookups for each new identifier. Release
-0.4.0 stored the binary identifier `12` as 3132, so in its stores a binary identifier of up to four
-digits can still be confused with such a number.
+**Cost.** A converted store makes up to 37 more sets of lookups for each new identifier. See also
+[short binary identifiers](short-binary-identifiers.md).
 
 **Test.** `tests/notes/test_identifier_forms.py` and `tests/releases/test_notes_0_4_0.py`.

@@ -8,7 +8,13 @@ import typer
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
 from parallax_walk.notes.note import NoteStatus
-from parallax_walk.notes.source_answers import DeletedNotes, EarlierIdType, Question, SameText
+from parallax_walk.notes.source_answers import (
+    BinaryIds,
+    DeletedNotes,
+    EarlierIdType,
+    Question,
+    SameText,
+)
 
 
 def _create_option(name: str, description: str, **settings: Any) -> Any:
@@ -94,6 +100,10 @@ DeletedNotesOption = Annotated[
 DoubleEntries = Annotated[
     DeletedNotes | None,
     _create_option("--double-entries", "Decides notes whose copy release 0.4.0 removed."),
+]
+BinaryIdsOption = Annotated[
+    BinaryIds | None,
+    _create_option("--binary-ids", "What short identifiers in a binary Parquet column are."),
 ]
 EarlierIdTypeOption = Annotated[
     EarlierIdType | None,

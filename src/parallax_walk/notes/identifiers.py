@@ -9,7 +9,7 @@ _FHIR_PATIENT_REFERENCE = re.compile(
 # Three zeros after a comma are thousands.
 _INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
 _VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
-_INTEGER_BYTE_COUNTS = (2, 4, 8)
+INTEGER_BYTE_COUNTS = (2, 4, 8)
 _MAX_ZERO_COUNT = 18
 _ZEROS = ["0" * count for count in range(1, _MAX_ZERO_COUNT + 1)]
 
@@ -27,13 +27,16 @@ def normalize_identifier(identifier: str, folds_case: bool = False) -> bytes:
     return (text.casefold() if folds_case else text).encode(errors="surrogatepass")
 
 
-def decode_identifier(value: bytes) -> str:
+def may_be_integer(value: bytes) -> bool:
+    """Whether `value` has the length and trailing NUL bytes of a small little-endian integer."""
+    return len(value) in INTEGER_BYTE_COUNTS and len(value.rstrip(b"\0")) < min(4, len(value))
+
+
+def decode_identifier(value: bytes, is_padded_text: bool = False) -> str:
     """A binary column holds text without a declared type, or bytes such as those of a UUID."""
     text = value.decode(errors="surrogateescape")
-    unpadded_text = text.rstrip("\0")
-    # A small little-endian integer also ends in NUL bytes.
-    if len(unpadded_text) >= (4 if len(value) in _INTEGER_BYTE_COUNTS else 1):
-        text = unpadded_text
+    if is_padded_text or not may_be_integer(value):
+        text = text.rstrip("\0") or text
     if not text.isprintable():
         return value.hex()
     identifier = Identifier(_normalize_text(text))

@@ -17,6 +17,7 @@ class Question(StrEnum):
     MOVED_NOTES = "moved_notes"
     DELETED_NOTES = "deleted_notes"
     DOUBLE_ENTRIES = "double_entries"
+    BINARY_IDS = "binary_ids"
     EARLIER_ID_TYPE = "earlier_id_type"
     ALLOWS_MISSING_SUBJECT = "allows_missing_subject"
     TRUSTS_NOTE_IDS = "trusts_note_ids"
@@ -28,6 +29,7 @@ TRANSIENT_QUESTIONS = (
     Question.MOVED_NOTES,
     Question.DELETED_NOTES,
     Question.DOUBLE_ENTRIES,
+    Question.BINARY_IDS,
     Question.EARLIER_ID_TYPE,
 )
 _FHIR_QUESTIONS = (Question.PATIENT_SYSTEM, Question.FHIR_NOTE_ID, Question.ALLOWS_MISSING_SUBJECT)
@@ -41,6 +43,11 @@ class SameText(StrEnum):
 class DeletedNotes(StrEnum):
     KEEP = "keep"
     ERASE = "erase"
+
+
+class BinaryIds(StrEnum):
+    TEXT = "text"
+    INTEGER = "integer"
 
 
 class EarlierIdType(StrEnum):

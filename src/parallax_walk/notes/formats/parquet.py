@@ -1,11 +1,12 @@
 """Parquet, streamed in small batches whatever the size of its row groups."""
 
-from collections.abc import Iterator
-from typing import IO
+from collections.abc import Iterator, Sequence
+from typing import IO, Any
 
 import pyarrow
 import pyarrow.parquet
 
+from parallax_walk.notes.formats.binary_columns import has_padded_text
 from parallax_walk.notes.formats.columns import (
     Layout,
     describe_note_columns,
@@ -16,6 +17,7 @@ from parallax_walk.notes.formats.columns import (
 )
 from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceFileError
 from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.identifiers import decode_identifier
 
 BATCH_ROW_COUNT = 256
 BUFFER_BYTES = 1024 * 1024
@@ -59,14 +61,26 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
             and selected_names[index] in file_names
             and pyarrow.types.is_floating(column_type := empty_table[selected_names[index]].type)
         }
+        padded_indices = [
+            index
+            for role, index in (("patient", layout.patient), ("note_id", layout.note_id))
+            if index is not None
+            and selected_names[index] in file_names
+            and has_padded_text(_read_binary_values(file, selected_names[index]), role, answers)
+        ]
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=file_names, use_threads=False):
             table = pyarrow.Table.from_batches([batch]).flatten()
-            columns = [
+            columns: list[Sequence[Any]] = [
                 [partitions[name]] * len(table)
                 if name in partitions
                 else _list_values(table.column(name))
                 for name in selected_names
             ]
+            for index in set(padded_indices):
+                columns[index] = [
+                    decode_identifier(value, True) if isinstance(value, bytes) else value
+                    for value in columns[index]
+                ]
             for values in zip(*columns, strict=True):
                 row_number += 1
                 position = f"row {row_number}"
@@ -76,6 +90,15 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                     yield read_values(position, values, layout, options, answers)
     except (pyarrow.ArrowException, OSError, OverflowError, ValueError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
+
+
+def _read_binary_values(file: pyarrow.parquet.ParquetFile, name: str) -> Iterator[bytes | None]:
+    """Yield no bytes if the column has another type."""
+    for batch in file.iter_batches(BATCH_ROW_COUNT, columns=[name], use_threads=False):
+        for value in _list_values(pyarrow.Table.from_batches([batch]).flatten().column(name)):
+            if not isinstance(value, bytes | None):
+                return
+            yield value
 
 
 def _list_values(column: pyarrow.ChunkedArray) -> list[object]:

@@ -17,7 +17,7 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
     is_missing,
 )
-from parallax_walk.notes.identifiers import decode_identifier
+from parallax_walk.notes.identifiers import Identifier, decode_identifier
 from parallax_walk.notes.note import Note, NoteStatus
 from parallax_walk.notes.source_answers import Question, SourceAnswers
 from parallax_walk.notes.versions import encode_version
@@ -122,6 +122,8 @@ def _read_status(
 def _read_identifier(value: object) -> str | None:
     if isinstance(value, bytes):
         identifier = decode_identifier(value)
+    elif isinstance(value, Identifier):
+        identifier = value
     elif isinstance(value, bool) or not isinstance(value, (str, int, float, Decimal, UUID)):
         return None
     else:
