@@ -123,7 +123,7 @@ def test_removed_identifier_erases_a_copy_that_was_stored_without_one(tmp_path):
     ("text", "status"), [("b", "entered-in-error"), ("", "entered-in-error"), ("b", "final")]
 )
 @pytest.mark.parametrize(
-    ("answer", "expected_notes"), [("same-patient", []), ("other-patient", ["new"])]
+    ("answer", "expected_notes"), [("same-patient", []), ("other-patient", ["<9>"])]
 )
 def test_new_number_with_a_retracted_or_removed_note_of_a_removed_patient_asks(
     tmp_path, text, status, answer, expected_notes
@@ -134,7 +134,10 @@ def test_new_number_with_a_retracted_or_removed_note_of_a_removed_patient_asks(
     run_remove(tmp_path, "--patient=1")
 
     def prepare_patient(patient_id, *options):
-        rows = [(patient_id, 2, text, status), (patient_id, 10 + patient_id, "new", "final")]
+        rows = [
+            (patient_id, 2, text, status),
+            (patient_id, 10 + patient_id, f"<{patient_id}>", "final"),
+        ]
         options = ["--status-column=state", *options]
         return prepare_rows(tmp_path, *rows, header=(*HEADER, "state"), options=options)
 

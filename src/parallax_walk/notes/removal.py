@@ -152,7 +152,7 @@ def _apply_requests(
         if converter.has_ambiguous_padding:
             hints.add(
                 "An earlier release stored such a --note-id with leading zeros, or under a prefix "
-                "with a further 0. To remove that note, pass the zeros as in its export, or --notes."
+                "with a further 0. To remove it, pass the zeros as in its export, or --notes."
             )
         return _withdraw_record(withdrawals, record)
 
