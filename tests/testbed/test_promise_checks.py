@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from benchmarks.faults.promises.checks import check_committees
 from benchmarks.faults.promises.history import Fault, History, Recovery, StatusSample
 from benchmarks.faults.promises.privacy_checks import check_refunds
-from benchmarks.faults.promises.recovery_checks import check_recovery
+from benchmarks.faults.promises.recovery_checks import check_recovery, check_repeated_rollbacks
 from benchmarks.faults.promises.resource_checks import check_processes
-from benchmarks.faults.promises.version_checks import check_exported_losses
+from benchmarks.faults.promises.version_checks import check_damage_pauses, check_exported_losses
 from benchmarks.faults.promises.visit_checks import check_visit_gaps
 from benchmarks.faults.promises.weight_files import list_intact_hashes
 from parallax_walk.protocol.records import Kind, RecoveryDetails
@@ -33,6 +33,14 @@ def create_records(simulation, authors):
             slot=step, step=step, author=author, weights_hash=step.to_bytes(32), **fields
         )
         for step, author in enumerate(authors, 1)
+    ]
+
+
+def create_proposals(records):
+    return [
+        {"event": "proposed", "kind": "update", "site": SITE_IDS[item.author]}
+        | {"time": item.slot, "epoch": 0, "slot": item.slot, "step": item.step}
+        for item in records
     ]
 
 
@@ -94,16 +102,64 @@ def test_committee_needs_every_member_up_to_seven(simulation, size, promises):
 @pytest.mark.parametrize(("ready_at", "promises"), [(50.0, []), (10.0, ["P5"])])
 def test_wait_of_a_faulted_site_counts_from_its_return(simulation, ready_at, promises):
     records = create_records(simulation, [1, 2, 3, 4] * 15 + [0])
-    events = [
-        {"event": "proposed", "kind": "update", "site": SITE_IDS[item.author]}
-        | {"time": item.slot, "epoch": 0, "slot": item.slot, "step": item.step}
-        for item in records
-    ]
     history = History(
         faults=[Fault("pause", 1.0, ["s000"], ended_at=5.0, episode_ended_at=62.0)],
         statuses=[create_sample(6.0), create_sample(ready_at, is_trainer_ready=True)],
     )
-    check_visit_gaps(history, records, {1: simulation.manifest}, events)
+    check_visit_gaps(history, records, {1: simulation.manifest}, create_proposals(records))
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize("kind", [Kind.UPDATE, Kind.SKIP])
+@pytest.mark.parametrize(("isolated_site", "promises"), [("s000", []), ("s001", ["P5"])])
+def test_partition_exempts_only_its_smaller_side(simulation, kind, isolated_site, promises):
+    records = [
+        item.replace_fields(kind=kind) for item in create_records(simulation, [1, 2, 3, 4] * 15)
+    ]
+    fault = Fault("partition", 1.0, SITE_IDS, isolated_sites=[isolated_site])
+    history = History(faults=[fault])
+    check_visit_gaps(history, records, {1: simulation.manifest}, create_proposals(records))
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("round_count", "promises"), [(15, []), (25, ["P5"])])
+def test_second_failed_visit_excuses_eight_rounds(simulation, round_count, promises):
+    records, history = create_records(simulation, [1, 2, 3, 4] * round_count), History()
+    failures = [
+        {"site": "s000", "event": name, "time": time, "wait_s": 0}
+        for name, time in zip(
+            ["visit_started", "visit_failed"] * 2, (-60, -30, -30, 0), strict=True
+        )
+    ]
+    check_visit_gaps(
+        history, records, {1: simulation.manifest}, failures + create_proposals(records)[1:]
+    )
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("damage_count", "promises"), [(2, []), (3, ["pause"])])
+def test_no_update_follows_three_severely_damaged_versions(simulation, damage_count, promises):
+    (parent, record), history = create_records(simulation, [0]), History()
+    parent = parent.replace_fields(review=replace(parent.review, severe_damage_count=damage_count))
+    records = [parent, record.replace_fields(parent_hash=parent.hash)]
+    check_damage_pauses(history, records, {1: simulation.manifest})
+    assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("source_step", "promises"), [(3, []), (1, ["rollback"])])
+def test_recovery_does_not_undo_a_rollback(simulation, source_step, promises):
+    records, history = create_records(simulation, [0, 1, 2]), History(final_slot=2)
+    target = records[0].published
+    records[2] = records[2].replace_fields(
+        kind=Kind.ROLLBACK, rollback_serial=2, weights_hash=target.weights_hash
+    )
+    first = records[source_step].replace_fields(
+        kind=Kind.RECOVER,
+        generation=1,
+        slot=2,
+        recovery=RecoveryDetails(source_step, (target,), "possible loss"),
+    )
+    check_repeated_rollbacks(history, [*records, first], [*records[:2], first])
     assert list(history.violations) == promises
 
 

@@ -16,15 +16,16 @@ from benchmarks.faults.promises.cluster import CheckedCluster
 from benchmarks.faults.promises.history import COMMITTEE_SIZE, QUORUM_SIZE, History, Read
 from benchmarks.faults.promises.lookahead_checks import check_lookahead
 from benchmarks.faults.promises.privacy_checks import check_budgets, check_marker, check_refunds
-from benchmarks.faults.promises.recovery_checks import check_recovery
+from benchmarks.faults.promises.recovery_checks import check_recovery, check_repeated_rollbacks
 from benchmarks.faults.promises.resource_checks import check_disks, check_processes
 from benchmarks.faults.promises.status_checks import check_statuses
 from benchmarks.faults.promises.version_checks import (
+    check_damage_pauses,
     check_exported_losses,
     check_publications,
     score_exports,
 )
-from benchmarks.faults.promises.visit_checks import check_visit_gaps
+from benchmarks.faults.promises.visit_checks import check_visit_gaps, get_proposal_times
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.adapter.weights import create_initial_weights, split_tensors
 from parallax_walk.admin.authority import Authority
@@ -68,6 +69,7 @@ class Checks:
         self.site_ids = [site.site_id for site in self.manifest.sites]
         self.answers = [read for read in history.reads if read.step is not None]
         self.saves = [event for event in cluster.events if event["event"] == "saved"]
+        self.proposal_times = get_proposal_times(cluster.events)
         self.records: list[Record] = [self.manifest.genesis]
         # Also the records that a recovery abandoned, by generation and slot.
         self.all_records: list[Record] = []
@@ -128,9 +130,18 @@ class Checks:
                 # A site can serve a version before it has written the row that publishes it.
                 step = max(r.published.step for r in records if r.generation < first.generation)
                 for read in self.answers:
-                    if read.finished_at < recovery.started_at and read.step > step:
+                    is_earlier = read.finished_at < recovery.started_at
+                    if is_earlier and read.step > step and self._has_lost_publication(read):
                         read.abandoned_at = read.abandoned_at or recovery.started_at
         return lossy_records
+
+    def _has_lost_publication(self, read: Read) -> bool:
+        """Return whether a proposal that no ledger has can have published the version of `read`."""
+        stored = {(item.epoch, item.slot, item.step) for item in self.all_records}
+        return any(
+            key not in stored and key[2] >= read.step and time < read.finished_at
+            for key, time in self.proposal_times.items()
+        )
 
     def _list_valid_votes(self, row: LedgerRow) -> list:
         votes, data = [], encode_vote(row.record.hash, row.certificate.ballot)
@@ -283,15 +294,13 @@ class Checks:
 
     def _find_hold_end_times(self) -> dict[int, float]:
         """Only an unverified version can be published later, on evidence from another source."""
-        proposals = [event for event in self.cluster.events if event["event"] == "proposed"]
-        times = {(item["epoch"], item["slot"], item["step"]): item["time"] for item in proposals}
         causes, end_times = {}, {}
         for record in self.all_records:
             for item in record.review.held:
                 causes[item.step], end_times[item.step] = item.cause, math.inf
             if causes.pop(record.published.step, None) == "unverified":
                 key = record.epoch, record.slot, record.step
-                end_times[record.published.step] = times.get(key, math.inf)
+                end_times[record.published.step] = self.proposal_times.get(key, math.inf)
         return end_times
 
     def _check_order(self, earlier_reads: list[Read], later_reads: list[Read]) -> None:
@@ -312,6 +321,8 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     checks.check_reads()
     records, manifests = checks.all_records, checks.manifests
     check_committees(history, records, manifests)
+    check_damage_pauses(history, records, manifests)
+    check_repeated_rollbacks(history, records, checks.records)
     check_processes(history, cluster.events)
     check_disks(cluster, checks.records[-1])
     # A private visit has secret noise, and an earlier release has another optimizer.
@@ -319,7 +330,7 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
         checks.check_replay()
     counts = checks.counts | check_marker(cluster) | check_statuses(history)
     counts |= check_lookahead(history, checks.records, checks.manifests)
-    counts |= check_publications(history, checks.records, checks.manifests)
+    counts |= check_publications(history, records, manifests)
     counts |= check_visit_gaps(history, records, manifests, cluster.events)
     counts |= check_budgets(cluster, records, manifests) | check_refunds(history)
     limit = checks.manifest.evaluation.max_loss_increase

@@ -116,6 +116,7 @@ async def partition_sites(cluster: CheckedCluster, random: Random, fault: Fault)
     for neighbors in cluster.added_neighbors.values():
         side |= set(neighbors) if side.intersection(neighbors) else set()
     fault.detail = " ".join(sorted(side))
+    fault.isolated_sites = sorted(min(side, set(cluster.members) - side, key=len))
     links = cluster.get_partition_links(side, one_way=fault.kind == "one_way_partition")
     if fault.kind == "one_way_partition" and random.random() < 0.5:
         links = [(b, a) for a, b in links]

@@ -46,6 +46,11 @@ class Fault(msgspec.Struct):
     ended_at: float = math.inf
     # When every site had trained and answered again. The faults of one episode share it.
     episode_ended_at: float = math.inf
+    # The smaller side of a partition. The other sites keep their bound on the wait.
+    isolated_sites: list[str] | None = None
+
+    def list_absent_sites(self) -> list[str]:
+        return self.sites if self.isolated_sites is None else self.isolated_sites
 
 
 class StatusSample(msgspec.Struct):

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 
 from benchmarks.faults.promises.history import History, Recovery
 from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.steps import get_update_count
 
 
 def check_recovery(
@@ -30,6 +31,8 @@ def check_recovery(
         (item.step for item in earlier if item.weights_hash == first.weights_hash),
         default=first.recovery.source_step,
     )
+    update_counts = {get_update_count(first.published.step) + 1, get_update_count(source_step)}
+    check(get_update_count(first.step) in update_counts, "P3", f"{label} miscounts the updates")
     retained = [save for save in saves if save["time"] > recovery.started_at]
     # Without privacy, a walk that a recovery has set back can repeat weights.
     older_hashes = {item.weights_hash.hex() for item in earlier if item.step <= source_step}
@@ -53,3 +56,28 @@ def check_recovery(
         else:
             check(is_excused, "P2", f"{label} drops {save} of an intact site")
     return retained
+
+
+def check_repeated_rollbacks(
+    history: History, records: Sequence[Record], final_records: Sequence[Record]
+) -> None:
+    """A recovery that resumes from before a rollback repeats it, unless its version is lost."""
+    final_serials = {item.rollback_serial for item in final_records if item.kind == "rollback"}
+    for order in records if history.final_slot is not None else ():
+        if order.kind != "rollback" or order.rollback_serial in final_serials:
+            continue
+        hashes = {
+            item.weights_hash
+            for item in records
+            if item.kind != "recover"
+            and item.generation == order.generation
+            and item.slot >= order.slot
+        }
+        is_excused = any(
+            item.weights_hash in hashes
+            or order.weights_hash
+            not in {version.weights_hash for version in item.recovery.versions}
+            for item in records
+            if item.recovery and item.generation > order.generation
+        )
+        history.check_condition(is_excused, "rollback", f"a recovery has undone {order}")

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,17 +18,35 @@ LIMIT_MARGIN, BASELINE_MARGIN = 2.0, 2.5
 ROUNDING_TOLERANCE = 1e-3
 
 
+def _pair_with_parents(records: Sequence[Record]) -> list[tuple[Record, Record]]:
+    by_hash = {record.hash: record for record in records}
+    return [(by_hash[item.parent_hash], item) for item in records if item.parent_hash in by_hash]
+
+
+def check_damage_pauses(
+    history: History, records: Sequence[Record], manifests: Mapping[int, Manifest]
+) -> None:
+    """No visit follows `max_held_count` severely damaged versions in a row."""
+    for parent, record in _pair_with_parents(records):
+        max_count = manifests[record.manifest_serial].evaluation.max_held_count
+        is_allowed = record.kind != "update" or parent.review.severe_damage_count < max_count
+        history.check_condition(is_allowed, "pause", f"{record} trains on damaged weights")
+
+
 def check_publications(
     history: History, records: Sequence[Record], manifests: Mapping[int, Manifest]
 ) -> dict[str, float]:
     """A version has evidence against the best one since the last rollback, or is a rollback."""
     check, publication_count = history.check_condition, 0
-    for parent, record in pairwise(records):
+    for parent, record in _pair_with_parents(records):
         version, review = record.published, parent.review
         if record.kind == "recover":
             # It can only repeat a version that it keeps, with that version's evidence.
+            sources = {item.published for item in records if item.generation < record.generation}
+            max_step = max(item.step for item in sources)
+            # The row that published a later version can be lost.
             kept = record.recovery.versions if record.recovery else ()
-            sources = [parent.published, *(item for item in kept if item.step < version.step)]
+            sources.update(item for item in kept if max_step < item.step < version.step)
             is_repeated = any(replace(item, step=version.step) == version for item in sources)
             check(is_repeated, "publication", f"slot {record.slot} publishes {version}")
             continue

@@ -11,6 +11,19 @@ from parallax_walk.protocol.records import Record
 # For the advertisement of a site that has returned to reach the holder.
 ADVERTISEMENT_DELAY_S = 1.0
 HANDOFF_DELAY_S = 0.2
+# The limits of docs/walk.md, by the number of consecutive failures.
+PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
+MAX_PENALTY_S = 600.0
+TURN_KINDS = ("update", "skip")
+
+
+def get_proposal_times(events: Sequence[dict]) -> dict[tuple[int, int, int], float]:
+    """Return the time of each proposal, by its epoch, slot and step."""
+    return {
+        (event["epoch"], event["slot"], event["step"]): event["time"]
+        for event in events
+        if event["event"] == "proposed"
+    }
 
 
 def check_visit_gaps(
@@ -19,42 +32,48 @@ def check_visit_gaps(
     manifests: Mapping[int, Manifest],
     events: Sequence[dict],
 ) -> dict[str, float]:
-    """A site's count of updates stops from the start of a fault there until the site's return."""
+    """A site's count of turns stops from the start of a fault there until the site's return."""
     site_ids = [site.site_id for site in manifests[max(manifests)].sites]
-    bound, max_gap = max(2 * len(site_ids) - 1, len(site_ids) + 16), 0
-    proposal_times = {
-        (event["epoch"], event["slot"], event["step"]): event["time"]
-        for event in events
-        if event["event"] == "proposed"
-    }
+    max_gap = 0
+    proposal_times = get_proposal_times(events)
     timed_records, proposed_at = [], 0.0
     for record in records:
         proposed_at = proposal_times.get((record.epoch, record.slot, record.step), proposed_at)
         timed_records.append((proposed_at, record))
     first_time = min((fault.started_at for fault in history.faults), default=0.0)
+    turn_times = [time for time, record in timed_records if record.kind in TURN_KINDS]
     absences = {
-        site_id: [(0.0, first_time), *_list_penalties(events, site_id)] for site_id in site_ids
+        site_id: [(0.0, first_time), *_list_penalties(events, site_id, turn_times, len(site_ids))]
+        for site_id in site_ids
     }
     for fault in history.faults:
         serials = [item.manifest_serial for time, item in timed_records if time < fault.started_at]
         for site_id in _list_affected_sites(history, fault, manifests[max([1, *serials])]):
             absences[site_id].append((fault.started_at, _find_return_time(history, fault, site_id)))
     for index, site_id in enumerate(site_ids):
-        gap = 0
+        gap = removed_count = 0
         for time, record in timed_records[1:]:
             sites = manifests[record.manifest_serial].sites
             is_absent = any(start <= time <= end for start, end in absences[site_id])
             if is_absent or index >= len(sites) or sites[index].removed:
                 gap = 0
-            elif record.kind == "update":
+            elif record.kind in TURN_KINDS:
+                if not gap:
+                    removed_count = sum(site.removed for site in sites)
                 gap += 1
-                max_gap = max(max_gap, gap)
+                max_gap, bound = max(max_gap, gap), _get_bound(len(sites) - removed_count)
                 history.check_condition(gap != bound + 1, "P5", f"{site_id} waits at {record}")
                 gap *= record.author != index
-    return {"max_visit_gap": max_gap, "visit_gap_bound": bound}
+    return {"max_visit_gap": max_gap, "visit_gap_bound": _get_bound(len(site_ids))}
 
 
-def _list_penalties(events: Sequence[dict], site_id: str) -> Iterator[tuple[float, float]]:
+def _get_bound(member_count: int) -> int:
+    return max(2 * member_count - 1, member_count + 16)
+
+
+def _list_penalties(
+    events: Sequence[dict], site_id: str, turn_times: Sequence[float], site_count: int
+) -> Iterator[tuple[float, float]]:
     """Yield the time off the route that docs/walk.md allows after each failed visit."""
     started_at, durations_s = 0.0, []
     for event in (item for item in events if item["site"] == site_id):
@@ -62,7 +81,10 @@ def _list_penalties(events: Sequence[dict], site_id: str) -> Iterator[tuple[floa
             started_at = event["time"] - event["wait_s"]
         elif event["event"] == "visit_failed":
             durations_s.append(event["time"] - started_at)
-            penalty_s = sum(durations_s) + 4 * durations_s[-1] + ADVERTISEMENT_DELAY_S
+            turn_count = (PENALTY_ROUND_COUNTS[: len(durations_s)][-1] + 1) * site_count
+            delays_s = [time - event["time"] for time in turn_times if time > event["time"]]
+            limits_s = MAX_PENALTY_S, sum(durations_s) + 4 * durations_s[-1], *delays_s[turn_count:]
+            penalty_s = min(limits_s) + ADVERTISEMENT_DELAY_S
             # The interval includes the record with which the site passes the token on.
             yield started_at, event["time"] + (penalty_s if durations_s[1:] else HANDOFF_DELAY_S)
         elif event["event"] == "proposed" and event["kind"] == "update":
@@ -75,9 +97,9 @@ def _list_affected_sites(history: History, fault: Fault, manifest: Manifest) -> 
     graph = networkx.Graph((site_ids[link.a], site_ids[link.b]) for link in manifest.links)
     for other in history.faults:
         if other.episode_ended_at == fault.episode_ended_at:
-            graph.remove_nodes_from(other.sites)
+            graph.remove_nodes_from(other.list_absent_sites())
     connected = max(networkx.connected_components(graph), key=len, default=set())
-    return set(graph) - connected | set(fault.sites)
+    return set(graph) - connected | set(fault.list_absent_sites())
 
 
 def _find_return_time(history: History, fault: Fault, site_id: str) -> float:

@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
 MAX_PENALTY_S = 600.0
 STABLE_RUN_S = 5.0
+MAX_EXCLUSION_S = 120.0
 # An idle engine notices a change of its trainer or of the round within this time.
 REACTION_S = 2.0
 
@@ -32,7 +33,8 @@ class Eligibility:
         self._simulation = simulation
         # By boot id.
         self._failures: dict[int, Failures] = {}
-        self._withheld_since: dict[int, float] = {}
+        # By site, and by whether it was impaired.
+        self._withheld_since: dict[tuple[int, bool], float] = {}
         self._resumed_at: dict[int, float] = {}
 
     def record_resumption(self, site: int) -> None:
@@ -60,23 +62,29 @@ class Eligibility:
         """Return the sites in an author's `view` that could train, whatever they advertise."""
         now = self._simulation.loop.now
         self._withheld_since = {
-            site: self._withheld_since.get(site, now)
+            key: self._withheld_since.get(key, now)
             for site in view.durable - view.trainable
             if self._is_withheld(site)
+            for key in [(site, self._is_impaired(site))]
         }
         return view.trainable.union(
-            site for site, since in self._withheld_since.items() if now - since > REACTION_S
+            site
+            for (site, is_impaired), since in self._withheld_since.items()
+            if now - since > REACTION_S + MAX_EXCLUSION_S * is_impaired
         )
+
+    def _is_impaired(self, site: int) -> bool:
+        """Return whether a slow disk or a recent suspension may keep `site` off the route."""
+        run_s = self._simulation.loop.now - self._resumed_at.get(site, -math.inf)
+        return run_s <= STABLE_RUN_S or self._simulation.machines[site].disk_slowdown > 1
 
     def _is_withheld(self, site: int) -> bool:
         host = self._simulation.hosts[site]
         return (
             host.is_running
             and host.trainer.is_ready()
-            and host.engine.storage_error is None
             and (own := host.engine.context.topology.advertisements[site]).is_durable
             and not own.is_trainable
-            and self._simulation.loop.now - self._resumed_at.get(site, -math.inf) > STABLE_RUN_S
             and not self.has_penalty(site)
         )
 
