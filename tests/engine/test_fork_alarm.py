@@ -7,9 +7,9 @@ from parallax_walk.testbed.simulator.checker import Checker
 from tests.simulator.forked import ForkedSimulation, disable_checker
 
 
-@pytest.fixture
-def simulation(monkeypatch):
-    simulation = ForkedSimulation()
+@pytest.fixture(params=[False, True], ids=["genesis", "common_prefix"])
+def simulation(request, monkeypatch):
+    simulation = ForkedSimulation(has_common_prefix=request.param, retained_version_count=1000)
     disable_checker(monkeypatch)
     simulation.stop_sites([simulation.witness])
     simulation.restore_others()
@@ -76,3 +76,7 @@ def test_recover_ends_the_alarm_and_drops_the_versions_of_the_other_history(
     simulation.loop.run_for(10)
     assert simulation.event_counts["saved"] > saved_count + 5
     assert not any(simulation.get_status(site).pause_reason for site in simulation.sites)
+    common = simulation.common_record
+    for site in sites:
+        assert common.published in simulation.hosts[site].engine.publisher.list_published()
+        assert not common.slot or simulation.machines[site].disk.rows[common.slot].record == common

@@ -1,4 +1,4 @@
-"""Two histories, made in the one way that looks like a first start."""
+"""Two histories, made with images from before the first start or with snapshots of memory."""
 
 from parallax_walk.testbed.simulator.checker import Checker
 from tests.simulator.scripted import ScriptedSimulation
@@ -7,19 +7,27 @@ from tests.simulator.scripted import ScriptedSimulation
 class ForkedSimulation(ScriptedSimulation):
     """`witness` keeps the first history. `restore_others` starts a second one without it."""
 
-    def __init__(self, site_count=10, **options):
+    def __init__(self, site_count=10, has_common_prefix=False, **options):
         super().__init__(site_count, **options)
+        self._has_common_prefix = has_common_prefix
+        if has_common_prefix:
+            self.wait_for_saves(10)
+            self._images = self.create_backups()
+        self.common_record = self.checker.chosen[-1 if has_common_prefix else 0]
         self.loop.run_for(12)
-        acceptors = [*dict(self.manifest.genesis.child_acceptors), *self.list_acceptors()]
+        acceptors = [*dict(self.common_record.child_acceptors), *self.list_acceptors()]
         self.witness = self.list_others(acceptors)[0]
         self.others = self.list_others([self.witness])
 
     def start(self):
-        self._enrolment_images = self.create_backups()
+        self._images = self.create_backups()
         super().start()
 
     def restore_others(self):
-        self.restore_sites(self.others, self._enrolment_images, "block_and_reboot")
+        self.restore_sites(self.others, self._images, "block_and_reboot")
+        for site in self.others if self._has_common_prefix else ():
+            disk = self.machines[site].disk
+            disk.counter.values = disk.synced_values
         self.start_sites(self.others)
 
     def run_elections(self, count):
