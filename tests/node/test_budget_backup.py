@@ -211,6 +211,20 @@ def test_restored_site_needs_a_declaration_after_a_recovery(consortium, is_decla
     assert consortium.backup.get_status().spent_share > 0.3
 
 
+def test_outdated_copy_in_memory_does_not_replace_the_declaration(consortium, tmp_path):
+    backup, copy = consortium.back_up_machine(), (tmp_path / "runtime" / "copy").read_bytes()
+    assert consortium.release_result(LARGE_STEP)
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup)
+    (tmp_path / "runtime" / "copy").write_bytes(copy)
+    consortium.start_sites(consortium.sites[1:])
+    consortium.start_node()
+    consortium.expect_recovery()
+    consortium.loop.run_for(3)
+    assert not consortium.release_result(STEP)
+    assert "was recovered" in consortium.backup.get_status().error
+
+
 @pytest.mark.parametrize("fault", [None, "unmounted", "hung"])
 @pytest.mark.parametrize("method", ["file_copy_and_reboot", "empty_state"])
 def test_restore_needs_a_declaration_whatever_its_first_process_stored(

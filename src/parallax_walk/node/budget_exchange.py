@@ -85,13 +85,15 @@ class BudgetExchange:
         return self._result
 
     def _start_process(self, history: History) -> None:
-        """Only the copy in memory, which no backup has, shows that the files have not gone back."""
+        """With its copy in memory, a restored site needs only a quorum to show what it lacks."""
         has_runtime_copy = self._budget.has_runtime_copy()
         is_restored = self._evidence is RestoreEvidence.LOST_STATE or (
             self._evidence is RestoreEvidence.UNUSED_STATE and history != History()
         )
-        if is_restored and not has_runtime_copy:
-            history.restored_run_id = history.start_run()
+        if is_restored:
+            history.lost_state_run_id = history.start_run()
+            if not has_runtime_copy:
+                history.restored_run_id = history.run_id
         elif not (
             history.run_id and has_runtime_copy and self._continuity is Continuity.CONTINUOUS
         ):
@@ -103,7 +105,9 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
         return
     # Files that `site init` has just created look like those of a site that never released.
     is_unused = not (history.verified_run_id or history.charges)
-    if is_unused and _has_new_recovery(history, request):
+    # The copy in memory is outdated if a backup had it, or if the site ran on another machine.
+    has_lost_state = history.lost_state_run_id > history.verified_run_id
+    if (is_unused or has_lost_state) and _has_new_recovery(history, request):
         history.restored_run_id = history.run_id
     # Until a site has rejoined, a recovery may still follow.
     is_complete = request.has_rejoined and request.is_confirmed

@@ -53,6 +53,8 @@ class History(msgspec.Struct):
     restored_run_id: int = 0
     declared_run_id: int = 0
     verified_run_id: int = 0
+    # The last run that began with a restored or deleted state directory.
+    lost_state_run_id: int = 0
 
     @property
     def data_position(self) -> int:
