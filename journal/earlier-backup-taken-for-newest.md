@@ -6,9 +6,6 @@
 **Cause.** The fix for [weights copied after the database](weights-copied-after-the-database.md) took an unnamed
 snapshot with diffs for the newest if the recent ledger rows did not name it. A much older file is not in those rows either.
 
-**Fix.** Such files outrank committed weights only if the search covered the whole ledger.
-
-**Cost.** Beyond 10,000 slots that rule no longer applies, so `recover` can lose the updates that were saved while a
-backup ran. That is the known issue of unnamed weights, which needs the step in each weight file.
+**Fix.** Each file's name now has [its step](weights-copied-after-the-database.md), and that rule is gone.
 
 **Test.** `tests/simulator/test_surviving_weights.py::test_files_of_an_earlier_backup_in_the_same_directory_are_not_chosen`.

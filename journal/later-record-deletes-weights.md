@@ -10,17 +10,11 @@ files although nobody had the later weights. `recover` also knew only the hashes
 **Fix.** `WeightCatalog` stores a step for every weight file, in the write that moves the certificate. A site
 keeps its newest weights and its newest version until newer ones are verified on its disk. It keeps all
 files that it found at its start or at a recovery until a quorum has confirmed it and it has verified newer weights. `recover`
-takes the newest file of any answering site. A file without a step, as from a live backup or a lost database, is
-placed by the ledger's rows or by the weights that it is a diff of. Otherwise the plan calls its step an estimate.
+takes the newest file of any answering site. Each file also has [its step in its name](weights-copied-after-the-database.md).
 A held version now counts too: it is evaluated again, and can be rolled back.
 
 The simulator now judges each plan by the bytes that were on the disks. That found a restored acceptor whose
 newest file had been written just before its record, and a wrong choice among sites that had all lost their databases.
-
-**Open.** A backup of a running site can hold a snapshot that no surviving record names. If the weights that its
-database names, or a chain of diffs, survive too, `recover` takes those, and loses the updates made while the backup ran. Preferring the
-snapshot was rejected: it can also be an old checkpoint that was about to be deleted. The simulator's check leaves
-out such snapshots, and `test_snapshot_that_a_backup_copied_before_its_record_was_stored_is_chosen` is expected to fail.
 
 **Cost.** One more stored value, and at most sites one more weight file between versions.
 

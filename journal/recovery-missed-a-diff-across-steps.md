@@ -6,9 +6,6 @@
 
 **Cause.** Diffs without a record were followed only from the chosen weights, or from an unnamed snapshot.
 
-**Fix.** They are also followed from committed weights after which the ledger is complete and has no election, recovery or
-rollback. No proposal on such a base was discarded, so a diff that no row names must be later than all rows.
+**Fix.** Each file's name now has [its step](weights-copied-after-the-database.md).
 
-**Cost.** None. The plan's step is a lower bound.
-
-**Tests.** `test_diff_that_skips_the_newest_record_is_chosen_unless_it_may_be_discarded` in `tests/simulator/test_surviving_weights.py`.
+**Tests.** `test_diff_that_skips_the_newest_record_is_chosen` in `tests/simulator/test_surviving_weights.py`.

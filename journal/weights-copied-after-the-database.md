@@ -2,26 +2,26 @@
 
 **Found by** the simulator, once its schedules restored all sites from backups that copy a running site file by file.
 
-**How it showed.** `recover` resumed from step 50 although an answering site had the saved step 65.
+**How it showed.** `recover` resumed from step 50 although an answering site had the saved step 65. In seed 46042228 it
+took a saved update, whose record was lost, for a proposal that a recent election had superseded.
 
-**Cause.** No surviving record names such files, so `recover` follows their diffs from the newest named weights.
-That trail ended in four ways: at a snapshot that starts a new chain of diffs, at a diff that a snapshot of the same
-weights had replaced, at a diff whose step survived without its proposal, and at a site whose restore looked like a reboot.
+**Cause.** Only the database knew the step of a weight file, and nothing knew its ballot.
 
-**Fix.** Every site reports the bases of its uncommitted diffs, and remembers them after a snapshot replaces the diff.
-A chain of diffs on an unnamed snapshot counts as the newest if the whole ledger was searched, and
-names none of its weights. Its site's database must be no older than those versions, and from after the last lossy
-recovery, which bounds the harm if the chain consists of discarded proposals. A first attempt judged that age by the
-site's newest version. It chose abandoned weights, because a restored site fetches versions at once.
+**Failed attempts.** Estimating the order from chains of diffs, the database's step, a search of the ledger and the distance to
+the last election. Each rule mended some seeds, and two [chose far older weights](earlier-backup-taken-for-newest.md).
 
-Seeds 46042228 and 46042409 showed two more causes. A site that is no acceptor stores a proposal's step without the proposal,
-and such weights counted as superseded. They now do so only within 64 slots of an election, which leaves the first seed open. An unnamed file had the step of
-its database even if committed weights were based on it, and now has none.
+**Fix.** The name of each file has a label: step, generation, term, ballot, slot and election. The rename that stores the file
+stores it too, and no read can fail. The records of one election form a line, whose rank is the highest term and ballot that any
+label shows for it. A line contains every update that was saved on one of lower rank, so an uncommitted label
+counts only on the highest available line. The highest step then wins. The epoch cannot replace the rank, because two
+failed elections raise it above that of the winner. The estimates and the simulator's exemption are gone.
 
-**Cost.** After a possible loss, the chosen weights can include an update that was never saved.
+Of two diffs for the same weights, a start now keeps one whose base is present. It used to keep the older file.
 
-**Open.** A [snapshot without a diff](later-record-deletes-weights.md) still cannot be placed. Nor can an unnamed diff on older
-weights, which may span several steps or be a discarded proposal, nor two separate chains of unnamed diffs. That needs the step in
-each weight file. The simulator counts these cases as `missed_weights_schedules`.
+**Files of earlier releases** have no label. One that no record names is chosen only if diffs lead to it from the newest
+named weights, or if the alternative is step 0. Otherwise the plan names its site.
 
-**Test.** `test_weights_that_a_backup_copied_after_its_database_are_chosen` and `test_diff_without_a_record_is_chosen`.
+**Cost.** About 40 more characters in each name, and no further write. After a possible loss, the chosen weights can include an
+update that was never saved.
+
+**Tests.** `tests/simulator/test_surviving_weights.py`, and the order of lines in `tests/protocol/test_recovery.py`.

@@ -29,7 +29,6 @@ from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.engine.versions.planning import PACING_EXPONENT
 from parallax_walk.errors import ParallaxError
 from parallax_walk.serving.client import Client
-from parallax_walk.storage.layout import get_blob_name
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 
@@ -103,7 +102,7 @@ class Run:
         """No node exports a held version, so the weights are read from a site's disk."""
         if step not in self.versions:
             state_directory = self.directory / self.case.sites[0].name / "state"
-            blob = (state_directory / "weights" / get_blob_name(weights_hash, None)).read_bytes()
+            blob = next(state_directory.glob(f"weights/{weights_hash.hex()}*.full")).read_bytes()
             path = self.directory / "exports" / str(step)
             write_peft_adapter(path, decode_weights(blob, None), self.manifest.model)
             self.versions[step] = {"step": step, "phase": phase}

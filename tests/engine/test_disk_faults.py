@@ -10,6 +10,7 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.errors import StorageError
 from parallax_walk.node import backend
+from parallax_walk.storage.layout import find_snapshot_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -65,7 +66,7 @@ def test_read_of_a_damaged_version_gets_a_neighbors_copy(monkeypatch):
     host = simulation.hosts[1]
     version = host.engine.publisher.list_published()[-1]
     assert host.engine.weights.get(version.weights_hash) is None
-    host.store.blobs[f"{version.weights_hash.hex()}.full"] = b"damaged"
+    host.store.blobs[find_snapshot_name(host.store.blobs, version.weights_hash)] = b"damaged"
     monkeypatch.setattr(backend, "CertificateMonitor", Mock())
 
     async def load_weights():

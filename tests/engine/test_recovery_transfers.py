@@ -17,7 +17,7 @@ from parallax_walk.engine.weights.diff_inbox import DiffInbox
 from parallax_walk.engine.weights.server import WeightServer
 from parallax_walk.overlay.router import PUBLICATION_PRIORITY
 from parallax_walk.protocol.messages import Message
-from parallax_walk.storage.layout import get_blob_name
+from parallax_walk.storage.layout import find_snapshot_name
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -197,7 +197,8 @@ def test_site_with_a_damaged_base_gets_the_next_version_in_full():
     simulation = start_simulation(0, publish_interval_s=5.0)
     simulation.loop.run_for(2)
     for host in list(simulation.hosts.values())[::2]:
-        name = get_blob_name(host.engine.publisher.list_published()[-1].weights_hash, None)
+        version = host.engine.publisher.list_published()[-1]
+        name = find_snapshot_name(host.store.blobs, version.weights_hash)
         host.store.write_blob(name, host.store.read_blob(name)[:-100])
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].published.step, 60)
     version = simulation.checker.chosen[-1].published
@@ -231,7 +232,7 @@ def test_source_of_a_damaged_snapshot_finds_the_damage_and_drops_its_file():
     source.engine.weights.collect_garbage = lambda get_pinned_hashes: None
     source.engine.weights.store(weights.weights_hash)
     simulation.loop.run_for(6)
-    name = get_blob_name(weights.weights_hash, None)
+    name = find_snapshot_name(source.store.blobs, weights.weights_hash)
     source.store.write_blob(name, source.store.read_blob(name)[:-1])
     requester.weights._fetcher._version_hashes.clear()
     requester.weights._fetcher.observe_versions = lambda *hashes: None

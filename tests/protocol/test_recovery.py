@@ -7,7 +7,13 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.chain import Proposal
 from parallax_walk.protocol.forks import Fork
 from parallax_walk.protocol.holder import create_child
-from parallax_walk.protocol.inventory import Inventory, Provenance, WeightLabel, create_label
+from parallax_walk.protocol.inventory import (
+    Inventory,
+    Provenance,
+    WeightLabel,
+    create_label,
+    list_proposal_labels,
+)
 from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Voter
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
@@ -25,7 +31,7 @@ from parallax_walk.protocol.surviving_weights import (
 )
 from parallax_walk.protocol.verification import check_child
 from parallax_walk.protocol.versions import Review, Version
-from tests.protocol.chains import FIRST_BALLOT, append_record, commit_entry
+from tests.protocol.chains import FIRST_BALLOT, SECOND_BALLOT, append_record, commit_entry
 from tests.protocol.test_restores import ACCEPTOR, COMMITTED, MEMBERS, create_reports
 
 STATE = create_state(Holder(0, 1), ACCEPTOR, Identity(100))
@@ -56,59 +62,70 @@ def test_recovery_takes_the_newest_weights_of_the_chain_or_of_any_site():
         WeightLabel(b"5", 5),
         WeightLabel(b"unknown", 3, Provenance.UNKNOWN),
         WeightLabel(b"discarded", 0, Provenance.PROPOSED),
-        WeightLabel(b"superseded", 11, Provenance.PROPOSED),
     )
-    expected_hashes = [b"10", b"9", b"8", b"7", b"5", b"4", b"unknown", b"2"]
+    expected_hashes = [b"10", b"9", b"8", b"7", b"5", b"4", b"2"]
     for index, expected_hash in enumerate(expected_hashes):
-        sources = dict.fromkeys([*expected_hashes[index:], b"discarded", b"superseded"], 0)
+        sources = dict.fromkeys([*expected_hashes[index:], b"discarded", b"unknown"], 0)
         point = select_recovery_point(chain, [Inventory(labels)], [create_label(retained)], sources)
         assert point.weights.weights_hash == expected_hash
         assert point.parent == chain.entries[index == 0]
 
 
-@pytest.mark.parametrize(("step", "expected_hash"), [(2, b"next"), (0, WEIGHTS.weights_hash)])
-def test_diff_of_a_lost_proposal_is_chosen_unless_it_was_discarded(step, expected_hash):
-    label = WeightLabel(b"next", step, Provenance.PROPOSED)
-    inventory = Inventory((label,), successors={WEIGHTS.weights_hash: b"next"})
-    point = select_recovery_point(COMMITTED, [inventory], [], {WEIGHTS.weights_hash: 0, b"next": 0})
-    assert point.weights.weights_hash == expected_hash
+def append_updates(chain, count):
+    for _ in range(count):
+        chain = append_record(chain)
+    return chain
 
 
-NO_BALLOT = pytest.mark.xfail(strict=True, reason="a label does not name its proposal's ballot")
+def get_tail_label(chain):
+    return list_proposal_labels(chain.anchor, [entry.record for entry in chain.entries[1:]])[-1]
 
 
-@pytest.mark.parametrize("epoch", [0, pytest.param(1, marks=NO_BALLOT)])
-def test_weights_of_a_lost_proposal_beyond_the_chain_are_chosen(epoch):
-    chain = append_record(COMMITTED, weights_hash=WEIGHTS.weights_hash, epoch=epoch)
-    label = WeightLabel(b"later", WEIGHTS.step + 3, Provenance.PROPOSED)
-    sources = {WEIGHTS.weights_hash: 0, b"later": 0}
-    assert select_recovery_point(chain, [Inventory((label,))], [], sources).weights == label
+def select_weights(chain, labels, lost_labels=()):
+    sources = dict.fromkeys((label.weights_hash for label in labels), 0)
+    inventory = Inventory((*labels, *lost_labels))
+    return select_recovery_point(chain, [inventory], [], sources).weights
 
 
-@pytest.mark.xfail(strict=True, reason="a diff does not store how many steps it spans")
-def test_unnamed_diff_of_several_steps_on_older_weights_is_chosen():
-    labels = WeightLabel(b"old", 0), WeightLabel(b"later", 0, Provenance.UNKNOWN)
-    inventory = Inventory(labels, successors={b"old": b"later"})
-    sources = {WEIGHTS.weights_hash: 0, b"old": 0, b"later": 0}
-    point = select_recovery_point(COMMITTED, [inventory], [], sources, range(2))
-    assert point.weights.weights_hash == b"later"
+ELECTED = append_record(append_record(COMMITTED), Kind.REGENERATE, ballot=SECOND_BALLOT)
+SUPERSEDED_LABEL = get_tail_label(append_updates(COMMITTED, 4))
+
+
+@pytest.mark.parametrize("chain", [COMMITTED, ELECTED, commit_entry(ELECTED)])
+def test_weights_of_a_lost_proposal_beyond_the_chain_are_chosen(chain):
+    label = get_tail_label(append_updates(chain, 3))
+    assert select_weights(chain, [create_label(chain.tail), label]) == label
+
+
+@pytest.mark.parametrize("chain", [COMMITTED, append_updates(COMMITTED, 4), ELECTED])
+def test_update_after_an_election_outranks_a_superseded_proposal_with_a_higher_step(chain):
+    label = get_tail_label(append_record(ELECTED))
+    assert label.step < SUPERSEDED_LABEL.step
+    assert select_weights(chain, [SUPERSEDED_LABEL, label]) == label
+
+
+def test_superseded_proposal_counts_only_the_steps_before_the_election():
+    older, newer = create_label(COMMITTED.anchor), create_label(append_record(ELECTED).tail)
+    chain = commit_entry(append_updates(ELECTED, 9))
+    assert select_weights(chain, [older, SUPERSEDED_LABEL]) == SUPERSEDED_LABEL
+    assert select_weights(chain, [SUPERSEDED_LABEL, newer]) == newer
+
+
+def test_next_term_outranks_an_election_only_once_the_closing_record_is_committed():
+    elected = append_record(COMMITTED, Kind.REGENERATE, ballot=SECOND_BALLOT)
+    label = get_tail_label(append_record(elected))
+    speculative = get_tail_label(append_updates(CLOSING, 2))
+    assert select_weights(COMMITTED, [speculative, label]) == label
+    confirmed = get_tail_label(append_record(commit_entry(CLOSING)))
+    assert select_weights(COMMITTED, [speculative, label], [confirmed]) == speculative
 
 
 def test_unknown_file_that_a_site_wrote_before_another_is_not_chosen():
     older, newer = (WeightLabel(item, 0, Provenance.UNKNOWN) for item in (b"older", b"newer"))
-    inventories, sources = (
-        [Inventory((older,)), Inventory((older, newer))],
-        {b"older": 0, b"newer": 1},
-    )
-    assert select_recovery_point(COMMITTED, inventories, [], sources).weights == newer
-
-
-@pytest.mark.xfail(strict=True, reason="a snapshot does not store its step")
-def test_snapshot_that_a_backup_copied_before_its_record_was_stored_is_chosen():
-    label = WeightLabel(b"later", WEIGHTS.step, Provenance.UNKNOWN)
-    sources = {WEIGHTS.weights_hash: 0, b"later": 0}
-    point = select_recovery_point(COMMITTED, [Inventory((label,))], [], sources)
-    assert point.weights.weights_hash == b"later"
+    inventories = [Inventory((older,)), Inventory((older, newer))]
+    sources = {b"older": 0, b"newer": 1, COMMITTED.anchor.published.weights_hash: 0}
+    point = select_recovery_point(COMMITTED, inventories, [], sources)
+    assert (point.weights.weights_hash, point.unordered_hashes) == (b"newer", {b"older"})
 
 
 def test_abandoned_versions_return_only_with_abandoned_weights():

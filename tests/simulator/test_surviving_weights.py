@@ -1,5 +1,6 @@
 """Sites keep the weights that a recovery needs, and `recover` resumes from the newest."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,14 @@ from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus import recovery
 from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.engine.weights.files import MAX_DIFF_CHAIN_LENGTH
+from parallax_walk.protocol.inventory import Inventory
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.storage.layout import INVENTORY_KEY, get_blob_name
+from parallax_walk.storage.layout import (
+    INVENTORY_KEY,
+    get_blob_name,
+    parse_blob_label,
+    parse_blob_name,
+)
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.simulator.scripted import ScriptedSimulation
@@ -34,9 +41,17 @@ def restore_all_sites(simulation, backups):
         simulation.loop.run_for(10)
 
 
-def wipe_all_sites(simulation, keeps_weights):
+def remove_labels(disk):
+    """Give `disk` the contents that release 0.4.0 would have stored."""
+    disk.values = {key: item for key, item in disk.values.items() if key != INVENTORY_KEY}
+    disk.blobs = {get_blob_name(*parse_blob_name(name)): blob for name, blob in disk.blobs.items()}
+
+
+def wipe_all_sites(simulation, keeps_weights, has_labels=True):
     simulation.stop_sites(simulation.sites)
     for machine in simulation.machines:
+        if not has_labels:
+            remove_labels(machine.disk)
         blobs = machine.disk.blobs if keeps_weights else {}
         machine.wipe_disk(simulation.create_disk(), simulation.loop.now)
         machine.disk.blobs, machine.signed_manifest = blobs, next(reversed(simulation.manifests))
@@ -62,7 +77,7 @@ def test_later_certificate_does_not_delete_the_weights_of_a_backup(has_inventory
     backups[0] = simulation.create_backups()[0]
     backups[0].blobs = {}
     for backup in [] if has_inventory else backups:
-        backup.values = {key: item for key, item in backup.values.items() if key != INVENTORY_KEY}
+        remove_labels(backup)
     restore_all_sites(simulation, backups)
     assert simulation.get_status(1).step > saved_step + 3
     assert recover_walk(simulation).source_step >= saved_step
@@ -94,7 +109,7 @@ def test_backups_that_are_found_after_a_recovery_to_step_0_are_used():
 
 
 @pytest.mark.parametrize("is_live_backup", [False, True])
-def test_backups_are_preferred_to_files_left_from_a_recovery_to_step_0(is_live_backup):
+def test_backups_are_preferred_to_files_left_from_a_recovery_to_step_0(monkeypatch, is_live_backup):
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH + 5)
     backups = simulation.create_backups()
@@ -106,14 +121,17 @@ def test_backups_are_preferred_to_files_left_from_a_recovery_to_step_0(is_live_b
     assert recover_walk(simulation).source_step == 0
     for backup, copy, later in zip(backups, copies, simulation.create_backups(), strict=True):
         backup.blobs = copy.blobs | later.blobs
-    later_hashes = {item.weights_hash for item in simulation.checker.proposed.values()}
-    simulation.checker.survivors.unrecorded_hashes |= later_hashes - steps.keys()
     restore_all_sites(simulation, backups)
-    record = simulation.run_recover().entry.record
+    # The checker follows the first recovery, which this restore is meant to undo.
+    monkeypatch.setattr(simulation.checker.survivors, "check_recovery", lambda *arguments: None)
+    plan = simulation.run_recover()
+    record = plan.entry.record
+    assert "also store weights that may be newer" in plan.explanation
     assert steps.get(record.weights_hash) == record.recovery.source_step >= saved_step
 
 
-def test_weight_files_without_any_database_are_used():
+@pytest.mark.parametrize("has_labels", [True, False], ids=["current", "release_0_4_0"])
+def test_weight_files_without_any_database_are_used(has_labels):
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     simulation.loop.run_for(3)
     assert simulation.authority.order_rollback(0)
@@ -121,21 +139,24 @@ def test_weight_files_without_any_database_are_used():
     simulation.authority.pause_walk()
     simulation.loop.run_for(5)
     expected_hash = simulation.checker.chosen[-1].weights_hash
-    wipe_all_sites(simulation, keeps_weights=True)
+    wipe_all_sites(simulation, keeps_weights=True, has_labels=has_labels)
     plan = simulation.run_recover()
     assert plan.entry.record.weights_hash == expected_hash
-    assert "is an estimate" in plan.explanation
+    assert ("is an estimate" in plan.explanation) != has_labels
     simulation.loop.run_for(10)
     newest = simulation.checker.chosen[-1]
     assert (newest.slot > plan.entry.record.slot, newest.weights_hash) == (True, expected_hash)
 
 
-def test_newest_chain_of_diffs_is_used_without_a_database_although_it_is_shorter(monkeypatch):
+@pytest.mark.parametrize("has_labels", [True, False], ids=["current", "release_0_4_0"])
+def test_newest_chain_of_diffs_is_used_without_a_database_although_it_is_shorter(
+    monkeypatch, has_labels
+):
     monkeypatch.setattr("parallax_walk.engine.weights.files.COLLECTION_INTERVAL_S", 1000)
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     simulation.wait_for_saves(MAX_DIFF_CHAIN_LENGTH - 1)
     saved_step = get_saved_step(simulation)
-    wipe_all_sites(simulation, keeps_weights=True)
+    wipe_all_sites(simulation, keeps_weights=True, has_labels=has_labels)
     weights_hash = simulation.run_recover().entry.record.weights_hash
     records = simulation.checker.proposed.values()
     assert next(item.step for item in records if item.weights_hash == weights_hash) >= saved_step
@@ -286,15 +307,73 @@ def test_rollback_that_the_backups_lack_is_carried_out_once():
     assert "is then carried out" in simulation.checker.plans[-1].explanation
 
 
-def test_unnamed_base_of_committed_weights_does_not_get_the_step_of_the_database():
+@pytest.mark.parametrize("save_count", [5, 2 * MAX_DIFF_CHAIN_LENGTH + 10])
+def test_unnamed_files_of_release_0_4_0_are_reported_unless_diffs_order_them(save_count):
     simulation = ScriptedSimulation(5, walk=RARE_VERSIONS)
-    simulation.wait_for_saves(5)
-    backups = simulation.create_backups()
+    saved_step, backups = get_saved_step(simulation), simulation.create_backups()
+    simulation.wait_for_saves(save_count)
+    record = next(reversed(simulation.checker.saved.values()))
+    backups[0].blobs = simulation.create_backups()[0].blobs
     for backup in backups:
-        backup.values = {key: item for key, item in backup.values.items() if key != INVENTORY_KEY}
+        remove_labels(backup)
     restore_all_sites(simulation, backups)
-    labels = simulation.hosts[0].engine.replica.environment.get_inventory().labels
-    assert {item.step for item in labels if item.provenance.name == "UNKNOWN"} == {0}
+    plans = []
+    simulation.sign_manifest(replace(simulation.manifest, serial=2, generation=1))
+    simulation.install_newest_manifest(0)
+    simulation.loop.run_for(5)
+    simulation.hosts[0].engine.recovery_planner.plan_recovery(plans.append)
+    assert simulation.loop.run_until(lambda: plans, 60)
+    is_ordered = save_count < MAX_DIFF_CHAIN_LENGTH
+    assert plans[0].entry.record.recovery.source_step >= saved_step
+    assert (plans[0].entry.record.weights_hash == record.weights_hash) == is_ordered
+    assert ("also store weights that may be newer" in plans[0].explanation) != is_ordered
+
+
+def test_snapshot_that_a_backup_copied_before_its_record_was_stored_is_chosen(monkeypatch):
+    monkeypatch.setattr("parallax_walk.engine.weights.files.MAX_DIFF_CHAIN_LENGTH", 0)
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(5)
+    record = next(reversed(simulation.checker.saved.values()))
+    backups[0].blobs |= simulation.create_backups()[record.next_holder.site].blobs
+    restore_all_sites(simulation, backups)
+    first = simulation.run_recover().entry.record
+    assert (first.weights_hash, first.recovery.source_step) == (record.weights_hash, record.step)
+
+
+def test_saved_weights_whose_records_are_lost_are_chosen_shortly_after_an_election():
+    """The receiver is no acceptor, so its database has the file's label but not the proposal."""
+    simulation = ScriptedSimulation(12, walk=RARE_VERSIONS)
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    simulation.wait_for_saves(2)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(3)
+    while True:
+        record = next(reversed(simulation.checker.saved.values()))
+        if (receiver := record.next_holder.site) not in simulation.list_acceptors():
+            break
+        simulation.wait_for_saves(1)
+    blobs = simulation.create_backups()[receiver].blobs
+    inventory = Inventory(tuple(map(parse_blob_label, blobs)))
+    backups[receiver].blobs = blobs
+    backups[receiver].values = backups[receiver].values | {
+        INVENTORY_KEY: msgspec.msgpack.encode(inventory)
+    }
+    restore_all_sites(simulation, backups)
+    assert record.epoch > 0
+    assert simulation.run_recover().entry.record.weights_hash == record.weights_hash
+
+
+@pytest.mark.parametrize("is_unusable_first", [False, True])
+def test_diff_without_its_base_does_not_replace_a_usable_one(is_unusable_first):
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    record, backups = next(reversed(simulation.checker.saved.values())), simulation.create_backups()
+    unusable = {get_blob_name(record.weights_hash, bytes(32)): b"diff"}
+    for backup in backups:
+        backup.blobs = unusable | backup.blobs if is_unusable_first else backup.blobs | unusable
+    restore_all_sites(simulation, backups)
+    assert recover_walk(simulation).source_step >= record.step
 
 
 def test_kept_files_are_deleted_once_the_walk_has_passed_them():
@@ -306,7 +385,7 @@ def test_kept_files_are_deleted_once_the_walk_has_passed_them():
     for site, backup in enumerate(backups):
         versions = simulation.hosts[site].engine.publisher.list_published()
         names = backup.blobs.keys() & simulation.machines[site].disk.blobs.keys()
-        assert names <= {f"{item.weights_hash.hex()}.full" for item in versions}
+        assert set(map(parse_blob_name, names)) <= {(item.weights_hash, None) for item in versions}
 
 
 def test_step_0_is_derived_from_the_first_settings(monkeypatch):
@@ -344,7 +423,7 @@ def test_site_counts_as_fenced_only_once_its_own_grants_have_expired():
 
 
 @pytest.mark.parametrize("has_election", [False, True])
-def test_diff_that_skips_the_newest_record_is_chosen_unless_it_may_be_discarded(has_election):
+def test_diff_that_skips_the_newest_record_is_chosen(has_election):
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     simulation.wait_for_saves(2)
     base_hash = next(reversed(simulation.checker.saved.values())).weights_hash
@@ -357,7 +436,8 @@ def test_diff_that_skips_the_newest_record_is_chosen_unless_it_may_be_discarded(
     backups = simulation.create_backups()
     simulation.wait_for_saves(4)
     later_hash = next(reversed(simulation.checker.saved.values())).weights_hash
-    backups[0].blobs = blobs | {get_blob_name(later_hash, base_hash): b"not read by the plan"}
+    names = [name for backup in simulation.create_backups() for name in backup.blobs]
+    label = next(parse_blob_label(name) for name in names if name.startswith(later_hash.hex()))
+    backups[0].blobs = blobs | {get_blob_name(later_hash, base_hash, label): b"not read"}
     restore_all_sites(simulation, backups)
-    is_chosen = simulation.run_recover().entry.record.weights_hash == later_hash
-    assert is_chosen != has_election
+    assert simulation.run_recover().entry.record.weights_hash == later_hash

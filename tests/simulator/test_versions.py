@@ -11,7 +11,7 @@ from parallax_walk.engine.reporting import list_version_statuses
 from parallax_walk.errors import WorkerError
 from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.versions import AbstentionCause, Measurement, Version
-from parallax_walk.storage.layout import VERSIONS_KEY, get_blob_name
+from parallax_walk.storage.layout import VERSIONS_KEY, find_snapshot_name
 from parallax_walk.testbed.simulator import evaluator
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.simulator.scripted import ScriptedSimulation
@@ -154,14 +154,17 @@ def test_initial_best_and_spaced_versions_survive_retention_and_lost_disks(monke
     for site in region:
         simulation.machines[site].disk = simulation.create_disk()
     simulation.start_sites(region)
-    name = get_blob_name(best.weights_hash, None)
-    simulation.machines[0].disk.delete_blobs([name])
-    simulation.machines[2].disk.write_blob(name, b"corrupt")
+
+    def get_name(site):
+        return find_snapshot_name(simulation.machines[site].disk.blobs, best.weights_hash)
+
+    simulation.machines[0].disk.delete_blobs([get_name(0)])
+    simulation.machines[2].disk.write_blob(get_name(2), b"corrupt")
     simulation.loop.run_for(75)
-    blob = simulation.machines[3].disk.read_blob(name)
+    blob = simulation.machines[3].disk.read_blob(get_name(3))
     for site in simulation.sites:
         assert simulation.list_steps(site) == steps
-        assert simulation.machines[site].disk.read_blob(name) == blob
+        assert simulation.machines[site].disk.read_blob(get_name(site)) == blob
 
 
 def test_training_after_a_rollback_to_step_0_is_not_held_and_the_best_stays(monkeypatch):
@@ -258,7 +261,7 @@ def test_recovery_without_the_best_version_compares_with_the_published_one(monke
     baseline, published = simulation.head.review.baseline, simulation.head.published
     simulation.stop_sites(simulation.sites)
     for machine in simulation.machines:
-        machine.disk.delete_blobs([get_blob_name(baseline.weights_hash, None)])
+        machine.disk.delete_blobs([find_snapshot_name(machine.disk.blobs, baseline.weights_hash)])
     simulation.start_sites(simulation.sites)
     simulation.run_recover()
     # Far above the published version's loss, and still below the base model's.

@@ -15,12 +15,13 @@ def list_intact_hashes(state_directory: Path) -> set[str]:
     while pending:
         suffix, base = pending.pop()
         for path in paths:
-            if path.suffix != f".{suffix}" or path.stem in hashes:
+            weights_hash = path.name.partition(".")[0]
+            if path.suffix != f".{suffix}" or weights_hash in hashes:
                 continue
             # A running node deletes files.
             with suppress(ParallaxError, FileNotFoundError):
                 decoded = decode_weights(path.read_bytes(), base)
-                if weights := decoded.match_hash(bytes.fromhex(path.stem)):
-                    hashes.add(path.stem)
-                    pending.append((path.stem, weights))
+                if weights := decoded.match_hash(bytes.fromhex(weights_hash)):
+                    hashes.add(weights_hash)
+                    pending.append((weights_hash, weights))
     return hashes

@@ -1,8 +1,15 @@
 """Recognizing two histories from one committed record of each."""
 
+from collections.abc import Iterable, Sequence
+
 import msgspec
 
-from parallax_walk.protocol.records import AbandonedBranch, Kind, LedgerRow, Record
+from parallax_walk.protocol.inventory import Origin
+from parallax_walk.protocol.records import KeptElection, Kind, LedgerRow, Record
+
+# Bounds the size of a recovery record.
+MAX_KEPT_ELECTION_COUNT = 256
+_UNKNOWN_ELECTION_ID = -1
 
 
 class Fork(msgspec.Struct, frozen=True, array_like=True):
@@ -72,28 +79,35 @@ def _get_election_id(record: Record, slot: int) -> int | None:
     return next((item for start, item in record.earlier_elections if start <= slot), None)
 
 
-def list_abandoned_branches(chosen: Record, other: Record) -> list[AbandonedBranch]:
-    """Return each election of `other`, from the first slot in which `chosen` has another one."""
-    if chosen.generation != other.generation or not has_other_election(chosen, other):
-        return []
-    slots = {chosen.election_slot, other.election_slot}
-    slots.update(slot for slot, _ in (*chosen.earlier_elections, *other.earlier_elections))
-    first_slots: dict[int, int] = {}
-    for slot in sorted(slots):
-        election_id = _get_election_id(other, slot)
-        if election_id is not None and _get_election_id(chosen, slot) not in (None, election_id):
-            first_slots.setdefault(election_id, slot)
-    return [AbandonedBranch(other.generation, slot, key) for key, slot in first_slots.items()]
+def list_kept_elections(records: Iterable[Record], fork: Fork) -> tuple[KeptElection, ...]:
+    """Return the newest elections that `records`, all of one side of `fork`, show."""
+    own, other = fork.own_row.record, fork.other_row.record
+    ids = {
+        slot: election_id
+        for record in records
+        if record.generation == own.generation
+        for slot, election_id in (
+            *record.earlier_elections,
+            (record.election_slot, record.election_id),
+        )
+    }
+    elections = sorted(ids.items())[-MAX_KEPT_ELECTION_COUNT:]
+    if (fork_slot := min(own.slot, other.slot)) < elections[0][0]:
+        elections.insert(0, (fork_slot, _UNKNOWN_ELECTION_ID))
+    return tuple(KeptElection(own.generation, *election) for election in elections)
+
+
+def is_abandoned(record: Record | Origin, elections: Sequence[KeptElection]) -> bool:
+    """Return whether `elections` cover the slot of `record`, and do not show it to be kept."""
+    for election in reversed(elections):
+        if election.generation == record.generation and election.slot <= record.slot:
+            return election.election_id != record.election_id
+    return False
 
 
 def is_history_abandoned(anchor: Record, recovery: Record) -> bool:
-    """Return whether the `recovery` record lists a branch that contains `anchor`."""
-    return recovery.recovery is not None and any(
-        branch.generation == anchor.generation
-        and branch.slot <= anchor.slot
-        and _get_election_id(anchor, branch.slot) == branch.election_id
-        for branch in recovery.recovery.abandoned_branches
-    )
+    """Return whether `recovery`, or an earlier one, kept another history than that of `anchor`."""
+    return recovery.recovery is not None and is_abandoned(anchor, recovery.recovery.kept_elections)
 
 
 def may_have_other_history(anchor: Record, recovery: Record, fork: Fork | None) -> bool:

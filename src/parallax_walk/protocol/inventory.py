@@ -1,28 +1,51 @@
-"""What a site knows about its weight files, and which files of several sites are the newest."""
+"""Labels, which give weights a position in the walk, and a site's inventory of them."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
 import msgspec
 
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
 
 class Provenance(IntEnum):
-    # No known record names the file. Its step is that of the database beside which it was found.
+    # A file from before release 0.5.0 that no known record names. It has its database's step.
     UNKNOWN = 0
-    # Its record is not known to be committed. The step of a discarded proposal is 0.
+    # Its record is not known to be committed. With step 0, the weights are not of this walk.
     PROPOSED = 1
     COMMITTED = 2
+
+
+class Origin(NamedTuple):
+    """The record from which a label was made."""
+
+    generation: int
+    # The newest term and ballot in which the record's branch is known to have been proposed.
+    term: int
+    ballot_number: int
+    ballot_site: int
+    slot: int
+    # The records of one generation with one `election_id` form a branch, which is a single line.
+    election_slot: int
+    election_id: int
+    # False if the weights are those of an ancestor of the record, as a version's usually are.
+    has_same_step: bool
+
+    @property
+    def rank(self) -> tuple[int, int, int, int]:
+        return self.generation, self.term, self.ballot_number, self.ballot_site
 
 
 class WeightLabel(NamedTuple):
     weights_hash: bytes
     step: int
     provenance: Provenance = Provenance.COMMITTED
+    origin: Origin | None = None
+    # The file was in a directory into which a backup of an earlier generation was restored.
+    is_leftover: bool = False
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):
@@ -31,54 +54,82 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     labels: tuple[WeightLabel, ...] = ()
     # The published versions among them, also those that the site no longer lists.
     versions: tuple[Version, ...] = ()
-    # By their base, the diffs that are not known to be committed, whose records may be lost.
+    # The diffs of unknown provenance, by their base.
     successors: dict[bytes, bytes] = {}
 
 
-def create_label(item: Record | Version) -> WeightLabel:
-    return WeightLabel(item.weights_hash, item.step)
+def create_label(item: Record | Version, committed: Record | None = None) -> WeightLabel:
+    """Return the label of the committed `item`. The record `committed` names it."""
+    if committed is None:
+        return WeightLabel(item.weights_hash, item.step)
+    origin = _create_origin(committed, committed.child_term, committed.child_ballot, item.step)
+    return WeightLabel(item.weights_hash, item.step, Provenance.COMMITTED, origin)
+
+
+def create_excluded_label(weights_hash: bytes) -> WeightLabel:
+    """Return the label of weights from which no recovery may resume."""
+    return WeightLabel(weights_hash, 0, Provenance.PROPOSED)
 
 
 def list_record_labels(record: Record) -> list[WeightLabel]:
     """Return a label for all weights that the committed `record` names."""
-    labels = [create_label(record), create_label(record.staged), create_label(record.published)]
+    items: list[Record | Version] = [record, record.staged, record.published]
+    items += record.review.list_versions()
     if record.recovery is not None:
-        labels += map(create_label, record.recovery.versions)
-        labels.append(WeightLabel(record.weights_hash, record.recovery.source_step))
-    return labels
+        items += record.recovery.versions
+        items.append(Version(record.recovery.source_step, record.weights_hash, 0))
+    return [create_label(item, record) for item in items]
+
+
+def list_proposal_labels(anchor: Record, records: Collection[Record]) -> list[WeightLabel]:
+    """Return the labels of `records`, which are uncommitted descendants of `anchor`."""
+    term = anchor.child_term
+    # A record of the next term is discarded with the uncommitted one that closes `term`.
+    ballots = {item.election_id: item.ballot for item in records if item.term == term}
+    return [
+        WeightLabel(
+            item.weights_hash,
+            item.step,
+            Provenance.PROPOSED,
+            _create_origin(item, term, ballots.get(item.election_id, INITIAL_BALLOT), item.step),
+        )
+        for item in records
+    ]
+
+
+def _create_origin(record: Record, term: int, ballot: Ballot, step: int) -> Origin:
+    return Origin(
+        record.generation,
+        term,
+        ballot.number,
+        ballot.site,
+        record.slot,
+        record.election_slot,
+        record.election_id,
+        step == record.step,
+    )
 
 
 def merge_labels(known: dict[bytes, WeightLabel], labels: Iterable[WeightLabel]) -> None:
     """Add `labels` to `known`. A rollback makes weights newer, and a renumbering does not."""
     for label in labels:
         old = known.setdefault(label.weights_hash, label)
-        is_renumbered = get_update_count(label.step) == get_update_count(old.step)
-        is_preferred = label.step < old.step if is_renumbered else label.step > old.step
-        if (label.provenance, is_preferred) > (old.provenance, False):
-            known[label.weights_hash] = label
+        if old != label:
+            known[label.weights_hash] = _combine_labels(old, label)
 
 
-def estimate_unknown_labels(
-    inventories: Iterable[Inventory],
-    known: Mapping[bytes, WeightLabel],
-    available: Collection[bytes],
-) -> list[WeightLabel]:
-    """Return each site's last unknown file, which is no older than those found with it.
-
-    A file that some site wrote before another comes last, and otherwise the longest series first.
-    """
-    series = [
-        [
-            known[item.weights_hash]
-            for item in inventory.labels
-            if item.provenance is Provenance.UNKNOWN and item.weights_hash in available
-        ]
-        for inventory in inventories
-    ]
-    earlier = {item for labels in series for item in labels[:-1]}
-    series = [labels for labels in series if labels and labels[-1].provenance is Provenance.UNKNOWN]
-    series.sort(key=lambda labels: (labels[-1] in earlier, -len(labels)))
-    return [labels[-1]._replace(step=max(item.step for item in labels)) for labels in series]
+def _combine_labels(old: WeightLabel, new: WeightLabel) -> WeightLabel:
+    if Provenance.UNKNOWN in (old.provenance, new.provenance):
+        return max(old, new, key=lambda label: (label.provenance, label.step))
+    if old.step != new.step:
+        is_renumbered = get_update_count(new.step) == get_update_count(old.step)
+        return new if (new.step < old.step) == is_renumbered else old
+    origin = old.origin or new.origin
+    if old.origin and new.origin and new.origin.has_same_step:
+        origin = max(old.origin, new.origin) if old.origin.has_same_step else new.origin
+    provenance = max(old.provenance, new.provenance)
+    is_leftover = old.is_leftover and new.is_leftover
+    return old._replace(provenance=provenance, origin=origin, is_leftover=is_leftover)
 
 
 def list_unknown_hashes(inventories: Collection[Inventory]) -> set[bytes]:

@@ -88,8 +88,8 @@ class Visit(Extensible, frozen=True):
     diff_hash: bytes | None = None
 
 
-class AbandonedBranch(Extensible, frozen=True):
-    """The records of `generation` whose ancestor in `slot` has `election_id`."""
+class KeptElection(Extensible, frozen=True):
+    """The kept records of `generation` have `election_id` from `slot` to the next election."""
 
     generation: int
     slot: int
@@ -105,8 +105,10 @@ class RecoveryDetails(Extensible, frozen=True):
     versions: tuple[Version, ...]
     # Why a saved update can be lost, or None if that is ruled out.
     loss: str | None
-    # The histories that this recovery, or an earlier one, did not choose after a fork.
-    abandoned_branches: tuple[AbandonedBranch, ...] = ()
+    # Ignored. Builds before release 0.5.0 listed abandoned elections in this position.
+    reserved: tuple[tuple[int, ...], ...] = ()
+    # The histories that this recovery, or an earlier one, chose after a fork. Oldest first.
+    kept_elections: tuple[KeptElection, ...] = ()
 
 
 class Header(Extensible, frozen=True):

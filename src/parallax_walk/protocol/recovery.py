@@ -10,9 +10,9 @@ from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.holder import create_child
 from parallax_walk.protocol.inventory import WeightLabel, create_label, merge_labels
 from parallax_walk.protocol.records import (
-    AbandonedBranch,
     Committee,
     Entry,
+    KeptElection,
     Kind,
     Record,
     RecoveryDetails,
@@ -65,7 +65,7 @@ def create_recovery_entry(
     manifest_serial: int,
     has_linear_hash: bool = False,
     dropped_order_serial: int = 0,
-    abandoned_branches: Sequence[AbandonedBranch] = (),
+    kept_elections: tuple[KeptElection, ...] = (),
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -114,7 +114,9 @@ def create_recovery_entry(
         version_hashes=parent.version_hashes
         if weights.weights_hash == parent.weights_hash
         else None,
-        recovery=RecoveryDetails(weights.step, tuple(versions), loss, tuple(abandoned_branches)),
+        recovery=RecoveryDetails(
+            weights.step, tuple(versions), loss, kept_elections=kept_elections
+        ),
     )
 
 

@@ -6,10 +6,10 @@ from typing import NamedTuple
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.inventory import (
     Inventory,
+    Origin,
     Provenance,
     WeightLabel,
-    create_label,
-    estimate_unknown_labels,
+    list_proposal_labels,
     list_record_labels,
     merge_labels,
 )
@@ -17,15 +17,14 @@ from parallax_walk.protocol.records import Entry, Record
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
-# Within this many slots of an election, the proposals that it superseded can have higher steps.
-RECENT_SLOT_COUNT = 64
-
 
 class RecoveryPoint(NamedTuple):
     """The parent of a recovery record, and the weights from which it resumes."""
 
     parent: Entry
     weights: WeightLabel
+    # Available weights that were not chosen, and of which nothing shows that they are older.
+    unordered_hashes: frozenset[bytes] = frozenset()
 
 
 def select_recovery_point(
@@ -33,87 +32,105 @@ def select_recovery_point(
     inventories: Collection[Inventory],
     labels: Iterable[WeightLabel],
     sources: Mapping[bytes, int],
-    searched_steps: range = range(0),
-    recovery_step: int = 0,
-    unbranched_steps: range = range(0),
 ) -> RecoveryPoint:
-    """Return the newest weights in `sources`. `labels` are those that the planning site knows.
-
-    `searched_steps` are the recent steps, if it has searched the whole ledger without a gap.
-    `recovery_step` is the step of the previous recovery record.
-    `unbranched_steps` are the searched steps since the last election, recovery or rollback.
-    """
-    anchor = chain.anchor
-    known: dict[bytes, WeightLabel] = {}
-    merge_labels(known, (label for item in inventories for label in item.labels))
-    merge_labels(known, (create_label(entry.record) for entry in chain.entries))
-    merge_labels(known, [*list_record_labels(anchor), *labels])
-    points = [RecoveryPoint(e, known[e.record.weights_hash]) for e in reversed(chain.entries)]
-    # A proposal that `chain` leaves out was lost by a restore, unless an election superseded it.
-    tail = chain.tail
-    has_recent_election = tail.epoch > 0 and tail.slot - tail.election_slot < RECENT_SLOT_COUNT
-    # Of equal steps the first is chosen.
-    others = [
-        *(
-            _limit_estimate(item, recovery_step)
-            for item in estimate_unknown_labels(inventories, known, sources)
-        ),
-        *(item for item in known.values() if item.provenance is Provenance.COMMITTED),
-        *(
-            item
-            for item in known.values()
-            if item.provenance is Provenance.PROPOSED
-            and (0 < item.step < anchor.step or (item.step > tail.step and not has_recent_election))
-        ),
+    """Return the newest weights in `sources`. `labels` are those that the planning site knows."""
+    anchor, tail = chain.anchor, chain.tail
+    all_labels = [
+        *list_proposal_labels(anchor, [entry.record for entry in chain.entries[1:]]),
+        *list_record_labels(anchor),
+        *labels,
+        *(label for item in inventories for label in item.labels),
     ]
-    points += [RecoveryPoint(chain.entries[0], label) for label in others]
-    available = (item for item in points if item.weights.weights_hash in sources)
-    parent, weights = max(available, key=lambda item: _get_rank(item.weights))
+    known: dict[bytes, WeightLabel] = {}
+    merge_labels(known, all_labels)
+    available = [label for key, label in known.items() if key in sources]
+    unknown = {item.weights_hash for item in available if item.provenance is Provenance.UNKNOWN}
+    candidates = [
+        item
+        for item in available
+        if item.provenance is Provenance.COMMITTED
+        or (item.provenance is Provenance.PROPOSED and item.step > 0)
+    ]
+    branches = _Branches(all_labels)
+    weights = branches.select_newest(candidates)
+    unordered: set[bytes] = set()
+    if weights.is_leftover:
+        # The backup has updates that the recovery which preceded these files had lost.
+        restored = branches.select_newest([item for item in candidates if not item.is_leftover])
+        if get_update_count(restored.step) > get_update_count(weights.step):
+            weights, unordered = restored, {weights.weights_hash}
     successors = {
-        base: item
-        for inventory in inventories
-        for base, item in inventory.successors.items()
-        if item in sources
-        and (known[item].provenance is Provenance.UNKNOWN or known[item].step > weights.step)
+        base: key for item in inventories for base, key in item.successors.items() if key in unknown
     }
-    bases = {item: base for base, item in successors.items() if base in known}
-
-    def find_root(label: WeightLabel) -> WeightLabel:
-        return known[_follow_links(label.weights_hash, bases)[-1]]
-
-    weights = _add_successors(weights, successors)
-    if find_root(weights).provenance is not Provenance.UNKNOWN:
-        # A backup that copied the database first can hold diffs on a snapshot of a later step.
-        for label in estimate_unknown_labels(inventories, known, sources):
-            root = find_root(label)
-            is_separate = label.weights_hash in bases and root.provenance is Provenance.UNKNOWN
-            if is_separate and label.step in searched_steps:
-                root = root._replace(step=max(weights.step, chain.tail.step) + 1)
-                return RecoveryPoint(parent, _add_successors(root, successors))
-    if weights.step <= tail.step and tail.election_id == anchor.election_id:
-        # A diff can span several steps. One that no election can have discarded is after `tail`.
-        for label in estimate_unknown_labels(inventories, known, sources):
-            root = find_root(label)
-            if root.provenance is Provenance.COMMITTED and root.step in unbranched_steps:
-                root = root._replace(step=tail.step)
-                return RecoveryPoint(parent, _add_successors(root, successors))
-    return RecoveryPoint(parent, weights)
-
-
-def _limit_estimate(label: WeightLabel, recovery_step: int) -> WeightLabel:
-    """A file beside an older database may be left from the walk that began at `recovery_step`."""
-    if label.step >= recovery_step:
-        return label
-    excess_count = max(0, get_update_count(label.step) - get_update_count(recovery_step))
-    return label._replace(step=label.step - excess_count)
-
-
-def _add_successors(label: WeightLabel, successors: Mapping[bytes, bytes]) -> WeightLabel:
-    """Return the end of the chain of diffs that starts at `label`."""
-    _, *hashes = _follow_links(label.weights_hash, successors)
-    return (
-        WeightLabel(hashes[-1], label.step + len(hashes), Provenance.UNKNOWN) if hashes else label
+    if unknown and weights.step == 0:
+        weights = _select_last_unknown_file(inventories, unknown)
+    else:
+        _, *hashes = _follow_links(weights.weights_hash, successors)
+        if hashes:
+            weights = WeightLabel(hashes[-1], weights.step + len(hashes), Provenance.UNKNOWN)
+    bases = {key: base for base, key in successors.items()}
+    unordered |= unknown.difference(_follow_links(weights.weights_hash, bases))
+    is_same_branch = weights.origin is None or weights.origin.election_id == tail.election_id
+    parent = next(
+        (e for e in reversed(chain.entries) if e.record.weights_hash == weights.weights_hash),
+        chain.entries[-1 if is_same_branch and weights.step > tail.step else 0],
     )
+    return RecoveryPoint(parent, weights, frozenset(unordered))
+
+
+class _Branches:
+    """Orders weights. A branch contains every update that was saved on one of a lower rank."""
+
+    def __init__(self, labels: Iterable[WeightLabel]) -> None:
+        # By generation and election id, the origin with the highest rank.
+        self._origins = {
+            (origin.generation, origin.election_id): origin
+            for origin in sorted({label.origin for label in labels if label.origin})
+        }
+
+    def select_newest(self, labels: Sequence[WeightLabel]) -> WeightLabel:
+        origins = (item.origin for item in labels if item.origin and item.origin.has_same_step)
+        max_rank = max(map(self._get_rank, origins), default=())
+        return max(
+            (
+                item
+                for item in labels
+                if item.provenance is Provenance.COMMITTED
+                or item.origin is None
+                or self._get_rank(item.origin) >= max_rank
+            ),
+            key=self._get_sort_key,
+        )
+
+    def _get_rank(self, origin: Origin) -> tuple[int, ...]:
+        return self._origins[origin.generation, origin.election_id].rank
+
+    def _get_sort_key(self, label: WeightLabel) -> tuple[int, ...]:
+        """A proposal counts without the slots that a later election has replaced."""
+        origin, replaced_count = label.origin, 0
+        if origin is not None and label.provenance is Provenance.PROPOSED:
+            for other in self._origins.values():
+                if other.generation == origin.generation and other.rank > self._get_rank(origin):
+                    first_slot = max(origin.election_slot, other.election_slot)
+                    replaced_count = max(replaced_count, origin.slot + 1 - first_slot)
+        slot = origin.slot if origin and origin.has_same_step else 0
+        return label.step - replaced_count, -replaced_count, label.provenance, slot
+
+
+def _select_last_unknown_file(
+    inventories: Iterable[Inventory], unknown: Collection[bytes]
+) -> WeightLabel:
+    """Return a site's last file, if possible one that no other site wrote before another."""
+    series = [
+        [item for item in inventory.labels if item.weights_hash in unknown]
+        for inventory in inventories
+    ]
+    earlier = {item.weights_hash for labels in series for item in labels[:-1]}
+    *_, label = max(
+        filter(None, series),
+        key=lambda labels: (labels[-1].weights_hash not in earlier, labels[-1].step, len(labels)),
+    )
+    return label._replace(step=max(1, label.step))
 
 
 def _follow_links(weights_hash: bytes, links: Mapping[bytes, bytes]) -> list[bytes]:
@@ -121,11 +138,6 @@ def _follow_links(weights_hash: bytes, links: Mapping[bytes, bytes]) -> list[byt
     while linked := remaining.pop(hashes[-1], None):
         hashes.append(linked)
     return hashes
-
-
-def _get_rank(label: WeightLabel) -> int:
-    """Weights that no record names are not the initial ones."""
-    return max(label.step, label.provenance is Provenance.UNKNOWN)
 
 
 def list_kept_versions(

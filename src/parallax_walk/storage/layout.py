@@ -1,10 +1,12 @@
 """The keys of stored values and the names of weight files."""
 
+from collections.abc import Iterable
 from enum import Enum
 from typing import TypeVar
 
 import msgspec
 
+from parallax_walk.protocol.inventory import Origin, Provenance, WeightLabel
 from parallax_walk.protocol.record_format_1 import wrap_records
 from parallax_walk.protocol.versions import Version
 
@@ -52,15 +54,42 @@ def decode_versions(value: bytes | None) -> list[Version]:
     return msgspec.msgpack.decode(value, type=list[Version]) if value else []
 
 
-def get_blob_name(weights_hash: bytes, base_hash: bytes | None) -> str:
-    """Return the file name of complete weights, or of a diff from `base_hash`."""
-    return f"{weights_hash.hex()}.{base_hash.hex() if base_hash else 'full'}"
+def get_blob_name(
+    weights_hash: bytes, base_hash: bytes | None, label: WeightLabel | None = None
+) -> str:
+    """Return the file name of complete weights, or of a diff from `base_hash`.
+
+    The name contains `label`, so every copy of the file has it. Before release 0.5.0 none did.
+    """
+    parts = [weights_hash.hex(), base_hash.hex() if base_hash else "full"]
+    if label is not None and label.provenance is not Provenance.UNKNOWN:
+        fields = (label.step, label.provenance, *(label.origin or ()))
+        parts.insert(1, "-".join(f"{field:d}" for field in fields))
+    return ".".join(parts)
 
 
 def parse_blob_name(name: str) -> tuple[bytes, bytes | None] | None:
-    """Invert `get_blob_name`. Return None for a file that is not a weight file."""
-    weights_hash, _, base = name.partition(".")
+    """Return the hashes in `name`, or None for a file that is not a weight file."""
+    weights_hash, _, suffix = name.partition(".")
+    label, _, base = suffix.rpartition(".")
+    if label.strip("-0123456789"):
+        return None
     try:
         return bytes.fromhex(weights_hash), None if base == "full" else bytes.fromhex(base)
     except ValueError:
         return None
+
+
+def parse_blob_label(name: str) -> WeightLabel | None:
+    """Return the label in `name`, or None if it has none."""
+    try:
+        weights_hash, text, _ = name.split(".")
+        step, provenance, *fields = map(int, text.split("-"))
+        origin = msgspec.convert(fields, Origin, strict=False) if fields else None
+        return WeightLabel(bytes.fromhex(weights_hash), step, Provenance(provenance), origin)
+    except (ValueError, msgspec.ValidationError):
+        return None
+
+
+def find_snapshot_name(names: Iterable[str], weights_hash: bytes) -> str | None:
+    return next((name for name in names if parse_blob_name(name) == (weights_hash, None)), None)

@@ -62,8 +62,13 @@ def read_version_weights(state_directory: Path) -> tuple[int, Weights]:
     values = [value for (value,) in _run_query(state_directory, query, layout.VERSIONS_KEY)]
     versions = layout.decode_versions(values[0] if values else None)
     directory = Path(state_directory) / BLOB_DIRECTORY_NAME
-    paths = {item: directory / layout.get_blob_name(item.weights_hash, None) for item in versions}
-    versions = [item for item in versions if paths[item].exists()]
+    names = [path.name for path in directory.glob("*")]
+    paths = {
+        item: directory / name
+        for item in versions
+        if (name := layout.find_snapshot_name(names, item.weights_hash))
+    }
+    versions = list(paths)
     if not versions:
         raise StorageError(f"state directory {state_directory} holds no version")
     version, path = versions[-1], paths[versions[-1]]

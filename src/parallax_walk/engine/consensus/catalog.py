@@ -11,12 +11,14 @@ import msgspec
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
-from parallax_walk.protocol.forks import is_conflict, is_history_abandoned, may_have_other_history
+from parallax_walk.protocol.forks import is_history_abandoned, may_have_other_history
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
     WeightLabel,
+    create_excluded_label,
     create_label,
+    list_proposal_labels,
     list_record_labels,
     merge_labels,
 )
@@ -27,7 +29,7 @@ from parallax_walk.storage.layout import (
     INVENTORY_KEY,
     VERSIONS_KEY,
     decode_versions,
-    parse_blob_name,
+    parse_blob_label,
 )
 
 # The files that are kept although they are unverified, or not known to be committed.
@@ -52,12 +54,8 @@ class WeightCatalog:
         self.listed_versions: Sequence[Version] = decode_versions(store.read_value(VERSIONS_KEY))
         # The disk may be a backup, so all of its files stay until the walk has gone beyond them.
         self._initial_hashes = _sort_by_age(weights.get_file_bases())
-        # A diff shows the order of two weights even after a snapshot has replaced it.
-        self._initial_bases = {key: base for base, key in self._inventory.successors.items()} | {
-            key: base
-            for key, base in filter(None, map(parse_blob_name, store.list_blobs()))
-            if base
-        }
+        for label in filter(None, map(parse_blob_label, store.list_blobs())):
+            self._add_file_label(label, state.anchor)
         merge_labels(
             self._labels,
             (
@@ -66,24 +64,28 @@ class WeightCatalog:
                 if item not in self._labels
             ),
         )
-        self._add_labels(state)
-        self._clear_steps_of_unknown_bases()
         self.update_inventory(state)
 
-    def _clear_steps_of_unknown_bases(self) -> None:
-        """A file on which committed weights are based is not as new as the database."""
-        bases = dict(self._weights.get_file_bases())
-        for label in list(self._labels.values()):
-            key = label.weights_hash if label.provenance is Provenance.COMMITTED else None
-            while key and (key := bases.pop(key, None)):
-                if (base := self._labels.get(key)) and base.provenance is Provenance.UNKNOWN:
-                    self._labels[key] = base._replace(step=0)
+    def _add_file_label(self, label: WeightLabel, anchor: Record) -> None:
+        """The database knows more about a file than its name, unless the file is newer."""
+        stored = self._labels.get(label.weights_hash)
+        if stored == create_excluded_label(label.weights_hash):
+            return
+        is_later = label.origin is not None and label.origin.generation > anchor.generation
+        is_leftover = stored.is_leftover if stored else is_later and anchor.has_walk_started
+        merge_labels(self._labels, [label._replace(is_leftover=is_leftover)])
+
+    def get_label(self, state: ReplicaState, weights_hash: bytes) -> WeightLabel:
+        """Return the label for a new file. No record names an import before it is carried out."""
+        self._add_labels(state)
+        return self._labels.get(weights_hash) or create_excluded_label(weights_hash)
 
     def update_inventory(self, state: ReplicaState) -> Inventory:
         """Label the files that `state` names, and queue the result for the database."""
         self._add_labels(state)
         bases = self._weights.get_file_bases()
-        unwritten = [item for item in self._labels if item not in bases]
+        unsaved = {save.entry.record.weights_hash for save in state.pending_saves.values()}
+        unwritten = [item for item in self._labels if item not in bases and item not in unsaved]
         for weights_hash in unwritten[:-MAX_UNWRITTEN_COUNT]:
             del self._labels[weights_hash]
         self._versions = {key: item for key, item in self._versions.items() if key in self._labels}
@@ -93,9 +95,7 @@ class WeightCatalog:
             {
                 base: key
                 for key, item in self._labels.items()
-                if item.provenance is not Provenance.COMMITTED
-                and key in bases
-                and (base := self._initial_bases.get(key))
+                if item.provenance is Provenance.UNKNOWN and (base := bases.get(key))
             },
         )
         if inventory != self._inventory:
@@ -111,22 +111,12 @@ class WeightCatalog:
             # Another recovery may replace this one before it has saved anything.
             self._initial_hashes = list(self._weights.get_file_bases())
             if is_history_abandoned(old.anchor, anchor):
-                # Without a label, the next start would take these files for a backup's newest.
-                self._labels = {
-                    key: WeightLabel(key, 0, Provenance.PROPOSED) for key in self._labels
-                }
+                self._labels = {key: create_excluded_label(key) for key in self._labels}
                 self._versions, self.listed_versions = {}, ()
             elif old.fork is not None and may_have_other_history(old.anchor, anchor, old.fork):
                 # The operator has chosen a history, and the recovery record names its weights.
                 self._labels, self._versions = {}, {}
-        for record_hash, entry in old.uncommitted.items():
-            record, label = entry.record, self._labels.get(entry.record.weights_hash)
-            is_discarded = record_hash not in state.uncommitted and (
-                record.step >= anchor.step or is_conflict(record, anchor)
-            )
-            if is_discarded and label is not None and label.provenance is Provenance.PROPOSED:
-                self._labels[label.weights_hash] = label._replace(step=0)
-        merge_labels(self._labels, map(create_label, records))
+        merge_labels(self._labels, (create_label(record, record) for record in records))
         self.update_inventory(state)
 
     def list_pinned_hashes(self, state: ReplicaState) -> list[bytes]:
@@ -157,13 +147,12 @@ class WeightCatalog:
         return is_committed and self._weights.is_stored(label.weights_hash)
 
     def _add_labels(self, state: ReplicaState) -> None:
-        labels = [*map(create_label, self.listed_versions), *list_record_labels(state.anchor)]
+        anchor = state.anchor
+        labels = [create_label(version, anchor) for version in self.listed_versions]
+        labels += list_record_labels(anchor)
         if recovery := self._context.manifest.recovery:
             labels += list_record_labels(recovery.record)
-        labels += (
-            WeightLabel(entry.record.weights_hash, entry.record.step, Provenance.PROPOSED)
-            for entry in state.uncommitted.values()
-        )
+        labels += list_proposal_labels(anchor, [item.record for item in state.uncommitted.values()])
         merge_labels(self._labels, labels)
         for version in (state.anchor.published, *self.listed_versions):
             self._versions[version.weights_hash] = version

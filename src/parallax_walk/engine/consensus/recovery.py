@@ -1,6 +1,6 @@
 """Planning a recovery, for a walk that cannot resume by itself."""
 
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from functools import partial
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.forks import Fork, is_same_history, list_abandoned_branches
+from parallax_walk.protocol.forks import Fork, is_abandoned, is_same_history, list_kept_elections
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -25,7 +25,7 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import AbandonedBranch, Kind, Record
+from parallax_walk.protocol.records import KeptElection, Record
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     describe_recovery,
@@ -35,7 +35,6 @@ from parallax_walk.protocol.recovery import (
     select_recovered_chain,
 )
 from parallax_walk.protocol.resumption import SiteReport
-from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
     list_kept_versions,
@@ -48,8 +47,6 @@ from parallax_walk.walk.placement import choose_initial_acceptors
 PlanCallback = Callable[[RecoveryPlan | ConfigurationError], None]
 # The newest ledger rows that are searched for weights whose step no site knows.
 MAX_SEARCHED_ROW_COUNT = 10_000
-# A backup is recent if it is no older than this many of the newest versions.
-RECENT_VERSION_COUNT = 4
 
 
 class _Request(NamedTuple):
@@ -62,11 +59,8 @@ class _Request(NamedTuple):
 
 class _LedgerSearch(NamedTuple):
     labels: list[WeightLabel]
-    # The steps up to the anchor's among which no row is missing.
-    steps: range
-    abandoned_branches: Sequence[AbandonedBranch] = ()
-    # Those of `steps` after the last election, recovery or rollback.
-    unbranched_steps: range = range(0)
+    # After a fork, records of this site's history that show its elections.
+    records: Sequence[Record] = ()
 
 
 class RecoveryPlanner:
@@ -102,7 +96,7 @@ class RecoveryPlanner:
                 error = self._find_unverified_ledger(survey)
                 self._surveys.close_survey(survey)
                 finish = partial(self._finish_request, request, reports, inventories)
-                hashes, fork = list_unknown_hashes(inventories), self._replica.state.fork
+                hashes, fork = list_unknown_hashes(inventories.values()), self._replica.state.fork
                 if error is not None:
                     request.callback(error)
                 elif hashes or fork is not None:
@@ -111,7 +105,7 @@ class RecoveryPlanner:
                         partial(_search_ledger, disk.store, hashes, anchor, fork), finish
                     )
                 else:
-                    finish(_LedgerSearch([], range(0)))
+                    finish(_LedgerSearch([]))
 
     def _find_unverified_ledger(self, survey: Survey) -> ConfigurationError | None:
         """Return an error if a plan would abandon a newer ledger that this site cannot adopt."""
@@ -128,21 +122,21 @@ class RecoveryPlanner:
             f"{', '.join(map(self._context.get_site_id, sites))}"
         )
 
-    def _list_inventories(self, survey: Survey) -> list[Inventory]:
+    def _list_inventories(self, survey: Survey) -> dict[int, Inventory]:
         """After a fork, leave out the sites that are not shown to have this history."""
         state = self._replica.state
-        return [
-            reply.inventory
-            for _, reply in sorted(state.surveys[survey.survey_id].replies.items())
+        return {
+            site: reply.inventory
+            for site, reply in sorted(state.surveys[survey.survey_id].replies.items())
             if state.fork is None
             or is_same_history(reply.report.acceptor.chain.anchor, state.anchor)
-        ]
+        }
 
     def _finish_request(
         self,
         request: _Request,
         reports: dict[int, SiteReport],
-        inventories: list[Inventory],
+        inventories: Mapping[int, Inventory],
         search: _LedgerSearch | ParallaxError,
     ) -> None:
         """Deliver the plan, or survey again once no acceptor can have a lease any more."""
@@ -180,7 +174,7 @@ class RecoveryPlanner:
         self,
         newest: Chain,
         reports: dict[int, SiteReport],
-        inventories: Sequence[Inventory],
+        site_inventories: Mapping[int, Inventory],
         search: _LedgerSearch,
     ) -> RecoveryPlan:
         context = self._context
@@ -195,28 +189,16 @@ class RecoveryPlanner:
         state = self._replica.state
         previous = manifest.recovery.record if manifest.recovery else None
         listed = [manifest.genesis.published, *self._archive.versions]
+        elections = previous.recovery.kept_elections if previous and previous.recovery else ()
+        if state.fork is not None:
+            elections += list_kept_elections([*search.records, newest.tail], state.fork)
+        inventories = [_drop_abandoned(item, elections) for item in site_inventories.values()]
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
         is_available = newest.tail.weights_hash in sources
         if not is_available or explain_loss(state, newest, point.weights, reports):
             labels = [*search.labels, *map(create_label, listed)]
             labels += list_record_labels(previous) if previous else []
-            # The unknown files of an old backup may be those of discarded proposals.
-            recent_step = max(
-                min(item.step for item in listed[-RECENT_VERSION_COUNT:]),
-                newest.anchor.step - get_update_count(newest.anchor.step),
-            )
-            # Only the whole ledger shows that a file is not left from a much older backup.
-            is_searched = 0 in search.steps and newest.anchor.step in search.steps
-            steps = range(recent_step, newest.tail.step + 1) if is_searched else range(0)
-            point = select_recovery_point(
-                newest,
-                inventories,
-                labels,
-                sources,
-                steps,
-                previous.step if previous else 0,
-                search.unbranched_steps,
-            )
+            point = select_recovery_point(newest, inventories, labels, sources)
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
         versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
@@ -229,7 +211,6 @@ class RecoveryPlanner:
                 dropped_serial = order.serial
             outcome = "dropped" if dropped_serial else "then carried out, unless you cancel it"
             order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
-        branches = previous.recovery.abandoned_branches if previous and previous.recovery else ()
         entry = create_recovery_entry(
             point,
             versions,
@@ -240,13 +221,22 @@ class RecoveryPlanner:
             manifest.serial,
             is_linear_hash(weights.weights_hash),
             dropped_serial,
-            [*branches, *search.abandoned_branches],
+            elections,
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
             summary += (
                 " That step is an estimate: the weights are the newest file of "
                 f"{context.get_site_id(entry.record.author)}, which no surviving record names."
+            )
+        if unordered_sites := [
+            context.get_site_id(site)
+            for site in sorted({sources[item] for item in point.unordered_hashes})
+        ]:
+            summary += (
+                f" {', '.join(unordered_sites)} also store weights that may be newer: no record "
+                "names them, or they remained when a backup was restored over them. They will be "
+                "deleted, so first copy those state directories if you may need them."
             )
         if loss is not None and (unanswered := sorted(view.reachable - reports.keys())):
             summary += (
@@ -261,32 +251,22 @@ def _search_ledger(
     store: Store, hashes: Set[bytes], anchor: Record, fork: Fork | None
 ) -> _LedgerSearch:
     rows = store.read_rows(max(1, anchor.slot + 1 - MAX_SEARCHED_ROW_COUNT), MAX_SEARCHED_ROW_COUNT)
-    labels = [create_label(row.record) for row in rows if row.record.weights_hash in hashes]
-    records, oldest = {row.record.hash: row.record for row in rows}, anchor
-    while oldest.parent_hash in records:
-        oldest = records[oldest.parent_hash]
-    first = anchor
-    while (
-        first.parent_hash in records
-        and first.slot > anchor.election_slot
-        and first.kind not in (Kind.RECOVER, Kind.ROLLBACK)
-    ):
-        first = records[first.parent_hash]
-    branches = _read_abandoned_branches(store, anchor, fork) if fork else []
-    return _LedgerSearch(
-        labels,
-        range(oldest.step - 1, anchor.step + 1),
-        branches,
-        range(first.step + 1, anchor.step + 1),
-    )
+    records = [row.record for row in rows]
+    labels = [create_label(item, item) for item in records if item.weights_hash in hashes]
+    if fork is None:
+        return _LedgerSearch(labels)
+    for side in (fork.own_row, fork.other_row):
+        records += (row.record for row in store.read_rows(side.record.slot, 1))
+    return _LedgerSearch(labels, records)
 
 
-def _read_abandoned_branches(store: Store, anchor: Record, fork: Fork) -> list[AbandonedBranch]:
-    """Return the sides of `fork` that contradict `anchor`, or the stored row in their slot."""
-    branches = (
-        branch
-        for other in (fork.own_row.record, fork.other_row.record)
-        for chosen in (anchor, *(row.record for row in store.read_rows(other.slot, 1)))
-        for branch in list_abandoned_branches(chosen, other)
+def _drop_abandoned(inventory: Inventory, elections: Sequence[KeptElection]) -> Inventory:
+    """Return `inventory` without the weights of histories that a fork's recovery did not keep."""
+    labels = tuple(
+        label
+        for label in inventory.labels
+        if label.origin is None or not is_abandoned(label.origin, elections)
     )
-    return list(dict.fromkeys(branches))
+    hashes = {label.weights_hash for label in labels}
+    versions = tuple(item for item in inventory.versions if item.weights_hash in hashes)
+    return Inventory(labels, versions, inventory.successors)

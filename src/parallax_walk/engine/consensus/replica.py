@@ -48,6 +48,7 @@ class Replica:
         self._start_input = inputs.Start(stored_identity)
         self.writer = DurableWriter(context, state)
         self._catalog = WeightCatalog(context, self.writer, weights, state)
+        weights.set_label_source(lambda key: self._catalog.get_label(self.state, key))
         self.environment = SiteEnvironment(
             context, self.writer, weights, lambda: self._catalog.update_inventory(self.state)
         )

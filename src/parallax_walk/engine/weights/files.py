@@ -9,6 +9,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import HUNG_MESSAGE, SLOW_BYTES_PER_S, DiskBusyError
 from parallax_walk.engine.weights.cache import CachedWeights, decode_and_verify
 from parallax_walk.errors import CorruptDataError, ParallaxError
+from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.storage.layout import get_blob_name, parse_blob_name
 from parallax_walk.storage.store import MissingBlobError
 
@@ -29,6 +30,7 @@ class QueuedWrite(NamedTuple):
     entry: CachedWeights | bytes
     as_snapshot: bool
     overdue_at: float
+    label: WeightLabel | None
 
 
 class WeightFiles:
@@ -39,6 +41,8 @@ class WeightFiles:
         self._host = context.host
         # The base of each stored version, or None for a snapshot.
         self._bases: dict[bytes, bytes | None] = {}
+        self._names: dict[bytes, str] = {}
+        self.get_label: Callable[[bytes], WeightLabel | None] = lambda weights_hash: None
         # Versions written or read back by this process.
         self._verified: set[bytes] = set()
         # The files that fail to be read, each with the time of its first failure.
@@ -54,9 +58,7 @@ class WeightFiles:
         self._last_write_size = 1
         self._is_probing = False
         self._reread_at = -math.inf
-        for name in self._host.disk.store.list_blobs():
-            if parsed := parse_blob_name(name):
-                self._add_to_index(*parsed)
+        self._index_stored_files()
         self._update_unusable()
 
     def __contains__(self, weights_hash: bytes) -> bool:
@@ -113,7 +115,8 @@ class WeightFiles:
         is_backing_off = now - self._failed_at < WRITE_RETRY_INTERVAL_S or context.disk.is_hung
         if not is_stored and not is_backing_off and weights_hash not in self._queue:
             overdue_at = now + MAX_QUEUE_WAIT_S + context.snapshot_size / SLOW_BYTES_PER_S
-            self._queue[weights_hash] = QueuedWrite(entry, as_snapshot, overdue_at)
+            label = self.get_label(weights_hash)
+            self._queue[weights_hash] = QueuedWrite(entry, as_snapshot, overdue_at, label)
             self._write_next()
 
     def load(
@@ -121,7 +124,7 @@ class WeightFiles:
     ) -> None:
         """Read and verify stored weights. If a file fails, they no longer count as stored."""
         lineage = self._get_lineage(weights_hash)[::-1]
-        names = [get_blob_name(item, self._bases[item]) for item in lineage]
+        names = [self._names[item] for item in lineage]
         # The index of the file that is being read or decoded.
         index = 0
 
@@ -159,7 +162,7 @@ class WeightFiles:
         self, weights_hash: bytes, callback: Callable[[bytes | ParallaxError], None]
     ) -> None:
         """Read a stored snapshot without decoding it. Its recipient verifies it."""
-        name = get_blob_name(weights_hash, None)
+        name = self._get_name(weights_hash, None, None)
         self._context.disk.run_read(lambda: self._host.disk.store.read_blob(name), callback)
 
     def collect_garbage(self, get_pinned_hashes: Callable[[], Iterable[bytes]]) -> None:
@@ -203,7 +206,7 @@ class WeightFiles:
 
     def _reread_files(self) -> None:
         """Return the unreadable files to use that can be read again, or that are missing."""
-        names = {item: get_blob_name(item, self._bases[item]) for item in self._unreadable_since}
+        names = {item: self._names[item] for item in self._unreadable_since}
 
         def is_unreadable(name: str) -> bool:
             try:
@@ -267,7 +270,7 @@ class WeightFiles:
     def _write_next(self) -> None:
         if self._pins_of_write or not self._queue:
             return
-        weights_hash, (entry, as_snapshot, _) = next(iter(self._queue.items()))
+        weights_hash, (entry, as_snapshot, _, label) = next(iter(self._queue.items()))
         base_hash, diff = (
             (None, None) if isinstance(entry, bytes) else (entry.base_hash, entry.diff)
         )
@@ -281,7 +284,7 @@ class WeightFiles:
         ):
             base_hash = diff = None
         self._pins_of_write = (weights_hash, base_hash)
-        name = get_blob_name(weights_hash, base_hash)
+        name = self._get_name(weights_hash, base_hash, label)
 
         def write_blob(blob: bytes | ParallaxError) -> None:
             if isinstance(blob, ParallaxError):
@@ -298,7 +301,7 @@ class WeightFiles:
             del self._queue[weights_hash]
             if result is None:
                 self._write_error = None
-                self._add_to_index(weights_hash, base_hash)
+                self._add_to_index(name, weights_hash, base_hash)
                 self._verified.add(weights_hash)
                 self._unreadable_since.pop(weights_hash, None)
                 if self._unusable or (base_hash is not None and base_hash not in self):
@@ -330,23 +333,48 @@ class WeightFiles:
             item = self._bases[item]
         return lineage
 
-    def _add_to_index(self, weights_hash: bytes, base_hash: bytes | None) -> None:
+    def _get_name(
+        self, weights_hash: bytes, base_hash: bytes | None, label: WeightLabel | None
+    ) -> str:
+        """A file that is written again keeps its name, which a running backup may have listed."""
+        if (weights_hash, base_hash) in self._bases.items():
+            return self._names[weights_hash]
+        return get_blob_name(weights_hash, base_hash, label)
+
+    def _index_stored_files(self) -> None:
+        """Backups that share a directory can have several diffs for one hash, not all usable."""
+        names = self._host.disk.store.list_blobs()
+        remaining = {name: parsed for name in names if (parsed := parse_blob_name(name))}
+        hashes = [weights_hash for weights_hash, _ in remaining.values()]
+        while remaining:
+            usable = [
+                name for name, (_, base) in remaining.items() if base is None or base in self._bases
+            ]
+            for name in reversed(usable or list(remaining)):
+                self._add_to_index(name, *remaining.pop(name))
+        # In the order of writing.
+        self._bases = {item: self._bases[item] for item in hashes}
+
+    def _add_to_index(self, name: str, weights_hash: bytes, base_hash: bytes | None) -> None:
         """Index one file. Of two files for the same weights, a snapshot is kept."""
         known_base = self._bases.setdefault(weights_hash, base_hash)
-        if known_base != base_hash:
-            if base_hash is None:
-                self._bases[weights_hash], base_hash = None, known_base
-            self._garbage.append(get_blob_name(weights_hash, base_hash))
+        known_name = self._names.setdefault(weights_hash, name)
+        if base_hash is None and known_base is not None:
+            self._bases[weights_hash], self._names[weights_hash] = None, name
+            self._garbage.append(known_name)
+        elif known_name != name:
+            self._garbage.append(name)
 
     def _remove_from_index(self, weights_hash: bytes) -> None:
-        self._garbage.append(get_blob_name(weights_hash, self._bases.pop(weights_hash)))
+        del self._bases[weights_hash]
+        self._garbage.append(self._names.pop(weights_hash))
         self._verified.discard(weights_hash)
         self._unusable.discard(weights_hash)
         self._unreadable_since.pop(weights_hash, None)
 
     def _is_indexed(self, name: str) -> bool:
         parsed = parse_blob_name(name)
-        return parsed is not None and parsed in self._bases.items()
+        return parsed is not None and self._names.get(parsed[0]) == name
 
     def _has_lineage(self, weights_hash: bytes, excluded: set[bytes]) -> bool:
         """Return whether the files of `weights_hash` are all present, and none is `excluded`."""

@@ -14,6 +14,7 @@ from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_
 from parallax_walk.errors import ParallaxError
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY, PUBLICATION_PRIORITY
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.inventory import WeightLabel
 from parallax_walk.protocol.records import Record
 
 
@@ -43,6 +44,10 @@ class WeightStore:
     @property
     def is_disk_slow(self) -> bool:
         return self._files.is_disk_slow
+
+    def set_label_source(self, get_label: Callable[[bytes], WeightLabel]) -> None:
+        """Store every new file with the label that `get_label` returns for its hash."""
+        self._files.get_label = get_label
 
     def get(self, weights_hash: bytes) -> CachedWeights | None:
         """Return the weights if they are in memory."""

@@ -65,8 +65,6 @@ class Checker:
         # Set from a conflict that no protocol could have prevented until the next recovery.
         self.is_exempt = False
         self.exemption_count = 0
-        # The recoveries that passed over newer weights, whose step no disk showed.
-        self.missed_weights_count = 0
         self._resumptions: list[Resumption] = []
         # The boot id of the process in which each voter first signed.
         self._first_signers: dict[Voter, int] = {}
@@ -256,9 +254,7 @@ class Checker:
             for record in self.saved.values()
             if all(item.has_retained(record) for item in previous)
         ]
-        self.missed_weights_count += self.survivors.check_recovery(
-            first, plan.fenced_sites, retained
-        )
+        self.survivors.check_recovery(first, plan.fenced_sites, retained)
         published_hashes = {item.published.weights_hash for item in self.proposed.values()}
         if first.published.weights_hash not in published_hashes:
             raise ViolationError("P3: recover publishes weights that no record has published")

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 
-from parallax_walk.storage.layout import parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.interventions import resolve_pauses
@@ -55,6 +54,4 @@ def _create_archive(
     remaining = {name: blob for name, blob in second.blobs.items() if name in first.blobs}
     blobs = random.choice([first.blobs, second.blobs, remaining])
     archive = archives[machine.site] = random.choice([first, second])
-    parsed_names = filter(None, map(parse_blob_name, blobs.keys() - archive.blobs.keys()))
-    simulation.checker.survivors.unrecorded_hashes.update(dict(parsed_names))
     archive.blobs = blobs

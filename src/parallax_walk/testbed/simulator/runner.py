@@ -37,8 +37,6 @@ class SimulationResult(msgspec.Struct, frozen=True):
     is_exempt: bool
     pause_causes: list[str]
     recovery_counts: dict[str, int]
-    # Whether a recovery passed over newer weights, whose step no disk showed.
-    has_missed_weights: bool
     head_hash: str
     update_count: int
     regeneration_count: int
@@ -82,7 +80,6 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         is_exempt=simulation.checker.exemption_count > 0,
         pause_causes=pause_causes,
         recovery_counts=dict(injector.authority.recovery_counts),
-        has_missed_weights=simulation.checker.missed_weights_count > 0,
         head_hash=head.hash.hex(),
         update_count=get_update_count(head.step),
         regeneration_count=head.epoch,
@@ -126,7 +123,6 @@ def summarize_results(results: Iterable[SimulationResult]) -> dict[str, Any]:
             schedules=1,
             paused_schedules=int(bool(result.pause_causes)),
             exempt_schedules=int(result.is_exempt),
-            missed_weights_schedules=int(result.has_missed_weights),
             large_manifest_schedules=int(result.has_large_manifest),
             slow_link_schedules=int(result.has_update_without_diffs),
             updates=result.update_count,
