@@ -146,3 +146,45 @@ def test_failed_read_that_sqlite_reports_as_damage_moves_nothing(
             with pytest.raises(StorageError, match="I/O error"):
                 StateDirectory(tmp_path)
     assert state_directory.ensure_store_id(tmp_path) == store_id
+
+
+def write_killed_state(directory, rows):
+    """Leave `rows` in the write-ahead log, as a killed process does."""
+    with closing(StateDirectory(directory)) as store:
+        write_state(store, rows)
+        files = {name: (directory / name).read_bytes() for name in DATABASE_FILES}
+    for name, data in files.items():
+        (directory / name).write_bytes(data)
+
+
+@pytest.mark.parametrize("log_source", ["earlier", "later", "other_store"])
+def test_backup_that_is_copied_beside_another_log_opens_whole(tmp_path, log_source):
+    backup, target = tmp_path / "backup", tmp_path / "target"
+    write_killed_state(backup, ROWS[:10])
+    if log_source == "earlier":
+        shutil.copytree(backup, target)
+    with closing(StateDirectory(backup)) as store:
+        write_state(store, ROWS[10:20])
+        store.write_batch({"manifest/2": b"manifest"}, [])
+        expected = read_contents(store)
+    if log_source == "later":
+        with closing(StateDirectory(shutil.copytree(backup, target))) as store:
+            write_state(store, ROWS[20:30])
+        write_killed_state(target, ROWS[30:])
+    elif log_source == "other_store":
+        write_killed_state(target, ROWS[:30])
+    shutil.copytree(backup, target, dirs_exist_ok=True)
+    for _ in range(2):
+        with closing(StateDirectory(target)) as store:
+            assert store.continuity is Continuity.RESTORED
+            assert (read_contents(store), store.read_value("manifest/2")) == (expected, b"manifest")
+
+
+def test_log_that_was_checkpointed_before_a_kill_is_kept(tmp_path):
+    store_id = state_directory.ensure_store_id(tmp_path)
+    write_killed_state(tmp_path, ROWS[:10])
+    log = (tmp_path / "state.db-wal").read_bytes()
+    for _ in range(2):
+        (tmp_path / "state.db-wal").write_bytes(log)
+        with closing(StateDirectory(tmp_path)) as store:
+            assert (store.store_id, store.read_rows(1, 100)) == (store_id, ROWS[:10])

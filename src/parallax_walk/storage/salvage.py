@@ -14,6 +14,8 @@ import msgspec
 
 from parallax_walk.storage.checksums import append_checksum, get_table_query, has_valid_checksum
 from parallax_walk.storage.files import write_file
+from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
+from parallax_walk.storage.write_ahead_log import has_foreign_log
 
 # A copy of the database's values. It is replaced atomically, so that any backup has it whole.
 VALUES_COPY_NAME = "values-copy"
@@ -33,15 +35,22 @@ def write_values_copy(directory: Path, write_count: int, values: Mapping[str, by
 
 def salvage_state(directory: Path, damaged_path: Path | None) -> SalvagedState | None:
     """Return the newest intact values in `directory` or in the database at `damaged_path`."""
-    states = []
+    states, copy = [], _read_values_copy(directory)
     if damaged_path is not None:
-        # `immutable` ignores the write-ahead log, which may be from another time.
+        # `immutable` ignores the write-ahead log. Before release 0.5.0 there was no `copy`, and a
+        # log that a backup copied later than the database may be all that names its weights.
+        is_log_ignored = copy is not None and has_foreign_log(damaged_path)
+        options = ["immutable=1"] if is_log_ignored else ["mode=ro", "immutable=1"]
         uri = damaged_path.resolve().as_uri()
-        states += [_read_database(f"{uri}?{option}") for option in ("mode=ro", "immutable=1")]
+        states += [_read_database(f"{uri}?{option}") for option in options]
     newest = max(filter(None, states), key=lambda state: state.write_count, default=None)
-    copy = _read_values_copy(directory)
     if copy and newest and copy.write_count > newest.write_count:
-        return copy._replace(database_uri=newest.database_uri)
+        manifests = {
+            key: value
+            for key, value in newest.values.items()
+            if key.startswith(MANIFEST_HISTORY_PREFIX)
+        }
+        return SalvagedState(copy.write_count, manifests | copy.values, newest.database_uri)
     return newest or copy
 
 

@@ -31,6 +31,7 @@ from parallax_walk.storage.layout import decode_stored
 from parallax_walk.storage.ledger_gaps import find_gaps
 from parallax_walk.storage.marker_files import MarkerFiles
 from parallax_walk.storage.store import MissingBlobError
+from parallax_walk.storage.write_ahead_log import has_foreign_log
 
 logger = logging.getLogger(__name__)
 
@@ -311,7 +312,10 @@ class StateDirectory:
             self.continuity = Continuity.REBOOTED
             return
         elif lacks_writes:
+            # A log with another store id than the database file would count as foreign.
+            self._database.execute("PRAGMA wal_checkpoint(FULL)")
             self.write_batch({_MARKER_KEY: RESTORED_MARKER}, ())
+            self._database.execute("PRAGMA wal_checkpoint(FULL)")
         marker = self.read_value(_MARKER_KEY)
         self.continuity = self._markers.check_continuity(marker, self._write_count)
 
@@ -421,6 +425,8 @@ def _verify_database(path: Path) -> None:
     with path.open("rb") as file:
         if os.pread(file.fileno(), 1, _WRITE_VERSION_OFFSET) > b"\x02":
             raise CorruptDataError("the header has an invalid write version")
+    if has_foreign_log(path):
+        raise CorruptDataError("the write-ahead log does not continue the database file")
     # A writable connection would merge a write-ahead log from another time into the file.
     with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as database:
         (table_count,) = database.execute("SELECT count(*) FROM sqlite_master").fetchone()
