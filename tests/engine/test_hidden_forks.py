@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
-from parallax_walk.protocol.forks import is_history_abandoned, list_abandoned_branches
-from parallax_walk.protocol.records import RecoveryDetails
+from parallax_walk.protocol.forks import Fork, is_history_abandoned, list_kept_elections
+from parallax_walk.protocol.records import LedgerRow, RecoveryDetails
 from parallax_walk.status import PauseCause
 from tests.simulator.forked import ForkedSimulation, disable_checker
 
@@ -167,7 +167,7 @@ def test_recovery_keeps_exactly_the_versions_of_the_chosen_history(
     assert all(abandoned.isdisjoint(list_versions(simulation, item)) for item in simulation.sites)
 
 
-@pytest.mark.parametrize("has_missed_alarm", [False, True])
+@pytest.mark.parametrize("witness_state", ["alarmed", "missed_alarm", "lost_database"])
 @pytest.mark.parametrize(
     ("first_election_count", "election_count"),
     [
@@ -178,7 +178,7 @@ def test_recovery_keeps_exactly_the_versions_of_the_chosen_history(
     ],
 )
 def test_later_recovery_does_not_choose_weights_of_the_abandoned_history(
-    monkeypatch, first_election_count, election_count, has_missed_alarm
+    monkeypatch, first_election_count, election_count, witness_state
 ):
     simulation, _ = create_fork(
         monkeypatch, election_count, first_election_count=first_election_count
@@ -189,8 +189,11 @@ def test_later_recovery_does_not_choose_weights_of_the_abandoned_history(
     simulation.wait_for_events("fork_detected", len(simulation.sites))
     simulation.loop.run_for(1)
     simulation.stop_sites([witness])
-    if has_missed_alarm:
+    if witness_state == "missed_alarm":
         simulation.restore_sites([witness], backups, "file_copy")
+    elif witness_state == "lost_database":
+        simulation.machines[witness].wipe_disk(simulation.create_disk(), simulation.loop.now)
+        simulation.machines[witness].disk.blobs = backups[witness].blobs
     for _ in range(2):
         recover_through_site(simulation, monkeypatch, others[0])
     simulation.stop_sites(others)
@@ -207,12 +210,14 @@ def test_later_recovery_does_not_choose_weights_of_the_abandoned_history(
     assert {item.weights_hash for item in record.recovery.versions} == {genesis.weights_hash}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record lists only 8 elections")
 def test_abandoned_branch_is_recognized_after_more_elections_than_a_record_lists(monkeypatch):
     simulation, chosen = create_fork(monkeypatch, 1)
     host = simulation.hosts[simulation.others[0]]
-    branches = tuple(list_abandoned_branches(chosen, host.engine.replica.anchor))
-    recovery = chosen.replace_fields(recovery=RecoveryDetails(chosen.step, (), "fork", branches))
+    fork = Fork(LedgerRow(chosen, None), LedgerRow(host.engine.replica.anchor, None))
+    elections = list_kept_elections([chosen], fork)
+    details = RecoveryDetails(chosen.step, (), "fork", kept_elections=elections)
+    recovery = chosen.replace_fields(recovery=details)
+    assert not is_history_abandoned(chosen, recovery)
     simulation.run_elections(HIDING_ELECTION_COUNT)
     anchor = simulation.hosts[simulation.others[0]].engine.replica.anchor
     assert is_history_abandoned(anchor, recovery)
