@@ -3,6 +3,7 @@
 import itertools
 import math
 import sys
+import threading
 from contextlib import nullcontext
 
 import numpy as np
@@ -399,14 +400,75 @@ def test_sample_whose_reading_overran_is_not_used(clock):
     assert sampler.read_sample(draw_sample, 1) == 0.001
 
 
-@pytest.mark.xfail(strict=True, reason="a discarded sample's overrun still lengthens the step")
-def test_disk_that_stalls_on_one_note_does_not_show_in_the_duration(clock):
-    durations = []
-    for note in ("", LONG_NOTE * 16):
+@pytest.mark.parametrize("stalled_index", [0, 2, 4])
+def test_disk_that_stalls_on_one_note_does_not_show_in_the_duration(
+    clock, tmp_path, monkeypatch, stalled_index
+):
+    records = [{"text": f"cough {index}"} for index in range(5)]
+    run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
+    # A loaded machine must not make a healthy read exceed the timeout.
+    monkeypatch.setattr(NoteStore, "max_read_s", 6.0)
+    model, notes, read_note_start = (
+        create_model(),
+        open_prepared(tmp_path),
+        NoteStore.read_note_start,
+    )
+    steps = PrivateSteps(model, notes, survey.LengthSurveys(lambda *_: None), clock.wait_until)
+    monkeypatch.setattr(steps, "plan_layout", lambda _: Layout((Shape(64, 32),), 10.0))
+    is_repaired, stalled_threads, texts = threading.Event(), [], []
+
+    def read_or_stall(store, split, index, max_size):
+        if index == stalled_index and not is_repaired.is_set():
+            stalled_threads.append(threading.current_thread())
+            if not is_repaired.wait(20):
+                clock.time += 20
+        texts.append(read_note_start(store, split, index, max_size))
+        return texts[-1]
+
+    def measure_step(expected_note_count):
         start = clock.time
-        create_steps(ListCorpus([note, "cough"], clock)).prepare_step(PLAN._replace(sample_rate=1))
-        durations.append(clock.time - start)
-    assert durations[0] == pytest.approx(durations[1])
+        texts.clear()
+        with notes.hold_snapshot():
+            actual = steps.compute_noisy_sum(PLAN._replace(sample_rate=1, noise_multiplier=1e-7))
+        assert len(set(texts)) == len(texts) == expected_note_count
+        expected = RowClipper(model).compute_clipped_sum([create_batch(model, texts, 32, 0)])
+        torch.testing.assert_close(actual, expected, atol=1e-5, rtol=1e-3)
+        return clock.time - start
+
+    monkeypatch.setattr(NoteStore, "read_note_start", read_or_stall)
+    durations = [measure_step(4), measure_step(4)]
+    is_repaired.set()
+    [thread] = stalled_threads
+    thread.join()
+    assert durations == pytest.approx([measure_step(5)] * 2)
+
+
+@pytest.mark.xfail(strict=True, reason="the reserve covers the timeouts of only three units")
+def test_disk_that_stalls_on_many_notes_of_a_sample_does_not_overrun(tmp_path, monkeypatch):
+    records = [{"text": f"cough {index}"} for index in range(20)]
+    run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
+    monkeypatch.setattr(sampling.UnitSampler, "_measure_note_s", lambda *_: 0.0)
+    deadlines, is_repaired = [], threading.Event()
+    sampler = sampling.UnitSampler(ByteTokenizer(), open_prepared(tmp_path), 32, deadlines.append)
+    monkeypatch.setattr(NoteStore, "read_note_start", lambda *_: is_repaired.wait())
+    sampler.sample_lengths(1.0)
+    is_repaired.set()
+    assert len(deadlines) == 1
+
+
+def test_sample_is_read_from_the_held_snapshot_during_an_import(clock, tmp_path):
+    def import_note(text):
+        records = [{"note_id": 1, "text": text}]
+        run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
+
+    import_note("cough")
+    notes = open_prepared(tmp_path)
+    sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+    with notes.hold_snapshot():
+        import_note("cough and a high fever")
+        [row] = sampler.read_rows([0])
+    notes.refresh_counts()
+    assert notes.training_note_count == 1 and 0 < len(row.labels) < 10
 
 
 def test_overflow_gives_no_gradient(monkeypatch):

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.corpus import Corpus, Split
 from parallax_walk.notes.note import Note
 from parallax_walk.notes.shuffle import permute_index
@@ -36,6 +36,19 @@ class NoteDataset:
         with self._corpus.hold_snapshot():
             self.refresh_counts()
             yield
+
+    @contextlib.contextmanager
+    def copy_snapshot(self) -> Iterator["NoteDataset | None"]:
+        """Yield the held snapshot on a second connection, or None if the store has changed."""
+        with contextlib.ExitStack() as stack:
+            copy = None
+            if isinstance(self._corpus, NoteStore):
+                with contextlib.suppress(ParallaxError, OSError):
+                    store = NoteStore(self._corpus.directory)
+                    stack.callback(store.close)
+                    stack.enter_context(store.hold_snapshot())
+                    copy = NoteDataset(store)
+            yield copy if copy and copy._get_fingerprint() == self._get_fingerprint() else None
 
     def refresh_counts(self) -> None:
         with self._corpus.hold_snapshot():
@@ -84,6 +97,15 @@ class NoteDataset:
 
     def get_held_out_note(self, position: int) -> Note:
         return self._read_shuffled_note("held_out", position, self.held_out_note_count)
+
+    def _get_fingerprint(self) -> tuple[int, ...]:
+        return (
+            self.command_id,
+            self.training_note_count,
+            self.held_out_note_count,
+            self.training_unit_count,
+            self.held_out_unit_count,
+        )
 
     def _read_shuffled_note(self, split: Split, position: int, note_count: int) -> Note:
         if note_count == 0:

@@ -27,6 +27,7 @@ from parallax_walk.training.privacy.layout import MAX_ROW_NOTE_COUNT, Layout, Sh
 from parallax_walk.training.privacy.packing import PACKED_PADDING_LENGTH, pack_rows
 from parallax_walk.training.privacy.plan import get_public_count
 from parallax_walk.training.privacy.randomness import SECRET_RANDOM, sample_poisson_indices
+from parallax_walk.training.privacy.unit_reader import UnitReader, map_units
 from parallax_walk.training.supervised import (
     MAX_CHARACTERS_PER_TOKEN,
     PRIVATE_CHARACTERS_PER_TOKEN,
@@ -40,6 +41,8 @@ _ENCODING_TIME_MARGIN = 1.25
 # The time that is reserved per note and per sample, besides tokenizing and waiting for a disk.
 _NOTE_READ_S = 1e-4
 _SAMPLE_READ_S = 0.02
+# One unit may take this share of the time that is reserved for waiting on the disk.
+_UNIT_TIMEOUT_SHARE = 0.25
 # Time is reserved for a sample that is this many standard deviations above its mean size.
 _SAMPLE_DEVIATIONS = 5
 # An example with more messages counts as a whole window of text, because each is rendered.
@@ -97,16 +100,19 @@ class UnitSampler:
         row_indices = [SECRET_RANDOM.sample(range(count), count) for count, _ in shapes]
         overflow_draws = [SECRET_RANDOM.random() for _ in shapes]
         units: list[list[list[Row]]] = [[] for _ in shapes]
-        for unit_index in sample_poisson_indices(self._notes.training_unit_count, sample_rate):
-            notes = self._read_notes(unit_index, MAX_ROW_NOTE_COUNT if is_packed else 1)
+
+        def add_unit(reader: UnitReader) -> None:
+            notes = self._read_notes(reader, MAX_ROW_NOTE_COUNT if is_packed else 1)
             first_note, first_row = next(notes)
             if not first_row.labels:
-                continue
-            shape_index = layout.get_shape_index(self._get_size(unit_index, first_row))
+                return
+            shape_index = layout.get_shape_index(_get_size(reader, first_row))
             members, (row_count, width) = units[shape_index], shapes[shape_index]
             # A unit beyond `row_count` makes the overflow certain, so its row is not filled.
             width *= len(members) < row_count
             members.append(self._fill_row(itertools.chain([(first_note, first_row)], notes), width))
+
+        self._map_units(add_unit, self._sample_indices(sample_rate))
         batches = []
         for shape, indices, draw, members in zip(
             shapes, row_indices, overflow_draws, units, strict=True
@@ -119,10 +125,12 @@ class UnitSampler:
         return batches
 
     def sample_lengths(self, sample_rate: float) -> list[UnitSize]:
+        def read_size(reader: UnitReader) -> UnitSize:
+            return _get_size(reader, self._read_row(reader))
+
         def draw_sizes() -> list[UnitSize]:
-            indices = sample_poisson_indices(self._notes.training_unit_count, sample_rate)
-            rows = self.read_rows(indices)
-            return [self._get_size(*pair) for pair in zip(indices, rows, strict=True)]
+            sizes = self._map_units(read_size, self._sample_indices(sample_rate))
+            return [size or UnitSize(0, 0) for size in sizes]
 
         self._time_factor = 1
         return self.read_sample(draw_sizes, self._get_max_sample_size(sample_rate))
@@ -156,7 +164,7 @@ class UnitSampler:
 
     def read_rows(self, unit_indices: list[int]) -> list[Row]:
         """Return one note of each unit. The row of an unreadable note is empty."""
-        return [next(self._read_notes(index, 1))[1] for index in unit_indices]
+        return [row or Row([], []) for row in self._map_units(self._read_row, unit_indices)]
 
     @contextlib.contextmanager
     def reserve_time(
@@ -199,13 +207,24 @@ class UnitSampler:
                 break
         return rows
 
-    def _read_notes(self, unit_index: int, max_note_count: int) -> Iterator[tuple[Note, Row]]:
+    def _sample_indices(self, sample_rate: float) -> list[int]:
+        return sample_poisson_indices(self._notes.training_unit_count, sample_rate)
+
+    def _map_units(
+        self, read_unit: Callable[[UnitReader], T], indices: list[int]
+    ) -> list[T | None]:
+        """A unit that is left out affects no other, so it equals a unit without notes."""
+        timeout_s = self._time_factor * _UNIT_TIMEOUT_SHARE * self._notes.max_read_s
+        return map_units(read_unit, self._notes, self._split, indices, timeout_s)
+
+    def _read_row(self, reader: UnitReader) -> Row:
+        return next(self._read_notes(reader, 1))[1]
+
+    def _read_notes(self, reader: UnitReader, max_note_count: int) -> Iterator[tuple[Note, Row]]:
         """Yield notes in random order, and then an empty one."""
         # An error would reveal that the unit was sampled. The survey reports a broken store.
         with contextlib.suppress(Exception):
-            for note in self._notes.iterate_unit_notes(
-                self._split, unit_index, max_note_count, self._max_read_size, SECRET_RANDOM
-            ):
+            for note in reader.iterate_notes(max_note_count, self._max_read_size):
                 # An example that is too large counts as a whole window of text.
                 yield (
                     (self._window_text, Row([], []))
@@ -225,12 +244,6 @@ class UnitSampler:
             is_single_answer=True,
         )
 
-    def _get_size(self, unit_index: int, first_row: Row) -> UnitSize:
-        if not (length := len(first_row.labels)):
-            return UnitSize(0, 0)
-        note_count = self._notes.count_unit_notes(self._split, unit_index)
-        return UnitSize(length, length * min(note_count, MAX_ROW_NOTE_COUNT))
-
     def _get_max_sample_size(self, sample_rate: float) -> float:
         unit_count = self._notes.training_unit_count
         mean = sample_rate * unit_count
@@ -246,6 +259,12 @@ class UnitSampler:
                 self._encode_note(note)
                 durations[-1] = max(durations[-1], time.monotonic() - start)
         return _ENCODING_TIME_MARGIN * min(durations) + _NOTE_READ_S
+
+
+def _get_size(reader: UnitReader, first_row: Row) -> UnitSize:
+    if not (length := len(first_row.labels)):
+        return UnitSize(0, 0)
+    return UnitSize(length, length * min(reader.count_notes(), MAX_ROW_NOTE_COUNT))
 
 
 def _list_packed_shapes(layout: Layout) -> Sequence[Shape]:
