@@ -259,3 +259,15 @@ def test_merge_keeps_equal_texts_with_different_identifiers(tmp_path):
     prepare_rows(tmp_path, *TWO_PATIENTS[:2], options=NO_HELD_OUT)
     prepare_rows(tmp_path, (9, 1, "a"), (9, 7, "b"), options=["--moved-notes=same-patient"])
     assert read_all_notes(tmp_path) == ["a", "b", "b"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_earlier_versions_of_removed_notes_withdraw_nobody(tmp_path, is_replaced):
+    rows = [(2, 1, "a", 2), (2, 2, "b", 2), (1, 1, "a", 1), (1, 2, "b", 1), (1, 3, "c", 1)]
+    settings = {"header": (*HEADER, "changed"), "options": ["--version-column=changed"]}
+    prepare_rows(tmp_path, *rows, **settings)
+    run_remove(tmp_path, "--patient=2")
+    if is_replaced:
+        shutil.rmtree(tmp_path / "out")
+    assert prepare_rows(tmp_path, *rows[0 if is_replaced else 2 :], **settings)["error"] is None
+    assert read_all_notes(tmp_path) == ["c"]

@@ -9,6 +9,8 @@ from parallax_walk.notes.versions import DECIMAL_FORMAT, Version, compare_versio
 # These follow the digest of a note that a security label retracts, and that of a text without a
 # version that one with a version replaced.
 _LABEL_SUFFIX, _REPLACED_SUFFIX = b"label", b"replaced"
+# These rows have the latest version of a withdrawn note, and mark one whose retraction was undone.
+_WITHDRAWN_SUFFIX, _REINSTATED_SUFFIX = b"withdrawn", b"reinstated"
 
 
 class Retractions:
@@ -77,6 +79,14 @@ class Retractions:
 
     def is_text_replaced(self, note: StoredNote, text_digest: bytes) -> bool:
         return bool(self.read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
+
+    def write_withdrawn_version(self, id_digest: bytes, version: Version | None) -> None:
+        if version is not None:
+            self.write_version(id_digest + _WITHDRAWN_SUFFIX, version)
+
+    def precedes_withdrawn_version(self, record: NoteRecord) -> bool:
+        digest = self._tables.key.digest_note_id(record.note_id or "") + _WITHDRAWN_SUFFIX
+        return any(compare_record(record, version) < 0 for version in self.read_versions(digest))
 
     def write_version(self, digest: bytes, version: Version | None) -> None:
         self._tables.execute("REPLACE INTO retractions VALUES (?, ?)", (digest, version))

@@ -3,6 +3,7 @@
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.retractions import Retractions
 from parallax_walk.notes.source_answers import DeletedNotes, Question
 from parallax_walk.notes.tables import StoredNote
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
@@ -16,6 +17,7 @@ class WithdrawalFilter:
     ) -> None:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients, self._restores_withdrawn = patients, restores_withdrawn
+        self._retractions = Retractions(self._tables)
 
     def exclude_record(
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
@@ -62,7 +64,8 @@ class WithdrawalFilter:
             self._skip_patient_note(record, text_hash, stored)
         else:
             if Kind.PATIENT_NOTE_ID in kinds and record.patient_id is not None:
-                self._patients.withdraw_new_identifier(record, text_hash)
+                if not self._retractions.precedes_withdrawn_version(record):
+                    self._patients.withdraw_new_identifier(record, text_hash)
             elif Kind.NOTE_ID in kinds:
                 self.review_patient(record, text_hash)
             if stored is not None:
@@ -94,6 +97,7 @@ class WithdrawalFilter:
             state
             and withdrawals.read_state((Kind.PATIENT, digest)) is None
             and withdrawals.is_evidence_of_withdrawal(id_digest, text_hash, digest)
+            and not self._retractions.precedes_withdrawn_version(record)
             and (patient := self._patients.register_patient(record))
         ):
             self._patients.add_shared_note(record, patient, id_digest, total_count=0)
@@ -131,6 +135,8 @@ class WithdrawalFilter:
         id_digest = None if record.note_id is None else key.digest_note_id(record.note_id)
         if id_digest is not None and not withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
             withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
+        if id_digest is not None and not self._retractions.precedes_withdrawn_version(record):
+            self._retractions.write_withdrawn_version(id_digest, record.version)
         entry = (Kind.TEXT_OF_PATIENT, key.encrypt_hashes(text_hash) + patient_digest)
         if stored is not None:
             # The stored note's patient may have merged into the withdrawn one.

@@ -13,6 +13,7 @@ from parallax_walk.notes.digests import (
     hash_text,
 )
 from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.retractions import Retractions
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
 
 
@@ -284,6 +285,7 @@ class Withdrawals:
             entries = []
         if note.id_digest is not None:
             entries.append((id_kind, note.id_digest))
+            Retractions(self.tables).write_withdrawn_version(note.id_digest, note.version)
         self.record_entries(entries)
         self.delete_note(note)
 
