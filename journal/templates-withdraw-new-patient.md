@@ -8,7 +8,6 @@ a removed patient's 22 was withdrawn without a question.
 **Fix.** It must also cover most texts of the removed patient. Otherwise the run asks for
 `--same-text`.
 
-**Cost.** A remembered `other-patient` admits a removed patient's new number that arrives with at
-most half of their texts and no note identifiers.
+**Cost.** That question.
 
 **Test.** `tests/notes/test_misfiled_notes.py`.

@@ -271,3 +271,17 @@ def test_earlier_versions_of_removed_notes_withdraw_nobody(tmp_path, is_replaced
         shutil.rmtree(tmp_path / "out")
     assert prepare_rows(tmp_path, *rows[0 if is_replaced else 2 :], **settings)["error"] is None
     assert read_all_notes(tmp_path) == ["c"]
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_answer_about_a_template_decides_no_copy_of_several_texts(tmp_path, is_removed):
+    texts, options = ("a", "b", "template"), ["--same-text=other-patient", *NO_HELD_OUT]
+    prepare_rows(tmp_path, (2, "", "template"), *((1, "", text) for text in texts), options=options)
+    if is_removed:
+        run_remove(tmp_path, "--patient=1")
+    rows = [(9, "", text) for text in texts]
+    assert "--same-text" in prepare_rows(tmp_path, *rows)["error"]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows, options=options)["error"]
+    prepare_rows(tmp_path, *rows, options=["--same-text=same-patient"])
+    run_remove(tmp_path, "--patient=1")
+    assert read_all_notes(tmp_path) == ["template"]

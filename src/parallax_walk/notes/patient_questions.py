@@ -33,10 +33,11 @@ class PatientQuestions:
             self._unanswered_moves[location] = True
         return answer == SameText.SAME_PATIENT
 
-    def is_same_patient(self, location: str) -> bool:
-        """A stored `same-patient` is ignored, because it was about the patients of another run."""
+    def is_same_patient(self, location: str, may_be_template: bool = True) -> bool:
+        """A stored answer counts only if it is `other-patient`, and with `may_be_template`."""
         answer = self._answers_by_location[location].get_answer(Question.SAME_TEXT)
-        if answer != SameText.OTHER_PATIENT and Question.SAME_TEXT not in self._given:
+        is_template = may_be_template and answer == SameText.OTHER_PATIENT
+        if not is_template and Question.SAME_TEXT not in self._given:
             self._unanswered_texts[location] = None
             return False
         return answer == SameText.SAME_PATIENT

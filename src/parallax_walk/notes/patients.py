@@ -361,18 +361,24 @@ class PatientTracker:
         if note_count == 0 or match_count < min_match_count:
             return False
         is_complete, is_named = match_count >= max(2, note_count), self._is_named(source)
-        if is_withdrawn and is_complete:
-            text_counts = map(self._withdrawals.count_owner_texts, self._common_owners[target])
-            is_complete = any(is_certain_merge(match_count, count) for count in text_counts)
+        text_counts = [note_count]
+        if is_withdrawn:
+            text_counts = [*map(self._withdrawals.count_owner_texts, self._common_owners[target])]
+        has_most_texts = any(is_certain_merge(match_count, count) for count in text_counts)
+        is_complete = is_complete and has_most_texts
         # Two patients of one import may share templates, so only a full and exclusive copy counts.
         if is_named and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target)):
             return False
         is_denied = self._answers.given.get(Question.SAME_TEXT) == SameText.OTHER_PATIENT
         is_in_doubt = is_named or (source, target) in self._doubtful_pairs
-        if (is_in_doubt or not is_complete) and not self._questions.is_same_patient(location):
-            return False
-        # A complete copy is a changed number, and the option may have been meant for other rows.
-        if is_denied and not self._questions.is_move_a_merge(location):
+        if is_denied and has_most_texts and not is_in_doubt:
+            # Such a copy is a changed number, and the option may have been meant for other rows.
+            is_same_patient = self._questions.is_move_a_merge(location)
+        else:
+            is_same_patient = (is_complete and not is_in_doubt) or self._questions.is_same_patient(
+                location, may_be_template=is_in_doubt or match_count == 1
+            )
+        if not is_same_patient:
             return False
         if is_withdrawn:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))
