@@ -146,3 +146,16 @@ def test_new_number_with_a_retracted_or_removed_note_of_a_removed_patient_asks(
     for options in ([f"--moved-notes={answer}"], []):
         assert prepare_patient(9, *options)["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_removal_with_fewer_columns_does_not_ignore_the_patient(tmp_path):
+    rows, options = (
+        [(1, 1, "a", 0, 0), (2, 2, "a", 0, 0)],
+        ["--patient-column=P", "--note-id-column=N"],
+    )
+    header = ("P", "N", "text", "ward", "author")
+    prepare_rows(tmp_path, *rows, header=header, options=[*options, "--ignore-other-columns"])
+    with pytest.raises(UncertainSourcesError, match="--patient-column"):
+        remove_records(tmp_path, {"P": 1, "text": "a"})
+    report = run_remove(tmp_path, "--notes", tmp_path / "removal.jsonl", options[0])
+    assert report["removed_count"] == 1

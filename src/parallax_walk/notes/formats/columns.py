@@ -192,20 +192,22 @@ def _check_patient_absence(
 
 
 def _check_other_prefixes(names: Sequence[str], layout: Layout, options: ReadOptions) -> None:
-    """A new prefix inherits no role, and `--ignore-other-columns` must not drop one silently."""
+    """A new prefix or a removal's narrower table inherits no role, and must not drop one."""
     name_set = fold_names(names)
     ignored_names = [name for index, name in enumerate(names) if index not in layout]
     for table in options.answers.stored.tables:
-        for role, name in table.columns.items() if table.is_similar(name_set) else ():
+        is_similar = table.is_similar(name_set)
+        for role, name in table.columns.items():
             if (
-                role not in _CONTENT_ROLES
+                (is_similar or (options.is_removal and role in ("patient", "note_id")))
+                and role not in _CONTENT_ROLES
                 and getattr(layout, role) is None
                 and getattr(options, f"{role}_column") is None
                 and _match_name(ignored_names, name)
             ):
                 option = _format_option(role)
                 raise SourceFileError(
-                    f"a table with another --note-id-prefix has {option} {name!r}; pass "
+                    f"a table with other columns or another prefix has {option} {name!r}; pass "
                     f"{option} NAME or {option} '' once for this one"
                 )
 
