@@ -159,3 +159,11 @@ def test_removal_with_fewer_columns_does_not_ignore_the_patient(tmp_path):
         remove_records(tmp_path, {"P": 1, "text": "a"})
     report = run_remove(tmp_path, "--notes", tmp_path / "removal.jsonl", options[0])
     assert report["removed_count"] == 1
+
+
+def test_row_with_an_unknown_identifier_removes_no_note_with_another(tmp_path):
+    rows = [(1, note_id, "a") for note_id in (1, 2, 3)]
+    prepare_rows(tmp_path, *rows[:2])
+    assert remove_records(tmp_path, {"mrn": 1, "note_id": 3, "text": "a"})["unmatched"]
+    assert prepare_rows(tmp_path, *rows)["withdrawn_count"] == 1
+    assert read_all_notes(tmp_path) == ["a", "a"]

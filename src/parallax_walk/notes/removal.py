@@ -197,9 +197,24 @@ def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
     """The identifier finds a note whose stored text is not that of `record`."""
     if record.note_id is None:
         return _withdraw_text(withdrawals, record)
-    id_digest = withdrawals.tables.key.digest_note_id(record.note_id)
+    tables = withdrawals.tables
+    id_digest = tables.key.digest_note_id(record.note_id)
     if stored := withdrawals.tables.find_note("id_digest = ?", id_digest):
         _check_identity(withdrawals.tables, record, stored)
+    unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id or ""))
+    values = (
+        tables.key.digest_hash(hash_text(record.text)),
+        unit and tables.get_survivor(unit).unit_id,
+    )
+    condition = "text_digest = ? AND unit_id = ? AND id_digest"
+    if tables.find_note(
+        f"{condition} != ? AND note_id > ?", *values, id_digest, tables.last_folded_note_id
+    ):
+        # The patient's notes with this text and other identifiers stay.
+        removed_count = withdrawals.removed_count
+        withdrawals.withdraw_notes(f"{condition} IS NULL", *values)
+        is_matched = _withdraw_note_id(withdrawals, record.note_id)
+        return is_matched or withdrawals.removed_count > removed_count
     if stored or not record.text or withdrawals.has_matched((Kind.NOTE_ID, id_digest)):
         if record.text and record.patient_id is None:
             _withdraw_text(withdrawals, record)
