@@ -167,3 +167,15 @@ def test_row_with_an_unknown_identifier_removes_no_note_with_another(tmp_path):
     assert remove_records(tmp_path, {"mrn": 1, "note_id": 3, "text": "a"})["unmatched"]
     assert prepare_rows(tmp_path, *rows)["withdrawn_count"] == 1
     assert read_all_notes(tmp_path) == ["a", "a"]
+
+
+def test_retraction_under_a_new_number_erases_the_text_under_the_old_one(tmp_path):
+    settings = {
+        "header": ("mrn", "text", "state"),
+        "options": ["--status-column=state", *NO_HELD_OUT],
+    }
+    prepare_rows(tmp_path, *((1, text, "final") for text in "abc"), **settings)
+    settings["options"].append("--same-text=same-patient")
+    rows = [(9, "a", "final"), (9, "b", "final"), (9, "c", "entered-in-error")]
+    prepare_rows(tmp_path, *rows, **settings)
+    assert read_all_notes(tmp_path) == ["a", "b"]

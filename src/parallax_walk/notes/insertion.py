@@ -386,7 +386,9 @@ class NoteImporter:
     def _check_merged_identifiers(self) -> None:
         """Apply the withdrawals and retractions of texts under all numbers of a patient."""
         tables, withdrawals = self._tables, self._withdrawals
-        query = """SELECT * FROM notes WHERE note_id > ?
+        query = """SELECT * FROM notes WHERE note_id IN (
+                SELECT note_id FROM pending UNION ALL SELECT note_id FROM notes WHERE note_id > ?1)
+            AND (+note_id > ?1 OR +id_digest IS NULL)
             AND EXISTS (SELECT 1 FROM units WHERE successor_id = notes.unit_id)"""
         for row in tables.execute(query, (self._last_old_note_id,)).fetchall():
             note = StoredNote(*row)
