@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.notes.note_files import (
+    encode_rows,
     list_units,
     read_all_notes,
     run_data_command,
@@ -285,3 +286,15 @@ def test_answer_about_a_template_decides_no_copy_of_several_texts(tmp_path, is_r
     prepare_rows(tmp_path, *rows, options=["--same-text=same-patient"])
     run_remove(tmp_path, "--patient=1")
     assert read_all_notes(tmp_path) == ["template"]
+
+
+@pytest.mark.parametrize("has_note_ids", [False, True])
+@pytest.mark.parametrize(("numbers", "expected_notes"), [("992", ["c"]), ("912", ["a", "c"])])
+def test_new_directory_follows_a_changed_number(tmp_path, has_note_ids, numbers, expected_notes):
+    for output, patient_ids in (("old", "112"), ("out", numbers)):
+        pairs = zip(patient_ids, "abc", strict=True)
+        rows = [(patient_id, text * has_note_ids, text) for patient_id, text in pairs]
+        content = encode_rows(HEADER, *rows)
+        assert not run_unanswered(tmp_path, "a.csv", content, *NO_HELD_OUT, output=output)["error"]
+    assert run_remove(tmp_path, "--patient=1")["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

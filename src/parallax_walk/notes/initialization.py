@@ -15,6 +15,7 @@ from parallax_walk.notes.database import (
     NotesDatabase,
 )
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME, DigestKey, hash_text
+from parallax_walk.notes.former_notes import inherit_note_owners
 from parallax_walk.notes.tables import NoteTables
 from parallax_walk.notes.version_3_answers import convert_answers
 from parallax_walk.notes.version_3_merges import convert_merges
@@ -138,6 +139,7 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
                 if name == "last_version_3_unit_id" or name.startswith("earlier_"):
                     writer.write_setting(name, value)
             _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
+            inherit_note_owners(writer, previous)
 
 
 def _copy_rows(writer: StoreWriter, previous: NotesDatabase, table: str, placeholders: str) -> None:

@@ -254,6 +254,7 @@ class NoteImporter:
         unit = patient or text_unit or self._patients.add_text_unit(text_hash, text_digest)
         if patient is not None:
             self._patients.compare_text(record, patient, holder, text_hash)
+            self._patients.compare_former_owner(record, patient, id_digest, text_digest)
         split = text_unit and text_unit.is_held_out
         self._tables.add_note(
             unit.unit_id, record.text, text_digest, id_digest, record.version, split

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text, is_hash_held_out
+from parallax_walk.notes.former_notes import FormerNotes
 from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.patient_questions import PatientQuestions
 from parallax_walk.notes.shared_notes import is_certain_merge
@@ -68,6 +69,7 @@ class PatientTracker:
         self._read_integer = self._tables.writer.read_integer
         self._last_old_unit_id = self._read_integer("SELECT max(unit_id) FROM units")
         self._last_old_note_id = self._tables.last_note_id
+        self._former_notes = FormerNotes(self._tables)
         self._questions = PatientQuestions(answers)
         # The pairs of units whose equal texts may be templates, however many they are.
         self._doubtful_pairs: set[tuple[int, int]] = set()
@@ -208,6 +210,16 @@ class PatientTracker:
                 if record.note_id is not None and holder.id_digest is not None:
                     self._doubtful_pairs.add((holder.unit_id, patient.unit_id))
 
+    def compare_former_owner(
+        self, record: NoteRecord, patient: Unit, id_digest: bytes | None, text_digest: bytes
+    ) -> None:
+        """Call it before adding a note, which the previous directory may have had."""
+        owner = self._former_notes.find_other_owner(patient, id_digest, text_digest)
+        if owner and id_digest:
+            self.record_move(record, owner, patient, is_amended=False)
+        elif owner and not self._tables.find_note("text_digest = ?", text_digest):
+            self._add_evidence("text", owner.unit_id, patient.unit_id, record)
+
     def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:
         """Call it for a withdrawn patient's text that the patient did not have before."""
         condition = "text_digest = ?" + (" AND id_digest IS NULL" if record.note_id else "")
@@ -291,7 +303,7 @@ class PatientTracker:
         moves = "FROM evidence WHERE kind = 'move' AND source = ?"
         query = f"SELECT count(*), min(file_index) {moves}"
         [(target_count, file_index)] = self._tables.execute(query, (source,))
-        has_notes = self._tables.find_note("unit_id = ?", source) is not None
+        has_notes = self._count_notes(source) > 0
         # Only one target can be this patient. While `source` has notes, it is a new number.
         query = f"SELECT target {moves} ORDER BY target > ? DESC, note_count DESC, target DESC"
         main_target = self._read_integer(query, source, self._last_old_unit_id if has_notes else 0)
@@ -514,7 +526,8 @@ class PatientTracker:
         return self._tables.execute(query, (kind,))
 
     def _count_notes(self, unit_id: int) -> int:
-        return self._read_integer("SELECT count(*) FROM notes WHERE unit_id = ?", unit_id)
+        note_count = self._read_integer("SELECT count(*) FROM notes WHERE unit_id = ?", unit_id)
+        return note_count + self._former_notes.count_notes(unit_id)
 
     def _is_withdrawn(self, unit_id: int) -> bool:
         entries = self._withdrawals.list_unit_entries(unit_id)
