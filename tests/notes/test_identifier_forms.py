@@ -138,3 +138,19 @@ def test_old_identifier_that_equals_a_number_without_a_system_asks(tmp_path, opt
     for options in ([option], []):
         assert prepare_resources(tmp_path, document, options=options)["error"] is None
     assert len(list_units(tmp_path)) == unit_count
+
+
+@pytest.mark.parametrize(
+    ("link_type", "reference", "options"),
+    [
+        ("seealso", "https://other.example/Patient/2", []),
+        ("replaces", "Patient/2", ["--patient-system=urn:mrn"]),
+    ],
+)
+def test_link_to_an_unknown_patient_fails_the_run(tmp_path, link_type, reference, options):
+    prepare_rows(tmp_path, (1, 1, "a"), (2, 2, "b"))
+    link = {"type": link_type, "other": {"reference": reference}}
+    resources = [build_patient("1", "1") | {"link": [link]}, build_patient_document("c", "1")]
+    assert "link" in prepare_resources(tmp_path, *resources, options=options)["error"]
+    prepare_resources(tmp_path, *resources, options=[*options, "--skip-bad-rows"])
+    assert list_units(tmp_path) == [["a", "c"], ["b"]]

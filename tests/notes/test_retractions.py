@@ -212,3 +212,33 @@ def test_label_that_a_bundle_has_from_one_entry_retracts_no_other(tmp_path, has_
     assert read_all_notes(tmp_path) == ["a"]
     prepare_resources(tmp_path, wrap_entries(entries[0], meta=meta))
     assert read_all_notes(tmp_path) == []
+
+
+def test_repeated_replacement_keeps_a_reinstated_document(tmp_path):
+    resources = [
+        build_version("a", 2, status="superseded"),
+        build_version("b", 2, id="2", **REPLACEMENT),
+        build_version("a", 3),
+        build_version("b", 3, id="2", status="entered-in-error", **REPLACEMENT),
+    ]
+    for _ in range(2):
+        prepare_resources(tmp_path, *resources)
+        assert read_all_notes(tmp_path) == ["a"]
+    prepare_resources(tmp_path, build_version("c", 4, id="3", **REPLACEMENT))
+    assert read_all_notes(tmp_path) == ["c"]
+
+
+@pytest.mark.parametrize(
+    ("host", "patient_id", "is_replaced"),
+    [(None, 1, True), (None, 2, False), ("a.example", 2, True), ("b.example", 1, False)],
+)
+def test_replacement_of_a_url_erases_only_a_local_document(tmp_path, host, patient_id, is_replaced):
+    prepare_resources(tmp_path, build_version("a", 3))
+    target = {"reference": "https://a.example/DocumentReference/1"}
+    successor = build_version("b", 2, id="2", relatesTo=[{"code": "replaces", "target": target}])
+    successor["subject"] = {"reference": f"Patient/{patient_id}"}
+    url = host and f"https://{host}/DocumentReference/2"
+    bundle = wrap_entries({"resource": successor, "fullUrl": url})
+    assert (prepare_resources(tmp_path, bundle)["error"] is None) == is_replaced
+    prepare_resources(tmp_path, bundle, options=["--skip-bad-rows"])
+    assert read_all_notes(tmp_path) == ["a", "b"][is_replaced:]

@@ -131,6 +131,13 @@ class NoteImporter:
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
         stored = self._find_by_id(record, id_digest, is_converted)
+        if record.status == NoteStatus.REPLACED:
+            if stored and not self._confirm_replacement(record, stored):
+                return
+            record.patient_id = None
+            # A server may update the replaced document after its successor, and leave it current.
+            if not (stored and self._retractions.is_reinstated(stored)):
+                record.version = None
         if stored is None and record.status not in CURRENT_STATUSES:
             self._withdrawal_filter.review_patient(record, text_hash)
         if stored and not self._ignores_versions and compare_record(record, stored.version) < 0:
@@ -157,6 +164,20 @@ class NoteImporter:
         else:
             self._unmatched_supersessions.pop(id_digest, None)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
+
+    def _confirm_replacement(self, record: NoteRecord, stored: StoredNote) -> bool:
+        """Return False if `record` replaces another server's document with the id of `stored`."""
+        owner = self._tables.get_unit(stored.unit_id)
+        if record.patient_id is None or not owner.is_patient or record.answers.trusts_note_ids:
+            return True
+        is_same_patient = owner == self._patients.find_patient(record.patient_id)
+        if not (is_same_patient or self._skips_bad_rows):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "this document replaces a URL with the id of another patient's document; pass "
+                "--trust-note-ids if it is that document, or else --skip-bad-rows",
+            )
+        return is_same_patient
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""

@@ -40,6 +40,9 @@ class NoteStatus(Enum):
     RETRACTED = auto()
     # Retracted, at an unknown time after its stored version.
     DELETED = auto()
+    # Retracted by another document, whose version the record has. It also has that document's
+    # patient if the reference may be to another server.
+    REPLACED = auto()
     # Retracted only by a security label.
     RESTRICTED = auto()
     # Only this text is retracted. Another version may have the same identifier.
@@ -52,6 +55,7 @@ CURRENT_STATUSES = (NoteStatus.CURRENT, NoteStatus.ADMITTED)
 RETRACTED_STATUSES = (
     NoteStatus.RETRACTED,
     NoteStatus.DELETED,
+    NoteStatus.REPLACED,
     NoteStatus.RESTRICTED,
     NoteStatus.SUPERSEDED,
 )

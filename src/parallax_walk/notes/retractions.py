@@ -62,7 +62,12 @@ class Retractions:
                 return False
         for digest, _ in rows:
             self.delete_row(digest)
+            if digest == digests[0] and record.note_id:
+                self.write_version(digest + _REINSTATED_SUFFIX, None)
         return True
+
+    def is_reinstated(self, note: StoredNote) -> bool:
+        return bool(self.read_versions((note.id_digest or b"") + _REINSTATED_SUFFIX))
 
     def is_text_retracted(self, note: StoredNote, patient_digest: bytes) -> bool:
         """`note` has no identifier."""

@@ -28,6 +28,10 @@ _MISSING_SUBJECT_REASON = (
     "has no subject, although other notes name their patient; correct the export, or pass "
     "--patient-column '' in a run of only FHIR files if such documents belong to no patient"
 )
+_OTHER_SERVER_REASON = (
+    "links or replaces a URL that may be another server's; if it is not, make it relative"
+)
+_URL_HOST = re.compile(r"https?://([^/]+)")
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
@@ -145,6 +149,15 @@ class Context(msgspec.Struct):
     depth: int = 0
     # A Bundle repeats the restricting labels of its entries, which need not apply to the others.
     has_summary_label: bool = False
+    # The `fullUrl` of the entry.
+    url: str = ""
+
+    def is_local_reference(self, reference: str) -> bool | None:
+        """Return None if `reference` is a URL and the server of the entry is unknown."""
+        host, own_host = (_URL_HOST.match(url.lower()) for url in (reference, self.url))
+        if host is None:
+            return True
+        return None if own_host is None else host[1] == own_host[1]
 
 
 def open_fhir_source(options: ReadOptions) -> SourceAnswers:
@@ -233,7 +246,9 @@ def _read_bundle(
             yield BadRow(entry_position, reason, is_uncertain)
         else:
             status = _apply_restrictions(context.status, restrictions, [entry], options)
-            inner_context = Context(patients, status, context.depth + 1, has_summary_label)
+            inner_context = Context(
+                patients, status, context.depth + 1, has_summary_label, entry.full_url or ""
+            )
             yield from read_resource(entry_position, entry.resource, options, inner_context)
 
 
@@ -249,11 +264,17 @@ def _read_links(
         if item.use == "old" and (item.system == system if system else not patient.id)
     ]
     for link in links:
+        is_merge = link.type in ("replaces", "replaced-by")
         try:
             patients = (patient, _resolve_reference(link.other, [], options, context))
             patient_ids = [_select_patient_id(item, system) for item in patients]
         except ValueError:
-            yield BadRow(position, "a linked Patient has no identifier; check --patient-system")
+            reason = "a linked Patient has no identifier; include it, and check --patient-system"
+            yield BadRow(position, reason, is_uncertain=is_merge and not options.is_removal)
+            continue
+        is_local = context.is_local_reference(link.other.reference or "")
+        if is_local is False or not (is_local or is_merge):
+            yield BadRow(position, _OTHER_SERVER_REASON, is_uncertain=not options.is_removal)
         else:
             is_replaced = link.type in ("replaced-by", "refer")
             former_id, patient_id = patient_ids if is_replaced else patient_ids[::-1]
@@ -298,6 +319,19 @@ def _retract_reference(position: str, reference: str, options: ReadOptions) -> R
     return SourceNote(position, "", note_id=match[1], status=NoteStatus.RETRACTED, answers=answers)
 
 
+def _read_replacement(
+    successor: SourceNote, reference: str, options: ReadOptions, context: Context
+) -> Row:
+    is_local = context.is_local_reference(reference)
+    if is_local is False:
+        return BadRow(successor.position, _OTHER_SERVER_REASON, is_uncertain=True)
+    row = _retract_reference(successor.position, reference, options)
+    if isinstance(row, SourceNote):
+        row.status, row.version = NoteStatus.REPLACED, successor.version
+        row.patient_id = None if is_local else successor.patient_id
+    return row
+
+
 def _read_document(
     position: str, document: DocumentReference, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
@@ -313,12 +347,6 @@ def _read_document(
         row.status = NoteStatus.RETRACTED if document.id else NoteStatus.SUPERSEDED
     is_current = row.status in CURRENT_STATUSES
     is_final = document.doc_status in _FINAL_DOCUMENT_STATUSES
-    # A replacement takes effect whether or not the successor itself can be stored.
-    for relation in document.relates_to if is_final and not is_in_error else ():
-        reference = relation.target.reference or ""
-        is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
-        if relation.is_replacement and not (is_itself or options.is_removal):
-            yield _retract_reference(position, reference, options)
     subject_problem = None
     try:
         if document.subject is not None:
@@ -330,6 +358,12 @@ def _read_document(
                 yield from _read_links(position, patient, options, context)
     except ValueError as error:
         subject_problem = BadRow(position, str(error), is_uncertain=True)
+    # A replacement takes effect whether or not the successor itself can be stored.
+    for relation in document.relates_to if is_final and not is_in_error else ():
+        reference = relation.target.reference or ""
+        is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
+        if relation.is_replacement and not (is_itself or options.is_removal):
+            yield _read_replacement(row, reference, options, context)
     is_final = is_final and document.status in (None, "current")
     if is_current and not (is_final or options.is_removal):
         # An unknown code may be a retraction.
