@@ -5,7 +5,13 @@ import shutil
 import pytest
 
 from parallax_walk.notes.answers import UncertainSourcesError
-from tests.notes.note_files import build_document, encode_json_lines, read_all_notes, run_remove
+from tests.notes.note_files import (
+    build_document,
+    encode_json_lines,
+    read_all_notes,
+    run_remove,
+    run_unanswered,
+)
 from tests.notes.test_nightly_exports import HEADER, prepare_rows
 from tests.notes.test_uncertain_identity import NO_HELD_OUT, TWO_PATIENTS
 
@@ -179,3 +185,17 @@ def test_retraction_under_a_new_number_erases_the_text_under_the_old_one(tmp_pat
     rows = [(9, "a", "final"), (9, "b", "final"), (9, "c", "entered-in-error")]
     prepare_rows(tmp_path, *rows, **settings)
     assert read_all_notes(tmp_path) == ["a", "b"]
+
+
+@pytest.mark.parametrize("fields", [{}, {"mrn": 1}])
+def test_example_matches_its_text_parts_as_release_0_4_0_joined_them(tmp_path, fields):
+    def build_example(*texts):
+        parts = [{"type": "text", "text": text} for text in texts]
+        return fields | {"messages": [{"role": "assistant", "content": parts}]}
+
+    texts = ("ab", "cd", "ef")
+    run_unanswered(tmp_path, "a.jsonl", encode_json_lines(map(build_example, texts)))
+    assert remove_records(tmp_path, build_example("ab"), build_example("c", "d"))["error"] is None
+    (tmp_path / "out").rename(tmp_path / "old")
+    run_unanswered(tmp_path, "a.jsonl", encode_json_lines(build_example(*text) for text in texts))
+    assert [note.messages[0].content for note in read_all_notes(tmp_path)] == ["e\nf"]

@@ -79,6 +79,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     # The systems of `note_id` and `patient_id`, if they are the values of FHIR identifiers.
     note_system: str | None = None
     patient_system: str | None = None
+    # As release 0.4.0 stored `text`, if that differs.
+    earlier_text: bytes | None = None
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

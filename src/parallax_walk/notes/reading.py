@@ -27,6 +27,7 @@ from parallax_walk.notes.note import (
     NoteRecord,
     NoteStatus,
     PatientLink,
+    encode_note,
     get_note_text,
 )
 from parallax_walk.notes.source_answers import Question, SourceAnswers
@@ -237,6 +238,7 @@ class SourceReader:
             row.is_joined,
             row.note_system,
             row.patient_system,
+            encode_note(row.earlier_note) if text and row.earlier_note else None,
         )
 
     def _count_note(self, row: SourceNote) -> None:

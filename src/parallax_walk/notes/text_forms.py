@@ -1,4 +1,4 @@
-"""Finds a text that the store knows with another encoding of its accents."""
+"""Finds a text that the store knows with another encoding of its accents or its text parts."""
 
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import NoteRecord, list_equivalent_texts
@@ -17,7 +17,7 @@ SELECT 1 FROM notes WHERE text_digest = ?1 UNION ALL SELECT 1 FROM units WHERE d
 def select_text_form(withdrawals: Withdrawals, record: NoteRecord) -> bytes:
     """Return the form of `record.text` with the closest match, or that text if none has one."""
     forms = list_equivalent_texts(record.text)
-    if len(forms) == 1:
+    if len(forms) == 1 and record.earlier_text is None:
         return record.text
     tables, key = withdrawals.tables, withdrawals.tables.key
     patient = key.digest_patient_id(record.patient_id or "")
@@ -34,4 +34,16 @@ def select_text_form(withdrawals: Withdrawals, record: NoteRecord) -> bytes:
             withdrawals.is_withdrawn((Kind.TEXT_WITHOUT_PATIENT, text)),
         )
 
+    def is_earlier_form_known(form: bytes) -> bool:
+        """A unit of that text is not enough: a new directory must store the current form."""
+        is_withdrawn, is_withdrawn_for_patient, is_same_note, _, is_listed = rank_form(form)
+        if record.patient_id is None:
+            is_withdrawn |= is_listed
+            is_same_note |= bool(
+                tables.find_note("text_digest = ?", key.digest_hash(hash_text(form)))
+            )
+        return bool(is_withdrawn or is_withdrawn_for_patient or (is_same_note and not id_digest))
+
+    if record.earlier_text is not None:
+        forms += filter(is_earlier_form_known, list_equivalent_texts(record.earlier_text))
     return max(forms, key=rank_form)

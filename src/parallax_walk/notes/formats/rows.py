@@ -57,6 +57,8 @@ class SourceNote(msgspec.Struct, gc=False):
     is_joined: bool = False
     note_system: str | None = None
     patient_system: str | None = None
+    # As release 0.4.0 read `note`, if that differs.
+    earlier_note: Note | None = None
 
 
 class BadRow(NamedTuple):

@@ -7,7 +7,11 @@ from typing import Any
 from uuid import UUID
 
 from parallax_walk.notes.formats.columns import EXAMPLE_FIELDS, Layout
-from parallax_walk.notes.formats.examples import UnknownFieldError, read_example
+from parallax_walk.notes.formats.examples import (
+    UnknownFieldError,
+    concatenate_text_parts,
+    read_example,
+)
 from parallax_walk.notes.formats.rows import (
     NULL_MARKERS,
     BadRow,
@@ -18,7 +22,7 @@ from parallax_walk.notes.formats.rows import (
     is_missing,
 )
 from parallax_walk.notes.identifiers import Identifier, decode_identifier
-from parallax_walk.notes.note import Note, NoteStatus
+from parallax_walk.notes.note import Conversation, Note, NoteStatus
 from parallax_walk.notes.source_answers import Question, SourceAnswers
 from parallax_walk.notes.versions import encode_version
 
@@ -52,6 +56,7 @@ def read_values(
     is_retracted_by_id = row.status == NoteStatus.RETRACTED and row.note_id is not None
     try:
         row.note = _read_note(position, values, layout)
+        row.earlier_note = _read_earlier_note(row.note, values, layout)
     except ValueError as error:
         if not is_retracted_by_id:
             return BadRow(position, str(error), isinstance(error, UnknownFieldError), row)
@@ -149,6 +154,19 @@ def _read_note(position: str, values: Sequence[Any], layout: Layout) -> Note:
         return _read_text(text)
     _check_example_fields(values, layout)
     return read_example(prompt, completion, messages)
+
+
+def _read_earlier_note(note: Note, values: Sequence[Any], layout: Layout) -> Note | None:
+    """Return `note` without line breaks between its text parts, if that differs."""
+    if isinstance(note, str) or not (
+        isinstance(note, Conversation) or isinstance(note.prompt, tuple)
+    ):
+        return None
+    fields = (
+        _get_value(values, index) for index in (layout.prompt, layout.completion, layout.messages)
+    )
+    earlier_note = read_example(*(value and concatenate_text_parts(value) for value in fields))
+    return None if earlier_note == note else earlier_note
 
 
 def _check_example_fields(values: Sequence[Any], layout: Layout) -> None:
