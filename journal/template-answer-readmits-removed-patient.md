@@ -6,6 +6,7 @@
 
 **Fix.** Without note identifiers, that answer decides only a single equal text. If a job passes it
 in every run, a copy of most texts asks for `--moved-notes`.
+Beside such a copy, one text of a third patient is a template, so `same-patient` does not include them.
 
 **Cost.** Two templates that only one absent patient had raise a question once.
 

@@ -264,8 +264,9 @@ class PatientTracker:
         merged_count = sum(self._merge_units(*link) for link in links)
         for row in self._list_evidence("move"):
             merged_count += self._resolve_moves(*row)
+        copying_ids = {target for _, target, count, _ in self._list_evidence("text") if count > 1}
         for row in self._list_evidence("text"):
-            merged_count += self._resolve_same_texts(*row)
+            merged_count += self._resolve_same_texts(*row, copying_ids)
         for row in self._tables.execute(_SHARED_NOTES).fetchall():
             self._resolve_shared_notes(*row)
         self._questions.check_answers()
@@ -363,7 +364,7 @@ class PatientTracker:
         return [row[0] for row in self._tables.execute("SELECT DISTINCT unit_id FROM suspensions")]
 
     def _resolve_same_texts(
-        self, source: int, target: int, match_count: int, location: str
+        self, source: int, target: int, match_count: int, location: str, copying_ids: set[int]
     ) -> bool:
         is_withdrawn = source == _WITHDRAWN_UNIT_ID
         note_count = self._count_notes(target if is_withdrawn else source)
@@ -371,6 +372,9 @@ class PatientTracker:
             return False
         min_match_count = 1 if self._is_withdrawn(target) else min(2, note_count)
         if note_count == 0 or match_count < min_match_count:
+            return False
+        # Beside a copy of one patient's texts, a single text of another patient is a template.
+        if match_count == 1 and target in copying_ids:
             return False
         is_complete, is_named = match_count >= max(2, note_count), self._is_named(source)
         text_counts = [note_count]
