@@ -12,7 +12,8 @@ operator declare before the restore, which overwrote the declaration; it now say
 A reboot can hide a disk image. Waiting for all members after each was rejected: among 600 one is always down.
 A reserve of one visit and one report was tried, and a larger hidden cost passed it. Now no result leaves
 until a quorum of the acceptors has its cost on disk, and has replied with what it stores. Costs precede every
-other frame on a link, so later acceptors inherit them, and a cost is as safe as a saved update. A majority
+other frame on a link, so later acceptors inherit them, and a cost is as safe as a saved update. That relies on the
+order of a TCP link; requests and replies also carry the costs themselves. A majority
 of members would also intersect, but takes 600 writes per release and needs its own rules for blackouts and
 new members. Only a recovery with a possible loss breaks the intersection. A site that rebooted before one
 then waits for every member.

@@ -152,6 +152,7 @@ def test_disk_images_that_hide_a_large_cost_from_every_present_member(consortium
         consortium.stop_sites([0])
         consortium.start_node()
         assert f"waits for s00{LAST_SITE};" in consortium.backup.get_status().error
+        assert "a reboot and a recovery" in consortium.budget.read_status(consortium.settings).error
     errors = []
     consortium.backup.announce_spending(consortium.backup.restore_count, errors.append)
     consortium.loop.run_for(5)

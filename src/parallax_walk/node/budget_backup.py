@@ -94,13 +94,8 @@ class BudgetBackup:
                 f"{result.status.error}; the consortium was recovered since, so every member may "
                 f"have lost releases of this site; run {_DECLARE_COMMAND}"
             )
-        if result.is_restored:
+        if result.needs_all_replies:
             return f"{result.status.error}; {self._describe_wait()}"
-        if result.needs_all_replies and not result.status.error:
-            return (
-                "the spent privacy budget is unknown: this site's reboot may have been a restore, "
-                f"and a recovery may have lost its releases; {self._describe_wait()}"
-            )
         return result.status.error
 
     def request_exchange(self, callback: Callable[[], None] | None = None) -> None:

@@ -32,7 +32,6 @@ class ExchangeResult(NamedTuple):
     changes: Spending
     has_restored_costs: bool
     has_missing_steps: bool
-    is_restored: bool
     needs_declaration: bool
     needs_all_replies: bool
     # If this is set, the other fields describe a history that could not be stored.
@@ -77,9 +76,8 @@ class BudgetExchange:
             changes,
             has_restored_costs,
             history.missing_step_count > 0,
-            history.is_restored,
             _needs_declaration(history, request),
-            _needs_all_replies(history, request),
+            history.needs_all_replies,
             write_error,
         )
         return self._result
@@ -109,13 +107,16 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
     has_lost_state = history.lost_state_run_id > history.verified_run_id
     if (is_unused or has_lost_state) and _has_new_recovery(history, request):
         history.restored_run_id = history.run_id
+    # A reboot can hide a disk image, whose releases no quorum need know after a recovery.
+    if not history.is_verified and _has_new_recovery(history, request):
+        history.recovered_run_id = history.run_id
     # Until a site has rejoined, a recovery may still follow.
     is_complete = request.has_rejoined and request.is_confirmed
-    if _needs_all_replies(history, request):
+    if history.needs_all_replies:
         is_complete &= request.has_all_replies
     if is_complete and not _needs_declaration(history, request):
         history.verified_run_id = history.run_id
-    if not _needs_all_replies(history, request):
+    if not history.needs_all_replies:
         history.spending = history.spending.merge_copy(Spending(generation=request.generation))
 
 
@@ -123,11 +124,6 @@ def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
     """Return whether a recovery since the files were last complete may have lost a release."""
     uses_privacy = request.settings.enabled or bool(history.charges or history.spending.runs)
     return uses_privacy and history.spending.generation < request.generation
-
-
-def _needs_all_replies(history: History, request: ExchangeRequest) -> bool:
-    """A reboot can hide a disk image, whose releases no quorum need know after a recovery."""
-    return history.is_restored or (not history.is_verified and _has_new_recovery(history, request))
 
 
 def _needs_declaration(history: History, request: ExchangeRequest) -> bool:

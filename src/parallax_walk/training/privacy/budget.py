@@ -121,10 +121,11 @@ class PrivacyBudget:
             raise PrivacyBudgetError(message)
 
     def _describe_missing_steps(self, history: History) -> str | None:
-        if history.is_restored:
+        if history.needs_all_replies:
+            cause = "restore" if history.is_restored else "reboot and a recovery"
             return (
                 f"the spent privacy budget is unknown: {self.path} may lack releases after a "
-                "restore, so the site neither trains nor reports"
+                f"{cause}, so the site neither trains nor reports"
             )
         if not history.missing_step_count:
             return None

@@ -55,6 +55,8 @@ class History(msgspec.Struct):
     verified_run_id: int = 0
     # The last run that began with a restored or deleted state directory.
     lost_state_run_id: int = 0
+    # The last run that no quorum had verified before a recovery with a possible loss.
+    recovered_run_id: int = 0
 
     @property
     def data_position(self) -> int:
@@ -83,6 +85,12 @@ class History(msgspec.Struct):
     def is_restored(self) -> bool:
         """Whether the files have gone back, and nothing bounds what they lost."""
         return self.restored_run_id > self.verified_run_id and not self.is_declared
+
+    @property
+    def needs_all_replies(self) -> bool:
+        """Whether a single member may know of a release that the files and a quorum lack."""
+        run_id = max(self.restored_run_id, self.recovered_run_id)
+        return run_id > self.verified_run_id and not self.is_declared
 
     @property
     def is_verified(self) -> bool:
