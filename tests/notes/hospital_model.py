@@ -41,6 +41,8 @@ class Export(NamedTuple):
     content: bytes
     options: tuple[str, ...]
     moved_notes: str | None
+    # The options that answer the other questions that the run may ask.
+    answers: tuple[str, ...] = ()
 
 
 class HospitalModel:
@@ -51,7 +53,7 @@ class HospitalModel:
         self.notes, self.day = [], 0
         # The present record number of each one that was ever used.
         self.survivors = {}
-        self.removed_patient_ids = set()
+        self.removed_patient_ids, self.templates = set(), set()
 
     def list_expected_units(self):
         units = {}
@@ -94,13 +96,7 @@ class HospitalModel:
     def merge_patients(self):
         source = self._draw_note().patient_id
         target = self.generator.choice([self._draw_note().patient_id, self._add_patient()])
-        if source in self.removed_patient_ids:
-            self.removed_patient_ids.add(target)
-        self.survivors |= {key: target for key, value in self.survivors.items() if value == source}
-        notes = [note for note in self.notes if note.patient_id == source]
-        for note in notes:
-            note.patient_id = target
-        return self._export_notes(notes, "same-patient")
+        return self._export_notes(self._merge_numbers(source, target), "same-patient")
 
     def refile_note(self):
         note, other = self.generator.choices(self.list_stored_notes(), k=2)
@@ -123,6 +119,15 @@ class HospitalModel:
         note = self.generator.choice(self.list_stored_notes())
         note.is_removed = True
         return [f"--note-id={note.note_id}", f"--note-id-prefix={note.system}"], []
+
+    def _merge_numbers(self, source, target):
+        if source in self.removed_patient_ids:
+            self.removed_patient_ids.add(target)
+        self.survivors |= {key: target for key, value in self.survivors.items() if value == source}
+        notes = [note for note in self.notes if note.patient_id == source]
+        for note in notes:
+            note.patient_id = target
+        return notes
 
     def _list_current_notes(self):
         return [note for note in self.notes if not (note.is_retracted or note.is_removed)]

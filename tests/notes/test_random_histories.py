@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 
 from tests.notes.hospital_model import HospitalModel
+from tests.notes.irregular_hospital_model import IrregularHospitalModel
 from tests.notes.note_files import (
     read_directory_bytes,
     read_splits,
@@ -22,13 +23,23 @@ SEED_COUNT, EVENT_COUNT = 20, 30
 REGRESSION_SEEDS = (59, 120, 121, 195, 261, 1319)
 CHANGES = ("add_notes", "amend_note", "retract_note", "merge_patients", "refile_note")
 EVENTS = (*CHANGES * 2, "remove_patient", "remove_note", "backup", "restore")
+IRREGULAR_SEED_COUNT = 10
+IRREGULAR_CHANGES = (
+    "retract_without_version",
+    "change_number_and_refile_note",
+    "retract_under_new_number",
+    "add_template",
+)
 
 
 def import_export(directory, export):
     report = run_unanswered(directory, export.name, export.content, *export.options)
-    if export.moved_notes and "--moved-notes" in (report["error"] or ""):
-        options = (*export.options, f"--moved-notes={export.moved_notes}")
-        report = run_unanswered(directory, export.name, None, *options)
+    options = list(export.options)
+    answers = [*export.answers, *[f"--moved-notes={export.moved_notes}"] * bool(export.moved_notes)]
+    for answer in answers * 2:
+        if answer not in options and answer.partition("=")[0] in (report["error"] or ""):
+            options.append(answer)
+            report = run_unanswered(directory, export.name, None, *options)
     assert report["error"] is None
 
 
@@ -49,8 +60,17 @@ def restore_backup(directory, later_exports):
 
 @pytest.mark.parametrize("seed", [*range(SEED_COUNT), *REGRESSION_SEEDS])
 def test_store_agrees_with_the_model_after_every_event(tmp_path, seed):
-    model, later_exports, splits = HospitalModel(seed), [], {}
-    for event in ("create_history", "backup", *model.generator.choices(EVENTS, k=EVENT_COUNT)):
+    check_history(tmp_path, HospitalModel(seed), EVENTS)
+
+
+@pytest.mark.parametrize("seed", range(IRREGULAR_SEED_COUNT))
+def test_store_agrees_with_a_model_of_irregular_exports(tmp_path, seed):
+    check_history(tmp_path, IrregularHospitalModel(seed), (*EVENTS, *IRREGULAR_CHANGES * 2))
+
+
+def check_history(tmp_path, model, events):
+    later_exports, splits = [], {}
+    for event in ("create_history", "backup", *model.generator.choices(events, k=EVENT_COUNT)):
         if model.notes and not model.list_stored_notes():
             break
         if event == "backup":
@@ -72,4 +92,5 @@ def test_store_agrees_with_the_model_after_every_event(tmp_path, seed):
         texts = re.findall(rb"<(?:ward|lab|fhir) [\d ]+>", read_directory_bytes(tmp_path / "out"))
         assert set(texts) == {note.text.encode() for note in model.list_stored_notes()}, event
         for text, split in read_splits(tmp_path).items():
-            assert splits.setdefault(text, split) == split, event
+            # The patients who share a template may be in different splits.
+            assert splits.setdefault(text, split) == split or text in model.templates, event
