@@ -1,10 +1,14 @@
 """`doctor` passes a site only if its node would work, and reports what the links really use."""
 
 import errno
+import os
 import shutil
 import socket
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -15,6 +19,7 @@ from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.model import ModelSpec
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.model import files
+from parallax_walk.node.asyncio_host import open_store
 from parallax_walk.node.certificate_monitor import CertificateMonitor
 from tests.admin.consortia import create_consortium
 
@@ -114,3 +119,30 @@ def test_links_and_api_cannot_share_a_socket(config, run_check, host, expected):
     api = replace(config.api, listen_address=f"{host}:{port}")
     config = replace(config, listen_address=f"127.0.0.1:{port}", api=api)
     assert run_check(config, "listen_address").status == expected
+
+
+def open_site_store(config):
+    return closing(open_store(config, Path(config.manifest_file).read_bytes()))
+
+
+def test_listener_of_another_user_is_the_node_only_while_its_state_is_locked(
+    config, run_check, monkeypatch
+):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        connections = [item._replace(pid=None) for item in psutil.net_connections("tcp")]
+        monkeypatch.setattr(psutil, "net_connections", lambda _: connections)
+        config = replace(config, listen_address=f"127.0.0.1:{listener.getsockname()[1]}")
+        with open_site_store(config):
+            assert run_check(config, "listen_address").status == "ok"
+        assert run_check(config, "listen_address").status == "failed"
+
+
+@pytest.mark.parametrize("pattern", ["state/weights", "last-run.*"])
+def test_file_of_another_user_fails(config, run_check, monkeypatch, pattern):
+    with open_site_store(config) as store:
+        store.mark_continuous()
+    assert run_check(config, "disk").status == "ok"
+    (denied_path,) = Path(config.state_directory).parent.glob(pattern)
+    monkeypatch.setattr(os, "access", lambda path, _: path != denied_path)
+    check = run_check(config, "disk")
+    assert (check.status, str(denied_path) in check.detail) == ("failed", True)

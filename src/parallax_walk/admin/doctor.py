@@ -33,6 +33,7 @@ from parallax_walk.config.manifest_lineage import select_start_manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
+from parallax_walk.node.asyncio_host import list_last_run_paths
 from parallax_walk.node.certificate_monitor import RENEWAL_FIX, CertificateMonitor
 from parallax_walk.node.consent import Consent, load_enrolment
 from parallax_walk.notes.dataset import open_notes
@@ -40,6 +41,7 @@ from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.overlay.tcp import is_slow_after_idle
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
+from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.ledger_reader import read_manifests
 from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
@@ -200,6 +202,8 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
         raise ConfigurationError(f"{existing} is not a writable directory")
     if existing == directory and (mode := stat.S_IMODE(directory.stat().st_mode)) & 0o077:
         raise _CheckError(f"{directory} has mode {mode:03o}", f"run `chmod 700 {directory}`")
+    _check_access([*directory.rglob("*"), get_runtime_directory()], os.R_OK | os.W_OK)
+    _check_access(list_last_run_paths(config, manifest.genesis.hash), os.R_OK)
     adapter_count = _MIN_FREE_ADAPTER_COUNT + config.retained_version_count
     required_bytes = _MIN_FREE_BYTES + adapter_count * 4 * manifest.model.parameter_count
     free_bytes = shutil.disk_usage(existing).free
@@ -207,6 +211,14 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
     if free_bytes < required_bytes:
         raise _CheckError(detail, f"free at least {required_bytes / 1e9:.1f} GB")
     return detail
+
+
+def _check_access(paths: list[Path], mode: int) -> None:
+    for path in paths:
+        if not os.access(path, mode) and os.path.exists(path):
+            action = "read and write" if mode & os.W_OK else "read"
+            fix = "run doctor as the node's user, and make that user the owner with `chown -R`"
+            raise _CheckError(f"this user cannot {action} {path}", fix)
 
 
 def _check_model(config: NodeConfig, manifest: Manifest) -> str:

@@ -2,6 +2,8 @@
 
 import contextlib
 import errno
+import fcntl
+import os
 import socket
 from pathlib import Path
 
@@ -9,6 +11,7 @@ import psutil
 
 from parallax_walk.config.addresses import parse_address
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.storage.state_directory import BLOB_DIRECTORY_NAME
 
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 
@@ -51,10 +54,23 @@ def _find_other_owner(port: int, state_directory: str) -> str | None:
         for connection in psutil.net_connections("tcp"):
             if connection.status == psutil.CONN_LISTEN and connection.laddr.port == port:
                 if connection.pid is None:
-                    return None
+                    return None if _may_be_locked(directory) else "another user's process"
                 process = psutil.Process(connection.pid)
                 if any(directory in Path(file.path).parents for file in process.open_files()):
                     return None
                 name = f"{process.name()} (process {process.pid})"
         return name
     return None
+
+
+def _may_be_locked(state_directory: Path) -> bool:
+    """Call this only if the node could not start anyway, because it takes the node's lock."""
+    try:
+        descriptor = os.open(state_directory / BLOB_DIRECTORY_NAME, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        return error.errno != errno.ENOENT
+    return False

@@ -33,10 +33,14 @@ COMPUTE_THREAD_COUNT = 3
 LOG_LEVELS = {"info": logging.INFO, "warning": logging.WARNING, "error": logging.ERROR}
 
 
+def list_last_run_paths(config: NodeConfig, genesis_hash: bytes) -> list[Path]:
+    name = get_last_run_name(genesis_hash, config.site_id)
+    return [Path(config.notes.privacy_budget_file).with_name(name), get_runtime_directory() / name]
+
+
 def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
     manifest = verify_manifest(signed_manifest, Path(config.ca_file).read_bytes())
-    name = get_last_run_name(manifest.genesis.hash, config.site_id)
-    paths = (Path(config.notes.privacy_budget_file).with_name(name), get_runtime_directory() / name)
+    paths = list_last_run_paths(config, manifest.genesis.hash)
     directory = Path(config.state_directory)
     # Enrolment creates the database, so a missing one was lost.
     is_database_lost = not os.path.exists(directory / DATABASE_NAME)
