@@ -40,7 +40,7 @@ def truncate_file(data, random):
     del data[random.randrange(len(data)) :]
 
 
-@pytest.mark.parametrize("damage", [flip_bit, overwrite_block, truncate_file])
+@pytest.mark.parametrize("damage", [None, flip_bit, overwrite_block, truncate_file])
 @pytest.mark.parametrize("name", ["state.db", "state.db-wal"])
 def test_site_keeps_its_store_id_only_with_all_of_its_state(tmp_path, name, damage):
     with closing(StateDirectory(tmp_path / "live")) as store:
@@ -57,11 +57,13 @@ def test_site_keeps_its_store_id_only_with_all_of_its_state(tmp_path, name, dama
             old_store_id, expected = store.store_id, read_contents(store)
             # The files of an open database are what a crash leaves.
             files = {item: bytearray((directory / item).read_bytes()) for item in DATABASE_FILES}
-        damage(files[name], Random(seed))
+        if damage:
+            damage(files[name], Random(seed))
         for item, data in files.items():
             (directory / item).write_bytes(data)
         with closing(StateDirectory(directory)) as store:
             value, _, rows = contents = read_contents(store)
+            assert damage or store.store_id == old_store_id
             if store.store_id == old_store_id:
                 assert contents == expected, seed
             elif store.continuity is Continuity.RESTORED:

@@ -342,11 +342,11 @@ class Checker:
     def _check_waits(self, record: Record) -> None:
         """Check the bound for every site that could train, and that each author could reach."""
         trainable = self._trainable_by_record.get(record.hash, frozenset())
-        waits = [count + (record.kind is Kind.UPDATE) for count in self._wait_counts]
+        waits = [count + (record.kind in (Kind.UPDATE, Kind.SKIP)) for count in self._wait_counts]
         wait = max(waits)
         self.max_gap_updates = max(self.max_gap_updates, wait)
         if self._is_sweep and wait > get_max_gap_updates(len(waits)):
-            raise ViolationError(f"P5: site {waits.index(wait)} waited for {wait} updates")
+            raise ViolationError(f"P5: site {waits.index(wait)} waited for {wait} turns")
         holder = self.chosen[record.slot - 1].next_holder
         # A site that yields has not had its turn.
         holder_site = holder.site if holder and record.kind is not Kind.YIELD else None
