@@ -46,6 +46,9 @@ CONSORTIA = [
     Sites(10, 200),
     Sites(10, 200, has_examples=True),
     Sites(10, 10),
+    Sites(3, 200),
+    Sites(3, 50),
+    Sites(3, 10),
 ]
 DAMAGES = [Damage(0.25), Damage(5.0, note_share=0.1), Damage(3.0, site_share=0.1)]
 

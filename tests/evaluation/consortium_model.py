@@ -20,9 +20,14 @@ from parallax_walk.protocol.versions import (
 )
 from parallax_walk.testbed.simulator.schedule import draw_schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.training.privacy.accountant import create_filter
+from parallax_walk.training.privacy.accountant import RenyiFilter, create_filter
 
-ACCOUNTANT = create_filter(8.0, 1e-7)
+
+class CachedFilter(RenyiFilter):
+    find_noise_multiplier = lru_cache(maxsize=4096)(RenyiFilter.find_noise_multiplier)
+
+
+ACCOUNTANT = CachedFilter(*create_filter(8.0, 1e-7))
 NOTE_DEVIATION, CHANGE_DEVIATION = 0.8, 0.1
 
 
@@ -30,6 +35,11 @@ NOTE_DEVIATION, CHANGE_DEVIATION = 0.8, 0.1
 def select_site_release(plan, unit_count, **spent_costs):
     unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
     return select_release(plan, ACCOUNTANT, spent_costs, unit_counts, 128)
+
+
+@lru_cache
+def create_manifest():
+    return Simulation(draw_schedule(0, 7)).manifest
 
 
 class ConsortiumModel:
@@ -44,7 +54,7 @@ class ConsortiumModel:
         base_loss=5.0,
         seed=0,
     ):
-        manifest = Simulation(draw_schedule(0, 7)).manifest
+        manifest = create_manifest()
         self.manifest = replace(
             manifest,
             sites=tuple(replace(manifest.sites[0], site_id=f"s{i}") for i in range(site_count)),

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.engine.versions.planning import plan_evaluation
 from parallax_walk.engine.versions.review import record_rollback
 from parallax_walk.evaluation.private_release import (
     plan_release,
@@ -13,6 +12,7 @@ from parallax_walk.evaluation.private_release import (
 )
 from parallax_walk.evaluation.types import EvaluationPlan
 from parallax_walk.protocol.versions import EvaluationReport, Measurement
+from tests.evaluation import consortium_model
 from tests.evaluation.consortium_model import ACCOUNTANT, ConsortiumModel
 
 PLAN = EvaluationPlan(
@@ -42,15 +42,23 @@ def test_one_unit_moves_the_scaled_release_by_at_most_the_charged_sensitivity(un
     assert ACCOUNTANT.compute_cost(sample_rate, multiplier) <= 0.1 * ACCOUNTANT.limit
 
 
-def test_blanking_an_example_moves_the_means_by_at_most_the_charged_sensitivity():
-    release = plan_release(PLAN, ACCOUNTANT, "held_out", ACCOUNTANT.limit, 64, 64)
-    shifts = []
+@pytest.mark.parametrize("is_plain_text", [False, True])
+def test_blanking_a_unit_moves_the_means_by_at_most_the_charged_sensitivity(is_plain_text):
+    plan = replace(PLAN, is_plain_text=is_plain_text, measures_best_change=True)
+    release = plan_release(plan, ACCOUNTANT, "held_out", ACCOUNTANT.limit, 64, 64)
+    offsets, norms = {}, []
     for name, (center, radius, *_) in release.statistics.items():
         # `compare_privately` gives a blanked unit NaN, and a `scored_share` of 0.
         blanked = 0.0 if name == "scored_share" else center
-        shift = max(abs(center + sign * radius - blanked) for sign in (-1, 1)) / 64
-        shifts.append(shift / release.compute_noise_deviation(name))
-    assert np.linalg.norm(shifts) == pytest.approx(1 / release.mechanism.noise_multiplier)
+        offsets[name] = max(abs(center + sign * radius - blanked) for sign in (-1, 1))
+    for change in [-np.inf, *np.linspace(-6, 6, 121), np.inf, np.nan]:
+        columns = dict.fromkeys(release.statistics, np.ones(1)) | {"change": np.array([change])}
+        comparison = release_comparison(release, columns, [0.0] * len(columns))
+        offsets.update(change=comparison.change.value, narrow_change=comparison.narrow_change.value)
+        shifts = [offsets[name] / 64 / release.compute_noise_deviation(name) for name in offsets]
+        norms.append(np.linalg.norm(shifts))
+    # Released values have four decimals.
+    assert max(norms) == pytest.approx(1 / release.mechanism.noise_multiplier, rel=1e-4)
 
 
 @pytest.mark.parametrize("unit_counts", [(92, 107), (1025, 1217)])
@@ -64,12 +72,12 @@ def test_report_does_not_depend_on_the_exact_unit_count(unit_counts):
 
 
 def test_large_site_clips_less():
-    plan = replace(PLAN, is_plain_text=True)
+    plan = replace(PLAN, is_plain_text=True, target_noise=0.3)
     small, large = (
         plan_release(plan, ACCOUNTANT, "held_out", ACCOUNTANT.limit, count, 128)
         for count in (40, 200_000)
     )
-    assert small.statistics["change"].radius == 1 and large.statistics["change"].radius > 3
+    assert small.statistics["change"].radius == 5 and large.statistics["change"].radius > 5
 
 
 @pytest.mark.parametrize(("unit_count", "spent_share"), [(0, 0), (3, 0), (500, 1)])
@@ -99,7 +107,7 @@ def test_examples_that_cannot_be_scored_are_left_out_of_the_means():
 def test_sample_is_larger_only_if_that_saves_budget(unit_count, is_plain_text, expected):
     spent_costs = {"training": 0.0, "held_out": 0.0}
     unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
-    plan = replace(PLAN, is_plain_text=is_plain_text, target_noise=0.15 if is_plain_text else 0.1)
+    plan = replace(PLAN, is_plain_text=is_plain_text, target_noise=0.3 if is_plain_text else 0.1)
     assert select_release(plan, ACCOUNTANT, spent_costs, unit_counts, 32).sample_size == expected
 
 
@@ -115,44 +123,33 @@ def test_report_of_the_smallest_site_is_valid_under_any_noise():
 
 
 @pytest.mark.parametrize("unit_count", [250, 2000, 200_000])
-def test_rise_of_a_text_counts_up_to_five_nats_within_the_target_noise(unit_count):
+def test_change_of_a_text_counts_up_to_five_nats_within_the_target_noise(unit_count):
     plan = replace(PLAN, is_plain_text=True, measures_base_loss=False, target_noise=0.12)
     release = plan_release(plan, ACCOUNTANT, "held_out", ACCOUNTANT.limit, unit_count, 128)
-    columns = dict.fromkeys(release.statistics, np.resize([5.0, -1.0], release.sample_size))
-    assert release_comparison(release, columns, [0.0] * len(columns)).change.value == 2
+    for sign in (1, -1):
+        changes = sign * np.resize([5.0, -1.0], release.sample_size)
+        columns = dict.fromkeys(release.statistics, changes)
+        assert release_comparison(release, columns, [0.0] * len(columns)).change.value == 2 * sign
     assert release.compute_noise_deviation("change") <= plan.target_noise
 
 
-@pytest.mark.parametrize("is_import", [True, False])
+@pytest.mark.parametrize("history", ["published", "held", "import"])
 @pytest.mark.parametrize(
-    ("site_count", "unit_count"),
-    [
-        (3, 2000),
-        (10, 2000),
-        (600, 2000),
-        pytest.param(
-            3,
-            700,
-            marks=pytest.mark.xfail(
-                strict=True, reason="a few small private sites clip gains more than rises"
-            ),
-        ),
-    ],
+    ("site_count", "unit_count"), [(3, 2000), (10, 2000), (600, 2000), (3, 700), (3, 10)]
 )
-def test_large_gains_outweigh_smaller_rises_in_an_import_or_after_a_hold(
-    site_count, unit_count, is_import
-):
-    model = ConsortiumModel(site_count, unit_count, is_private=True)
-    assert [model.judge(4.0, 10), model.judge(3.5, 100)] == [None, None]
-    if is_import:
+def test_large_gains_outweigh_smaller_rises(monkeypatch, site_count, unit_count, history):
+    model = ConsortiumModel(site_count, unit_count, is_private=True, base_loss=8.0)
+    assert [model.judge(6.0, 10), model.judge(5.0, 100)] == [None, None]
+    if history == "import":
         model.record = model.record.replace_fields(review=record_rollback(model.review, 999, None))
-    else:
-        assert model.judge(4.0, 300) is not None
-    record = model.record.replace_fields(staged=replace(model.record.staged, step=999))
-    plan = plan_evaluation(model.manifest, record)
-    unit_counts = {"training": 9 * unit_count, "held_out": unit_count}
-    release = select_release(plan, ACCOUNTANT, model.spent_costs[0], unit_counts, 128)
-    changes = np.resize([-4.5, 2.5, -4.5, 2.5, -4.5], release.sample_size)
-    columns = dict.fromkeys(release.statistics, changes)
-    comparison = release_comparison(release, columns, [0.0] * len(columns))
-    assert plan.is_plain_text and comparison.change.value < 0 and comparison.rise_limit >= 5
+    elif history == "held":
+        assert model.judge(5.5, 300) is not None
+
+    def release_mixed_changes(release, columns, noise):
+        changes = np.resize([-4.5, 2.5, -4.5, 2.5, -4.5], release.sample_size)
+        return release_comparison(release, columns | {"change": changes}, noise)
+
+    monkeypatch.setattr(consortium_model, "release_comparison", release_mixed_changes)
+    assert model.review.is_plain_text and model.judge(3.3, 999) is None
+    change = model.published[-1].change
+    assert abs(change.value + 1.7) <= 4 * change.error

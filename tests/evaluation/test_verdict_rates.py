@@ -54,12 +54,14 @@ def test_errors_cover_the_choice_of_sites_and_best_ignores_noise(site_count, is_
 
 
 @pytest.mark.parametrize("has_examples", [False, True])
-@pytest.mark.parametrize(("site_count", "unit_count"), [(3, 10), (7, 200), (7, 2000)])
+@pytest.mark.parametrize(
+    ("site_count", "unit_count", "seed_count"), [(3, 10, 300), (7, 200, 300), (7, 2000, 200)]
+)
 def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
-    site_count, unit_count, has_examples
+    site_count, unit_count, seed_count, has_examples
 ):
     is_recent, is_last_within_limit = [], []
-    for seed in SEEDS:
+    for seed in range(seed_count):
         model = ConsortiumModel(site_count, unit_count, True, has_examples, seed=seed)
         step = age_budgets(model, 3.0)
         assert model.published and not model.is_paused
@@ -102,7 +104,6 @@ def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_
     assert len(is_expected) >= 80 and np.mean(is_expected) >= 0.98
 
 
-@pytest.mark.xfail(strict=True, reason="one noisy report can clear is_plain_text")
 def test_one_report_of_examples_does_not_move_sites_to_the_training_budget(monkeypatch):
     model = ConsortiumModel(7, 200, is_private=True)
     step = age_budgets(model, 3.0)
@@ -154,12 +155,14 @@ def test_clipping_does_not_hide_the_loss_of_a_rare_label(unit_count):
         (Sites(600, 30, is_private=False), Damage(3.0, site_share=0.1), 20),
         (Sites(10, 10), Damage(3.0, site_share=0.1), 3),
         (Sites(3, 2000), Damage(0.22), 100),
+        (Sites(10, 10), Damage(5.0, note_share=0.1), 5),
+        (Sites(3, 200), Damage(5.0, note_share=0.08), 20),
         pytest.param(
-            Sites(10, 10),
+            Sites(3, 10),
             Damage(5.0, note_share=0.1),
             5,
             marks=pytest.mark.xfail(
-                strict=True, reason="a few small private sites cannot afford a clip above 1 nat"
+                strict=True, reason="the noise of three small private sites can hide 27 patients"
             ),
         ),
     ],

@@ -10,12 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from parallax_walk.evaluation.types import (
-    MIN_EXAMPLE_RADIUS,
-    MIN_TEXT_RADIUS,
-    TEXT_RISE_LIMIT,
-    EvaluationPlan,
-)
+from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS, NARROW_CHANGE_RADIUS, EvaluationPlan
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.versions import MAX_LOSS, Comparison, Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter, round_significant
@@ -26,16 +21,17 @@ MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
 # a larger sample is taken if it gives the same noise for half of the cost.
 SMALL_SAMPLE_BUDGET_SHARE, LARGER_SAMPLE_SIZES = 0.005, (MAX_SAMPLE_SIZE, 2 * MAX_SAMPLE_SIZE)
 MAX_RADIUS = 12.0
-# A site spends up to this share so that a rise of a text's loss counts up to TEXT_RISE_LIMIT.
+# For plain text, a site spends up to this share so that `change` meets `plan.target_noise`. It
+# spends more only if `narrow_change` needs it.
 WIDE_CLIP_BUDGET_SHARE = 0.05
-# That spending goes to the change, whose weight in the release grows by up to this factor.
-MAX_CHANGE_WEIGHT_FACTOR = 5.0
+# `narrow_change` aims at this share of `plan.target_noise`.
+NARROW_NOISE_SHARE = 0.75
 # A site with many units spends up to this share to halve the noise, and then to clip less.
 NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
 # Above this multiple of `plan.target_noise`, the error takes up most of the limit. The training
 # units may then be used, with this share of their remaining budget in the place of the held-out
 # budget.
-MAX_HELD_OUT_NOISE_FACTOR, TRAINING_BUDGET_SHARE = 1.5, 0.1
+MAX_HELD_OUT_NOISE_FACTOR, TRAINING_BUDGET_SHARE = 1.2, 0.1
 UNIT_COUNT_LEVELS_PER_OCTAVE = 4
 MIN_SCORED_SHARE = 0.05
 
@@ -49,9 +45,6 @@ class Statistic(NamedTuple):
     weight: float
     # The assumed standard deviation between units. Measuring it would cost privacy.
     unit_deviation: float
-    # Moves the clipping range up, by less than `radius`. Its width alone bounds the sensitivity
-    # only in a sample, where one unit displaces another.
-    shift: float = 0.0
 
 
 class Release(NamedTuple):
@@ -96,7 +89,9 @@ def select_release(
 
     held_out = plan_for_split("held_out", 1.0)
     max_noise = MAX_HELD_OUT_NOISE_FACTOR * plan.target_noise
-    if held_out and held_out.compute_noise_deviation("change") <= max_noise:
+    # Examples cost training budget only once a second report confirms them.
+    name = "narrow_change" if plan.is_plain_text or plan.was_plain_text else "change"
+    if held_out and held_out.compute_noise_deviation(name) <= max_noise:
         return held_out
     releases = filter(None, [held_out, plan_for_split("training", TRAINING_BUDGET_SHARE)])
     return min(releases, key=lambda item: item.noise_scale, default=None)
@@ -123,39 +118,30 @@ def plan_release(
     else:
         sample_rate = round_significant(sample_size / public_count, 2, math.ceil)
         sensitivity = 2 / sample_size
-    min_radius = MIN_TEXT_RADIUS if plan.is_plain_text else MIN_EXAMPLE_RADIUS
-
-    def compute_unit_noise(weight_factor: float) -> float:
-        statistics = _select_statistics(plan, min_radius, 0.0, weight_factor)
-        return sensitivity * _compute_weight_factor(statistics, "change")
 
     def find_multiplier(budget_share: float) -> float:
         return accountant.find_noise_multiplier(sample_rate, budget_share * remaining_cost)
 
-    unit_noise = compute_unit_noise(1.0)
-    sufficient = plan.target_noise / (unit_noise * min_radius)
+    statistics = _select_statistics(plan, MIN_CHANGE_RADIUS)
+    unit_noise = sensitivity * _compute_weight_factor(statistics, "change")
+    sufficient = plan.target_noise / (unit_noise * MIN_CHANGE_RADIUS)
+    if plan.is_plain_text:
+        sufficient = round_significant(sufficient, 2, math.floor)
+        sufficient = max(sufficient, find_multiplier(WIDE_CLIP_BUDGET_SHARE))
+        narrow_noise = NARROW_NOISE_SHARE * plan.target_noise
+        sufficient = min(sufficient, narrow_noise / (unit_noise * NARROW_CHANGE_RADIUS))
     ideal = plan.target_noise / (2 * unit_noise * MAX_RADIUS)
     multiplier = min(sufficient, max(ideal, find_multiplier(NEGLIGIBLE_BUDGET_SHARE)))
-    wide_radius = TEXT_RISE_LIMIT
-    if sample_rate < 1 and not plan.measures_large_gains:
-        # In a sample, only the upper end of the range has to move.
-        wide_radius = (TEXT_RISE_LIMIT + min_radius) / 2
-    if plan.is_plain_text:
-        wide_noise = wide_radius * compute_unit_noise(MAX_CHANGE_WEIGHT_FACTOR)
-        wide = round_significant(plan.target_noise / wide_noise, 2, math.floor)
-        multiplier = min(multiplier, max(wide, find_multiplier(WIDE_CLIP_BUDGET_SHARE)))
     multiplier = max(multiplier, find_multiplier(plan.max_budget_share))
     multiplier = round_significant(multiplier, 2, math.ceil)
     if multiplier * unit_noise > 1:
         return None
-    weight_factor = min(MAX_CHANGE_WEIGHT_FACTOR, max(1.0, sufficient / multiplier) ** 2)
-    target_radius = plan.target_noise / (multiplier * compute_unit_noise(weight_factor))
-    radius = max(min_radius, min(target_radius, wide_radius), min(target_radius / 2, MAX_RADIUS))
-    shift = max(0.0, min(TEXT_RISE_LIMIT - radius, radius - min_radius)) if sample_rate < 1 else 0.0
+    target_radius = plan.target_noise / (2 * multiplier * unit_noise)
+    radius = max(MIN_CHANGE_RADIUS, min(target_radius, MAX_RADIUS))
     budget_share = accountant.compute_cost(sample_rate, multiplier) / remaining_cost
     return Release(
         sample_size,
-        _select_statistics(plan, radius, shift, weight_factor),
+        _select_statistics(plan, radius),
         multiplier * sensitivity,
         Mechanism(split, multiplier, sample_rate),
         round_significant(budget_share, 2, math.ceil),
@@ -170,10 +156,11 @@ def release_comparison(
     A unit without a value, which is NaN, counts as the center. If the release shows that there are
     such units, the other means are scaled to leave them out.
     """
-    estimates = {}
+    narrow_changes = _clip_narrow_changes(columns["change"], release.statistics["change"].radius)
+    columns, estimates = columns | {"narrow_change": narrow_changes}, {}
     for (name, statistic), draw in zip(release.statistics.items(), noise, strict=True):
-        center, radius, shift = statistic.center, statistic.radius, statistic.shift
-        offsets = np.nan_to_num(columns[name] - center).clip(shift - radius, shift + radius)
+        center, radius = statistic.center, statistic.radius
+        offsets = np.nan_to_num(columns[name] - center).clip(-radius, radius)
         deviation = release.compute_noise_deviation(name)
         mean = center + float(offsets.mean()) + deviation * draw
         sampling_error = statistic.unit_deviation / math.sqrt(round_unit_count(len(offsets)))
@@ -190,11 +177,7 @@ def release_comparison(
         offset = float(np.clip(offset, -MAX_LOSS, MAX_LOSS))
         # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
         estimates[name] = Estimate(round(center + offset, 4), round(error, 4))
-    change = release.statistics["change"]
-    rise_limit = round(change.radius + change.shift, 1)
-    return Comparison(
-        budget_share=release.budget_share, rise_limit=rise_limit, unit_count=None, **estimates
-    )
+    return Comparison(budget_share=release.budget_share, unit_count=None, **estimates)
 
 
 def round_unit_count(unit_count: int) -> float:
@@ -208,15 +191,23 @@ def _compute_precision_cost(release: Release | None) -> float:
     return release.budget_share * release.noise_scale**2 if release else math.inf
 
 
-def _select_statistics(
-    plan: EvaluationPlan, radius: float, shift: float, weight_factor: float
-) -> dict[str, Statistic]:
-    half_cap = plan.loss_cap / 2
-    weight, deviation = (4.0 * weight_factor, 0.25) if plan.is_plain_text else (8.0, 0.8)
+def _clip_narrow_changes(changes: NDArray[np.float64], radius: float) -> NDArray[np.float64]:
+    """Use the part of a unit's norm that its change, clipped to `radius`, leaves unused.
+
+    Divided by their radii, both values lie in the unit circle, so they share one weight.
+    """
+    shares = np.nan_to_num(changes).clip(-radius, radius) / radius
+    limits = NARROW_CHANGE_RADIUS * np.sqrt(1 - shares**2)
+    return changes.clip(-limits, limits)
+
+
+def _select_statistics(plan: EvaluationPlan, radius: float) -> dict[str, Statistic]:
+    half_cap, weight = plan.loss_cap / 2, 8.0 if plan.measures_base_loss else 20.0
     statistics = {
-        "change": Statistic(0.0, radius, weight, deviation, shift),
+        "change": Statistic(0.0, radius, weight, 0.8),
+        "narrow_change": Statistic(0.0, NARROW_CHANGE_RADIUS, weight, 0.25),
         "loss": Statistic(half_cap, half_cap, 3.0, 0.9),
-        "example_share": Statistic(0.5, 0.5, 0.5 if plan.is_plain_text else 1.0, 0.0),
+        "example_share": Statistic(0.5, 0.5, 1.0, 0.0),
     }
     if not plan.is_plain_text:
         # An example whose answer does not fit the sequence length has no loss. Nor has a blanked
@@ -230,4 +221,5 @@ def _select_statistics(
 
 
 def _compute_weight_factor(statistics: dict[str, Statistic], name: str) -> float:
-    return math.sqrt(sum(item.weight for item in statistics.values()) / statistics[name].weight)
+    total_weight = sum(item.weight for key, item in statistics.items() if key != "narrow_change")
+    return math.sqrt(total_weight / statistics[name].weight)

@@ -11,12 +11,11 @@ from parallax_walk.notes.note import Note
 # The notes that a site scores if only some sites evaluate. The choice of sites then causes most
 # of the error, and more notes would add little.
 SITE_SAMPLE_NOTE_COUNT = 32
-# With privacy, a unit's change of the loss is clipped to at least this radius. The change of a
-# text is a mean over many tokens. That of an example must hold a whole wrong answer, or the loss
-# of a rare label would be understated.
-MIN_TEXT_RADIUS, MIN_EXAMPLE_RADIUS = 1.0, 5.0
-# A rise of a text's loss should count up to this, or damage to a few notes would read too small.
-TEXT_RISE_LIMIT = 5.0
+# With privacy, a unit's change of the loss counts up to at least this, in both directions. That
+# holds a whole wrong answer, and a text that has become unlikely throughout.
+MIN_CHANGE_RADIUS = 5.0
+# The radius of `Comparison.narrow_change`. It holds the usual change of a text.
+NARROW_CHANGE_RADIUS = 1.0
 
 
 class EvaluationPlan(msgspec.Struct, frozen=True):
@@ -41,8 +40,8 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     target_noise: float = 0.0
     # The most that a report may cost, as a share of the site's remaining budget.
     max_budget_share: float = 0.0
-    # Whether a text's gain counts up to TEXT_RISE_LIMIT too, as far as the budget allows.
-    measures_large_gains: bool = False
+    # As `Review.was_plain_text`.
+    was_plain_text: bool = False
 
 
 class EvaluationTask(NamedTuple):

@@ -43,6 +43,8 @@ class Version(Extensible, frozen=True):
     distance: float | None = None
     # The value of `Review.outlier_site` while this version is the baseline.
     outlier_site: int | None = None
+    # If `change` is from `Comparison.narrow_change`: the estimate that includes large changes.
+    full_change: Estimate | None = None
 
     def get_identity(self) -> Hashable:
         return Version, self.step, self.weights_hash
@@ -138,6 +140,10 @@ class Review(Extensible, frozen=True):
     rollback_step: int = 0
     # Counts the measurements since the last publication that pointed to damage.
     failed_check_count: int = 0
+    # Whether the last measurement cleared `is_plain_text`, which its noise alone can do.
+    was_plain_text: bool = False
+    # The evidence of large rises in a few notes that the next measurement inherits, in errors.
+    large_rise_score: float = 0.0
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""
@@ -169,8 +175,8 @@ class Comparison(Extensible, frozen=True):
     pinned_repetitive_share: Estimate | None = None
     # As `change`, from the best version. Given if the plan has `measures_best_change`.
     best_change: Estimate | None = None
-    # With privacy: the upper end of the range to which a unit's change was clipped.
-    rise_limit: float | None = None
+    # With privacy: as `change` with at most a fifth of its noise, but without large changes.
+    narrow_change: Estimate | None = None
 
 
 class Measurement(Extensible, frozen=True):

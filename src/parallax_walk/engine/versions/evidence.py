@@ -5,6 +5,8 @@ import statistics
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from parallax_walk.config.evaluation import MIN_SITE_COUNT
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.planning import ERROR_MARGIN
@@ -15,13 +17,10 @@ from parallax_walk.engine.versions.pooling import (
     pool_estimates,
 )
 from parallax_walk.engine.versions.review import count_members
-from parallax_walk.evaluation.types import TEXT_RISE_LIMIT
 from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimate, EvaluationReport
 
 # A string that two sites each have in this share of their notes is a template, not damage.
 MIN_REPETITIVE_SHARE = 0.1
-# Up to this share of the clip, a site's mean change is taken as it is.
-UNCLIPPED_MEAN_SHARE = 0.25
 
 
 class Evidence(NamedTuple):
@@ -42,8 +41,8 @@ class Evidence(NamedTuple):
     outlier_site: int | None = None
     # The change from the best version, if that was measured.
     best_change: Estimate | None = None
-    # How much clipping below TEXT_RISE_LIMIT may have taken from `change`.
-    clipped_rise: float = 0.0
+    # As `Version.full_change`.
+    full_change: Estimate | None = None
 
 
 def pool_reports(
@@ -88,8 +87,18 @@ def pool_reports(
         worst_change=changes[-1].change,
         is_repetition_normal=_is_repetition_normal(items, site_count),
         outlier_site=find_outlier_site(losses, has_examples),
-        clipped_rise=statistics.fmean(map(_estimate_clipped_rise, changes)),
     )
+
+
+def replace_change(report: EvaluationReport, name: str) -> EvaluationReport:
+    """Return `report` with the field `name` of its comparison as its only change."""
+    if report.measurement is None:
+        return report
+    comparison = None
+    if (item := report.comparison) and (change := getattr(item, name)):
+        comparison = replace(item, change=change, narrow_change=None)
+    measurement = replace(report.measurement, comparison=comparison, distance=None)
+    return replace(report, measurement=measurement)
 
 
 def compute_lower_bound(estimate: Estimate) -> float:
@@ -103,13 +112,6 @@ def compute_upper_bound(estimate: Estimate) -> float:
 def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
     error = math.hypot(first.error, second.error)
     return Estimate(round(first.value - second.value, 4), round(error, 4))
-
-
-def _estimate_clipped_rise(comparison: Comparison) -> float:
-    """Assume that a mean near the clip comes from units that rose by TEXT_RISE_LIMIT."""
-    limit = min(comparison.rise_limit or TEXT_RISE_LIMIT, TEXT_RISE_LIMIT)
-    excess = compute_lower_bound(comparison.change) - UNCLIPPED_MEAN_SHARE * limit
-    return max(0.0, excess) * (TEXT_RISE_LIMIT / limit - 1)
 
 
 def _pool_comparisons(

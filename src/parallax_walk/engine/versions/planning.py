@@ -35,8 +35,9 @@ NOISE_LIMIT_SHARE, MAX_POOLED_NOISE = 0.2, 0.1
 MAX_BUDGET_SHARE, MAX_MEDIAN_SHARE_FACTOR, MIN_BUDGET_SHARE_LIMIT = 1 / 6, 2.0, 1 / 200
 # Above this share of the consortium's budget, a measurement waits until the model has moved.
 EXPENSIVE_BUDGET_SHARE = 0.01
-# The remaining budget falls as step ** (-1 / PACING_EXPONENT).
-PACING_EXPONENT = 4
+# The step grows by this multiple of a measurement's budget share before the next one. Up to
+# MAX_BUDGET_SHARE, the remaining budget then falls no faster than step ** (-1 / 4).
+PACING_FACTOR = 6.45
 # The loss of plain text changes by less than this multiple of distance + sqrt(distance).
 DISTANCE_FACTOR = 2.0
 # A note's loss is capped at this much above the baseline's, and at MAX_LOSS_CAP.
@@ -80,8 +81,7 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
         measures_distance=saves_budget or is_first,
         max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
         is_plain_text=review.is_plain_text,
-        # Clipped gains can make a far better version read as worse. Imports have no baseline.
-        measures_large_gains=review.baseline is None or review.failed_check_count == 1,
+        was_plain_text=review.was_plain_text,
         loss_cap=_get_loss_cap(review),
         target_noise=noise * math.sqrt(site_count),
         max_budget_share=min(
@@ -106,7 +106,7 @@ def get_max_distance(manifest: Manifest, review: Review) -> float:
 def compute_next_measurement_step(step: int, consortium_share: float) -> int:
     """`consortium_share` is what the measurement at `step` cost, of all sites' remaining budget."""
     count = get_update_count(step)
-    return step - count + int(count * (1 - consortium_share) ** -PACING_EXPONENT)
+    return step - count + int(count * (1 + PACING_FACTOR * consortium_share))
 
 
 def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:

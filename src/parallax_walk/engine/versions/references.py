@@ -6,7 +6,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.engine.versions.evidence import Evidence, pool_reports, subtract_estimates
+from parallax_walk.engine.versions.evidence import (
+    Evidence,
+    pool_reports,
+    replace_change,
+    subtract_estimates,
+)
 from parallax_walk.engine.versions.review import get_unranked_best, is_private_source, set_baseline
 from parallax_walk.protocol.versions import EvaluationReport, Review, Version
 
@@ -29,7 +34,7 @@ def select_reference(
     review, reports = _select_stored_baseline(review, published, reports)
     evidence = pool_reports(manifest, reports, review.outlier_site)
     best = get_unranked_best(manifest, review)
-    best_reports = [_convert_to_best_report(item) for item in reports] if best else []
+    best_reports = [replace_change(item, "best_change") for item in reports] if best else []
     best_evidence = pool_reports(manifest, best_reports, review.outlier_site)
     if best is None or evidence is None or best_evidence is None:
         return Reference(review, reports, evidence)
@@ -61,13 +66,3 @@ def _select_stored_baseline(
         review = set_baseline(review, baseline)
     step = baseline.step if baseline else 0
     return review, [item for item in reports if item.baseline_step == step]
-
-
-def _convert_to_best_report(report: EvaluationReport) -> EvaluationReport:
-    """Return `report` with `best_change` as its change, and no distance from the baseline."""
-    if report.measurement is None:
-        return report
-    item = report.comparison
-    comparison = replace(item, change=item.best_change) if item and item.best_change else None
-    measurement = replace(report.measurement, comparison=comparison, distance=None)
-    return replace(report, measurement=measurement)

@@ -65,6 +65,7 @@ def get_review(manifest: Manifest, record: Record) -> Review:
         loss_source=source,
         outlier_site=None,
         is_plain_text=False,
+        was_plain_text=False,
         abstentions=(),
     )
 
@@ -116,6 +117,7 @@ def forget_damage(review: Review) -> Review:
         severe_damage_count=0,
         overdue_damage_count=0,
         failed_check_count=0,
+        large_rise_score=0.0,
     )
 
 

@@ -19,6 +19,7 @@ def describe_versions(
         item = version if version.step else review.initial or version
         if not is_same_source(item.loss_source, source):
             item = Version(item.step, item.weights_hash, item.walk_time_ms)
+        change = item.full_change or item.change
         return VersionStatus(
             step=item.step,
             weights_hash=item.weights_hash.hex(),
@@ -27,8 +28,8 @@ def describe_versions(
             loss_error=item.loss_error,
             accuracy=item.accuracy,
             compared_step=item.compared_step,
-            change=item.change.value if item.change else None,
-            change_error=item.change.error if item.change else None,
+            change=change.value if change else None,
+            change_error=change.error if change else None,
             distance=item.distance,
         )
 

@@ -18,6 +18,7 @@ from parallax_walk.engine.versions.evidence import (
     compute_upper_bound,
     subtract_estimates,
 )
+from parallax_walk.engine.versions.narrow_change import select_change
 from parallax_walk.engine.versions.planning import (
     ERROR_MARGIN,
     compute_next_measurement_step,
@@ -32,7 +33,7 @@ from parallax_walk.engine.versions.review import (
     is_private_source,
     set_baseline,
 )
-from parallax_walk.evaluation.types import MIN_EXAMPLE_RADIUS, MIN_TEXT_RADIUS
+from parallax_walk.evaluation.types import MIN_CHANGE_RADIUS, NARROW_CHANGE_RADIUS
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import (
@@ -77,6 +78,8 @@ def judge_version(
     review = _record_costs(manifest, record, reports, trainable_count or count_members(manifest))
     review, reports, evidence = select_reference(manifest, review, record.published, reports)
     measurements = [item.measurement for item in reports if item.measurement]
+    distances = [item.distance for item in measurements if item.distance is not None]
+    distance = statistics.median_high(distances) if distances else math.inf
     version = replace(
         record.staged, loss_source=review.loss_source, outlier_site=review.outlier_site
     )
@@ -84,6 +87,9 @@ def judge_version(
     held = HeldVersion(version.step, HoldCause.UNVERIFIED, 0.0, baseline_step)
     if evidence:
         review = _record_first_evidence(manifest, review, evidence)
+        if distance > get_max_distance(manifest, review):
+            # A close version that is barely verified would leave no distance for its successors.
+            review, evidence = select_change(manifest, review, reports, evidence)
         version = _set_loss(version, evidence.loss, evidence.accuracy)
         held = replace(held, value=evidence.change.value, error=evidence.change.error)
         repetition = statistics.median_high(item.repetition for item in measurements)
@@ -91,20 +97,20 @@ def judge_version(
             return _hold_damaged_version(manifest, review, evidence, damage, record.published.step)
         limit = manifest.evaluation.max_loss_increase - review.baseline_regret
         bound = evidence.change.value + _compute_publication_margin(review) * evidence.change.error
-        if max(bound + evidence.clipped_rise, evidence.change_without_best.value) <= limit:
+        if max(bound, evidence.change_without_best.value) <= limit:
             version = replace(
                 version,
                 compared_step=baseline_step,
                 change=evidence.change,
+                full_change=evidence.full_change,
                 outlier_site=evidence.outlier_site,
             )
             review = _rank_former_best(_select_best(manifest, review, version, evidence))
             return _publish_version(review, version)
         review = _count_failed_check(review, evidence.change, limit)
-    distances = [item.distance for item in measurements if item.distance is not None]
-    if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
+    if distance <= get_max_distance(manifest, review):
         version = replace(version, compared_step=baseline_step)
-        return _publish_close_version(review, version, statistics.median_high(distances))
+        return _publish_close_version(review, version, distance)
     return _hold_version(review, held)
 
 
@@ -169,10 +175,10 @@ def _record_first_evidence(manifest: Manifest, review: Review, evidence: Evidenc
     if (share := evidence.example_share) is not None:
         is_plain_text = review.is_plain_text or share.value + share.error < 0.5
         is_plain_text = is_plain_text and share.value <= 3 * share.error
-        if review.is_plain_text and not is_plain_text:
+        if was_plain_text := review.is_plain_text and not is_plain_text:
             # Examples cost more. The share for text as a cap would force sites onto training units.
             review = replace(review, budget_share=None)
-        review = replace(review, is_plain_text=is_plain_text)
+        review = replace(review, is_plain_text=is_plain_text, was_plain_text=was_plain_text)
     return review
 
 
@@ -237,7 +243,7 @@ def _get_severe_decline(review: Review, limit: float) -> float:
     decline = limit + _get_baseline_gain(review) / 2
     if not is_private_source(review.loss_source):
         return decline
-    radius = MIN_TEXT_RADIUS if review.is_plain_text else MIN_EXAMPLE_RADIUS
+    radius = NARROW_CHANGE_RADIUS if review.is_plain_text else MIN_CHANGE_RADIUS
     return min(decline, SATURATED_RADIUS_SHARE * radius)
 
 
