@@ -168,6 +168,32 @@ def test_review_of_release_0_4_0_stays_valid():
     assert describe_versions(model.manifest, old, [old.best])[0].held_out_loss is not None
 
 
+@pytest.mark.parametrize("verdict_count", [0, 1])
+def test_losses_of_release_0_4_0_end_with_their_sequence_length(monkeypatch, verdict_count):
+    monkeypatch.setattr("parallax_walk.admin.curve.decode_unverified_manifest", lambda item: item)
+    model = ConsortiumModel()
+    model.judge(4.0, 10)
+    old = replace(model.record.published, loss_source="notes")
+    old_record = model.record.replace_fields(published=old)
+    client = SimpleNamespace(
+        get_signed_manifest=lambda: model.manifest,
+        get_status=lambda: model.record,
+        read_ledger=lambda *_: [old_record, model.record],
+    )
+
+    def list_shown_losses():
+        losses = [point.value for point in list_curve_points(client) if point.step == old.step]
+        return [describe_versions(model.manifest, model.review, [old])[0].held_out_loss, *losses]
+
+    model.judge(3.0, 20)
+    assert list_shown_losses() == [old.held_out_loss] * 2
+    training = replace(model.manifest.training, sequence_length=17)
+    model.manifest = replace(model.manifest, training=training)
+    for _ in range(verdict_count):
+        model.judge(2.0)
+    assert list_shown_losses() == [None]
+
+
 def test_curve_has_only_losses_of_the_current_source(monkeypatch):
     monkeypatch.setattr("parallax_walk.admin.curve.decode_unverified_manifest", lambda item: item)
     model = ConsortiumModel()

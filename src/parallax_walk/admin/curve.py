@@ -8,7 +8,7 @@ from tensorboardX.record_writer import RecordWriter
 from tensorboardX.summary import scalar
 
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
-from parallax_walk.engine.versions.review import get_loss_source, is_same_source
+from parallax_walk.engine.versions.review import get_loss_source, list_comparable_sources
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
 
@@ -30,6 +30,9 @@ def list_curve_points(client: Client) -> list[CurvePoint]:
     source = get_loss_source(decode_unverified_manifest(client.get_signed_manifest()))
     points: dict[tuple[str, int], CurvePoint] = {}
     first_slot, last_slot = 0, client.get_status().slot
+    sources = [source]
+    for record in client.read_ledger(last_slot, 1):
+        sources = list_comparable_sources(record.review, source)
     while first_slot <= last_slot and (
         records := client.read_ledger(first_slot, MAX_LEDGER_PAGE_SIZE)
     ):
@@ -39,7 +42,7 @@ def list_curve_points(client: Client) -> list[CurvePoint]:
             values = [
                 (f"version/{name}", item.step, value)
                 for item in (review.initial, record.published)
-                if item and is_same_source(item.loss_source, source)
+                if item and item.loss_source in sources
                 for name, value in (("loss", item.held_out_loss), ("accuracy", item.accuracy))
             ]
             values += [(f"held/{item.cause}", item.step, item.value) for item in review.held]

@@ -11,9 +11,9 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from parallax_walk.engine.versions.review import get_loss_source, is_same_source
+from parallax_walk.engine.versions.review import get_loss_source, list_comparable_sources
 from parallax_walk.protocol.records import Kind, Record
-from parallax_walk.protocol.versions import Version
+from parallax_walk.protocol.versions import Review, Version
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.ledger_reader import LedgerReader
 from parallax_walk.serving.wire import MAX_LEDGER_PAGE_SIZE
@@ -84,6 +84,7 @@ class _Row(NamedTuple):
 class _Sample(NamedTuple):
     point: CurvePoint
     versions: set[Version]
+    review: Review
     is_complete: bool
 
 
@@ -116,7 +117,8 @@ class LedgerSummarizer:
         slots = range(max(1, status.slot + 1 - min(count, self._retention_slots)), status.slot + 1)
         await self._read_recent_rows(slots)
         await self._sample_curve(status.slot)
-        source = get_loss_source(self._backend.get_manifest())
+        review = next((sample.review for sample in reversed(self._samples.values())), Review())
+        sources = list_comparable_sources(review, get_loss_source(self._backend.get_manifest()))
         gaps = self._find_lasting_gaps(slots, status.walk_time_ms)
         return Summary(
             curve=[sample.point for sample in self._samples.values()],
@@ -124,7 +126,7 @@ class LedgerSummarizer:
                 version.step: (version.held_out_loss, version.loss_error)
                 for sample in self._samples.values()
                 for version in sample.versions
-                if is_same_source(version.loss_source, source)
+                if version.loss_source in sources
             },
             last_visits=self._find_last_visits(),
             events=self._list_events(),
@@ -228,7 +230,8 @@ def create_sample(records: list[Record], is_complete: bool) -> _Sample:
         compute_mean([visit.loss for visit in visits]),
         compute_mean([visit.held_out_loss for visit in visits]),
     )
-    return _Sample(point, {last.published, last.review.initial or last.published}, is_complete)
+    versions = {last.published, last.review.initial or last.published}
+    return _Sample(point, versions, last.review, is_complete)
 
 
 def compute_mean(values: list[float | None]) -> float | None:

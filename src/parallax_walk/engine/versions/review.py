@@ -28,6 +28,15 @@ def is_same_source(recorded_source: str | None, current_source: str) -> bool:
     return recorded_source in (current_source, current_source.partition("/")[0])
 
 
+def list_comparable_sources(review: Review, source: str) -> list[str]:
+    """Return the values of `Version.loss_source` that are comparable with the current `source`.
+
+    The window length of release 0.4.0 is known only until the source first changes.
+    """
+    has_changed = review.former_bests or not is_same_source(review.loss_source, source)
+    return [source] if has_changed else [source, source.partition("/")[0]]
+
+
 def is_private_source(source: str | None) -> bool:
     return source is not None and source.partition("/")[0] == PRIVATE_SOURCE
 

@@ -2,7 +2,11 @@
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.versions.explanations import explain_hold
-from parallax_walk.engine.versions.review import get_best_version, get_loss_source, is_same_source
+from parallax_walk.engine.versions.review import (
+    get_best_version,
+    get_loss_source,
+    list_comparable_sources,
+)
 from parallax_walk.protocol.versions import Review, Version
 from parallax_walk.status import HeldVersionStatus, VersionStatus
 
@@ -17,7 +21,7 @@ def describe_versions(
     def describe_version(version: Version) -> VersionStatus:
         # Step 0 is measured after its publication.
         item = version if version.step else review.initial or version
-        if not is_same_source(item.loss_source, source):
+        if item.loss_source not in list_comparable_sources(review, source):
             item = Version(item.step, item.weights_hash, item.walk_time_ms)
         change = item.full_change or item.change
         return VersionStatus(
