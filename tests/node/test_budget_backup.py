@@ -11,6 +11,7 @@ from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node import asyncio_host
 from parallax_walk.node.budget_backup import CONFIRMATION_TIMEOUT_S, EXCHANGE_TIMEOUT_S
+from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
@@ -210,6 +211,70 @@ def test_restored_site_needs_a_declaration_after_a_recovery(consortium, is_decla
         consortium.loop.run_for(2)
     assert consortium.release_result(STEP)
     assert consortium.backup.get_status().spent_share > 0.3
+
+
+def restore_all_sites(consortium, backup):
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup)
+
+
+def start_and_recover(consortium):
+    consortium.start_sites(consortium.sites[1:])
+    consortium.start_node()
+    consortium.expect_recovery()
+    consortium.loop.run_for(3)
+
+
+def repeat_declaration(consortium):
+    assert not consortium.release_result(STEP)
+    assert consortium.backup.get_status().error.endswith("declare-budget` again")
+    consortium.budget.declare_spending({"training": 0.5}, consortium.settings)
+    consortium.loop.run_for(2)
+    assert consortium.backup.get_status().spent_share == pytest.approx(0.5)
+    assert consortium.release_result(STEP)
+    assert consortium.hosts[1].engine.spendings.get_spending(0).declarations
+
+
+@pytest.mark.parametrize("epsilon", [6.0, 12.0])
+def test_declaration_under_the_outdated_epsilon_of_a_backup_is_rejected(consortium, epsilon):
+    backup, old_settings = consortium.back_up_machine(), consortium.settings
+    consortium.set_privacy(epsilon=epsilon)
+    consortium.restore_machine(backup)
+    consortium.budget.declare_spending({"training": 0.5}, old_settings)
+    consortium.start_node()
+    repeat_declaration(consortium)
+
+
+def test_declaration_from_a_backup_is_rejected(consortium):
+    consortium.stop_sites([0])
+    consortium.budget.declare_spending({"training": 0.2}, consortium.settings)
+    backup = consortium.back_up_machine()
+    consortium.start_node()
+    assert consortium.release_result(LARGE_STEP)
+    restore_all_sites(consortium, backup)
+    start_and_recover(consortium)
+    repeat_declaration(consortium)
+
+
+def test_declaration_that_a_node_saw_before_a_restore_is_rejected(consortium):
+    """A disk image keeps the marker file's ctime."""
+    backup = consortium.back_up_machine()
+    restore_all_sites(consortium, backup)
+    consortium.budget.declare_spending({"training": 0.2}, consortium.settings)
+    consortium.start_node()
+    consortium.restore_sites([0], backup[1], "file_copy_and_reboot")
+    start_and_recover(consortium)
+    repeat_declaration(consortium)
+
+
+def test_recovery_of_an_earlier_consortium_exempts_no_later_one(consortium):
+    exchange = BudgetExchange(consortium.budget, Continuity.CONTINUOUS, None)
+    request = ExchangeRequest(Spending(), consortium.settings, b"earlier", 2**60, *[True] * 4)
+    assert exchange.exchange_spending(request, False).changes.generation == request.generation
+    consortium.loop.run_for(8)
+    restore_all_sites(consortium, consortium.back_up_machine())
+    start_and_recover(consortium)
+    assert "was recovered" in consortium.backup.get_status().error
 
 
 def test_outdated_copy_in_memory_does_not_replace_the_declaration(consortium, tmp_path):

@@ -182,9 +182,11 @@ class BudgetBackup:
         request = ExchangeRequest(
             self._table.get_own_spending(),
             self._context.manifest.training.privacy,
+            self._context.manifest.genesis.hash,
             generation if generation > joined_generation else 0,
             self._replica.is_caught_up,
-            self._replica.has_rejoined,
+            self._replica.has_rejoined
+            and self._context.manifest.serial >= self._replica.anchor.manifest_serial,
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
         )

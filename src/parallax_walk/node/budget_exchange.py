@@ -16,6 +16,7 @@ from parallax_walk.training.privacy.lost_costs import describe_spending, restore
 class ExchangeRequest(NamedTuple):
     known: Spending
     settings: PrivacySettings
+    genesis_hash: bytes
     # That of the last recovery since the site was added that may have lost updates, or 0.
     generation: int
     is_caught_up: bool
@@ -60,8 +61,8 @@ class BudgetExchange:
         write_error, has_restored_costs, changes, self._key = None, False, Spending(), None
         try:
             with files.edit_history(tests_writing) as history:
-                if not self._has_started:
-                    self._start_process(history)
+                is_restored = not self._has_started and self._start_process(history)
+                self._budget.check_declaration(history, request.settings, is_restored)
                 lacked_costs = restore_costs(history, request.known)
                 _verify_history(history, request)
         except StorageError as error:
@@ -69,21 +70,25 @@ class BudgetExchange:
             restore_costs(history, request.known)
         else:
             self._has_started, has_restored_costs = True, lacked_costs
-            changes = describe_spending(history, request.known, request.settings)
+            generation = _get_generation(history, request)
+            changes = describe_spending(history, request.known, request.settings, generation)
             self._key = request._replace(known=request.known.merge_copy(changes)), revisions
         self._result = ExchangeResult(
             self._budget.describe_history(history, request.settings),
             changes,
             has_restored_costs,
             history.missing_step_count > 0,
-            _needs_declaration(history, request),
-            history.needs_all_replies,
+            _needs_declaration(history, request) and not history.has_rejected_declaration,
+            history.needs_all_replies and not history.has_rejected_declaration,
             write_error,
         )
         return self._result
 
-    def _start_process(self, history: History) -> None:
-        """With its copy in memory, a restored site needs only a quorum to show what it lacks."""
+    def _start_process(self, history: History) -> bool:
+        """Return whether the state directory was restored.
+
+        With its copy in memory, a restored site needs only a quorum to show what it lacks.
+        """
         has_runtime_copy = self._budget.has_runtime_copy()
         is_restored = self._evidence is RestoreEvidence.LOST_STATE or (
             self._evidence is RestoreEvidence.UNUSED_STATE and history != History()
@@ -96,6 +101,7 @@ class BudgetExchange:
             history.run_id and has_runtime_copy and self._continuity is Continuity.CONTINUOUS
         ):
             history.start_run()
+        return is_restored
 
 
 def _verify_history(history: History, request: ExchangeRequest) -> None:
@@ -115,15 +121,22 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
     if history.needs_all_replies:
         is_complete &= request.has_all_replies
     if is_complete and not _needs_declaration(history, request):
+        declared = Spending(declarations=history.declared_costs)
+        history.spending = history.spending.merge_copy(declared)
         history.verified_run_id = history.run_id
     if not history.needs_all_replies:
-        history.spending = history.spending.merge_copy(Spending(generation=request.generation))
+        generation = max(_get_generation(history, request), request.generation)
+        history.generations[request.genesis_hash] = generation
+
+
+def _get_generation(history: History, request: ExchangeRequest) -> int:
+    return max(history.generations.get(request.genesis_hash, 0), request.known.generation)
 
 
 def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
     """Return whether a recovery since the files were last complete may have lost a release."""
     uses_privacy = request.settings.enabled or bool(history.charges or history.spending.runs)
-    return uses_privacy and history.spending.generation < request.generation
+    return uses_privacy and _get_generation(history, request) < request.generation
 
 
 def _needs_declaration(history: History, request: ExchangeRequest) -> bool:

@@ -11,11 +11,12 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.records import compute_hash
-from parallax_walk.protocol.spending import Account, Spending
+from parallax_walk.protocol.spending import Account
 from parallax_walk.storage.continuity import get_runtime_directory
+from parallax_walk.storage.files import write_file
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
-from parallax_walk.training.privacy.history import History, Mechanism
+from parallax_walk.training.privacy.history import Declaration, DeclarationState, History, Mechanism
 from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import create_budget_error
 
@@ -32,6 +33,7 @@ class PrivacyBudget:
         self.path = path
         self.copy_paths = copy_paths
         self.files = HistoryFiles(path, copy_paths)
+        self._marker_path = path.with_suffix(".declaration")
 
     def get_spent_cost(self, split: Split, settings: PrivacySettings) -> float:
         """Return the total cost of `split`, in the unit of `RenyiFilter.limit`."""
@@ -102,25 +104,66 @@ class PrivacyBudget:
         """Raise each split's spent share to that in `shares`, which accounts for missing steps."""
         accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
-            history.declared_run_id = run_id = history.start_run()
+            if history.has_pending_declaration and not self._is_declaration_valid(
+                history, settings
+            ):
+                history.declaration = Declaration()
+            run_id = history.start_run()
             declarations = {
                 (run_id, Account(accountant.order, split)): share * accountant.limit
                 for split, share in shares.items()
                 if share * accountant.limit > history.compute_cost(split, accountant)
                 or history.select_filter(split, accountant) != accountant
             }
-            history.spending = history.spending.merge_copy(Spending(declarations=declarations))
+            write_file(self._marker_path, b"")
+            history.declaration = Declaration(
+                run_id,
+                DeclarationState.NEW,
+                float(settings.epsilon),
+                settings.delta,
+                self._marker_path.stat().st_ctime_ns,
+                tuple((history.declared_costs | declarations).items()),
+            )
+            history.declared_run_id = run_id
             if history.missing_step_count:
                 history.advance_position(history.token_position)
             else:
                 # The node has not seen the token since the loss.
                 history.waiver_count = history.expired_waiver_count + 1
 
+    def check_declaration(
+        self, history: History, settings: PrivacySettings, is_restored: bool
+    ) -> None:
+        """Reject a pending declaration that is for other `settings`, or came from a backup."""
+        if not history.has_pending_declaration:
+            self._marker_path.unlink(missing_ok=True)
+            return
+        state = DeclarationState.SEEN_BY_NODE
+        predates_restore = is_restored and history.declaration.state is state
+        if predates_restore or not self._is_declaration_valid(history, settings):
+            state = DeclarationState.REJECTED
+        history.declaration = history.declaration._replace(state=state)
+
+    def _is_declaration_valid(self, history: History, settings: PrivacySettings) -> bool:
+        declaration, path = history.declaration, self._marker_path
+        return (
+            (declaration.epsilon, declaration.delta) == (settings.epsilon, settings.delta)
+            and path.exists()
+            and path.stat().st_ctime_ns == declaration.marker_time_ns
+        )
+
     def _check_complete(self, history: History) -> None:
         if message := self._describe_missing_steps(history):
             raise PrivacyBudgetError(message)
 
     def _describe_missing_steps(self, history: History) -> str | None:
+        if history.has_rejected_declaration:
+            return (
+                "the spent privacy budget is unknown: its declaration, for epsilon "
+                f"{history.declaration.epsilon:g} and delta {history.declaration.delta:g}, "
+                "predates a restore or the current limit, so the site neither trains nor reports; "
+                "run `parallax site declare-budget` again"
+            )
         if history.needs_all_replies:
             cause = "restore" if history.is_restored else "reboot and a recovery"
             return (

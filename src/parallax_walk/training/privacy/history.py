@@ -4,6 +4,7 @@ import functools
 import math
 import time
 from collections import Counter, defaultdict
+from enum import IntEnum
 from typing import NamedTuple
 
 import msgspec
@@ -28,6 +29,25 @@ class Mechanism(NamedTuple):
 def compute_release_cost(mechanism: Mechanism, order: int) -> float:
     accountant = RenyiFilter(order, 0.0, 0.0)
     return accountant.compute_cost(mechanism.sample_rate, mechanism.noise_multiplier)
+
+
+class DeclarationState(IntEnum):
+    NEW = 0
+    SEEN_BY_NODE = 1
+    REJECTED = 2
+
+
+class Declaration(NamedTuple):
+    """An operator's last declaration. A node adds it to `Spending` once it has rejoined."""
+
+    run_id: int = 0
+    state: DeclarationState = DeclarationState.NEW
+    # The limit that the command found at the site, which a restore can have made outdated.
+    epsilon: float = 0.0
+    delta: float = 0.0
+    # The ctime of the marker file that the command wrote, which no copy of that file has.
+    marker_time_ns: int = 0
+    costs: tuple[tuple[tuple[int, Account], float], ...] = ()
 
 
 class History(msgspec.Struct):
@@ -57,6 +77,9 @@ class History(msgspec.Struct):
     lost_state_run_id: int = 0
     # The last run that no quorum had verified before a recovery with a possible loss.
     recovered_run_id: int = 0
+    declaration: Declaration = Declaration()
+    # `Spending.generation` by genesis hash, because the files outlive a consortium.
+    generations: dict[bytes, int] = {}
 
     @property
     def data_position(self) -> int:
@@ -79,7 +102,20 @@ class History(msgspec.Struct):
     @property
     def is_declared(self) -> bool:
         """Whether a declaration accounts for the releases that may be missing."""
-        return self.declared_run_id > self.verified_run_id
+        return self.declared_run_id > self.verified_run_id and not self.has_rejected_declaration
+
+    @property
+    def has_rejected_declaration(self) -> bool:
+        return self.declaration.state is DeclarationState.REJECTED
+
+    @property
+    def has_pending_declaration(self) -> bool:
+        return self.is_declared and self.declaration.run_id == self.declared_run_id
+
+    @property
+    def declared_costs(self) -> dict[tuple[int, Account], float]:
+        pending_costs = dict(self.declaration.costs) if self.has_pending_declaration else {}
+        return self.spending.declarations | pending_costs
 
     @property
     def is_restored(self) -> bool:
@@ -126,7 +162,7 @@ class History(msgspec.Struct):
 
         A cost that is known at one order bounds no higher one, so the filter stays at that order.
         """
-        accounts = [account for _, account in self.spending.declarations]
+        accounts = [account for _, account in self.declared_costs]
         accounts += self.compute_missing_legacy_costs()
         orders = [order for order, other_split in accounts if other_split == split]
         if not orders or min(orders) >= accountant.order:
@@ -144,7 +180,7 @@ class History(msgspec.Struct):
         declared_totals = [
             _get_bound(cost, account, accountant)
             + math.fsum(later for other_id, later in run_costs.items() if other_id >= run_id)
-            for (run_id, account), cost in self.spending.declarations.items()
+            for (run_id, account), cost in self.declared_costs.items()
             if run_id and account.split == split
         ]
         return max([math.fsum(run_costs.values()), *declared_totals])
@@ -172,8 +208,9 @@ class History(msgspec.Struct):
     def merge_copy(self, other: "History") -> None:
         counters = msgspec.structs.asdict(other)
         self.spending = self.spending.merge_copy(counters.pop("spending"))
-        for key, count in counters.pop("charges").items():
-            self.charges[key] = max(count, self.charges.get(key, 0))
+        for name in ("charges", "generations"):
+            own = getattr(self, name)
+            own |= {key: max(count, own.get(key, 0)) for key, count in counters.pop(name).items()}
         for name, value in counters.items():
             setattr(self, name, max(getattr(self, name), value))
 

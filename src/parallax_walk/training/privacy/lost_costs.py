@@ -14,7 +14,9 @@ from parallax_walk.training.privacy.history import History, compute_release_cost
 _ANNOUNCED_ORDERS = (*range(2, 13), 16, 24, 32, 48, 64, 91)
 
 
-def describe_spending(history: History, known: Spending, settings: PrivacySettings) -> Spending:
+def describe_spending(
+    history: History, known: Spending, settings: PrivacySettings, generation: int = 0
+) -> Spending:
     """Return what `known` lacks of `history`, including its exact cost under `settings`."""
     own_order, runs = create_filter(settings.epsilon, settings.delta).order, {}
     for key, release_count in history.count_releases().items():
@@ -31,7 +33,8 @@ def describe_spending(history: History, known: Spending, settings: PrivacySettin
             for order in {*_ANNOUNCED_ORDERS, own_order, *(run.costs if run else ())}
         }
         runs[key] = RunCost(release_count, costs)
-    return known.select_changes(history.spending.merge_copy(Spending(runs=runs)))
+    spending = replace(history.spending, generation=generation)
+    return known.select_changes(spending.merge_copy(Spending(runs=runs)))
 
 
 def restore_costs(history: History, known: Spending) -> bool:
@@ -39,7 +42,7 @@ def restore_costs(history: History, known: Spending) -> bool:
     release_counts = history.count_releases()
     runs = {key: run for key, run in known.runs.items() if run.release_count > release_counts[key]}
     previous = history.spending
-    changes = previous.select_changes(replace(known, runs=runs))
+    changes = previous.select_changes(replace(known, runs=runs, generation=0))
     history.spending = previous.merge_copy(changes)
     lost_run_ids = [run_id for run_id, _ in changes.declarations] + [
         key[0]
