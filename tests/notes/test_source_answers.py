@@ -215,3 +215,26 @@ def test_json_object_may_omit_a_field_that_its_export_has(tmp_path, file_count):
         (tmp_path / f"night/{index}.json").write_bytes(content)
     assert run_unanswered(tmp_path, "night", None)["added_count"] == 1
     assert prepare_resources(tmp_path, short)["error"] is None
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_content_columns_of_one_table_do_not_apply_to_another(tmp_path, step):
+    tables = [
+        (b"mrn,text\n1,note\n", "--text-column=text"),
+        (b"mrn,text,completion\n1,prompt,answer\n", "--prompt-column=text"),
+    ][::step]
+    run_unanswered(tmp_path, "a.csv", *tables[0])
+    assert "--prompt-column" in run_unanswered(tmp_path, "a.csv", tables[1][0])["error"]
+    assert run_unanswered(tmp_path, "a.csv", *tables[1])["added_count"] == 1
+    for content, _ in tables:
+        assert run_unanswered(tmp_path, "a.csv", content)["duplicate_count"] == 1
+
+
+def test_ignored_note_identifier_of_one_table_does_not_apply_to_another(tmp_path):
+    options = ["--note-id-column=", "--ignore-other-columns"]
+    run_unanswered(tmp_path, "b.csv", b"mrn,note_id,text,ward\n1,1,a,x\n", *options)
+    assert "--note-id-column" in prepare_rows(tmp_path, (2, 7, "old"))["error"]
+    prepare_rows(tmp_path, (2, 7, "old"), options=["--note-id-column=note_id"])
+    prepare_rows(tmp_path, (2, 7, "new"))
+    assert run_unanswered(tmp_path, "b.csv", None)["error"] is None
+    assert read_all_notes(tmp_path) == ["a", "new"]

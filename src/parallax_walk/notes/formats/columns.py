@@ -16,6 +16,10 @@ _DEFAULT_NAMES = {
 }
 _PUNCTUATION = re.compile(r"[\W_]+")
 _CONTENT_ROLES = ("text", "prompt", "completion", "messages")
+_CONTENT_REASON = (
+    "the content columns differ from those named earlier; pass --text-column, --prompt-column and "
+    "--completion-column, or --messages-column once, in a separate run for this table"
+)
 
 
 class Layout(NamedTuple):
@@ -59,7 +63,12 @@ def is_patient_column(name: str, options: ReadOptions) -> bool:
     return bool(_match_role([name], "patient", options.patient_column))
 
 
-def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool = True) -> Layout:
+def find_layout(
+    names: Sequence[str],
+    options: ReadOptions,
+    checks_patient: bool = True,
+    may_omit_names: bool = False,
+) -> Layout:
     """`names` must satisfy `has_note_column`. Raise SourceFileError unless each is explained."""
     columns = _get_named_columns(names, options)
     indices = {role: _find_column(names, role, columns.get(role)) for role in _ROLES}
@@ -81,6 +90,8 @@ def find_layout(names: Sequence[str], options: ReadOptions, checks_patient: bool
         _check_explained(names, layout, table)
     if table is not None:
         _check_roles_kept(table, indices, columns, options)
+        if not options.is_removal:
+            _check_default_names(table, names, layout, options, may_omit_names)
     else:
         _check_other_prefixes(names, layout, options)
     if (
@@ -165,6 +176,9 @@ def list_omitted_names(
 def open_table_source(
     names: Sequence[str], layout: Layout, options: ReadOptions, may_omit_names: bool = False
 ) -> SourceAnswers:
+    lacks_pair = layout.prompt is None or layout.completion is None
+    if lacks_pair and layout.text is None and layout.messages is None and not may_omit_names:
+        raise SourceFileError(_CONTENT_REASON)
     columns = (
         None if index is None else names[index].strip().casefold()
         for index in (layout.patient, layout.status, layout.version)
@@ -259,6 +273,29 @@ def _check_roles_kept(
             )
 
 
+def _check_default_names(
+    table: TableAnswer,
+    names: Sequence[str],
+    layout: Layout,
+    options: ReadOptions,
+    may_omit_names: bool,
+) -> None:
+    """That a column with a default name has no role is known only for the columns of `table`."""
+    known_names = fold_names(table.names)
+    ignored_names = fold_names(name for index, name in enumerate(names) if index not in layout)
+    has_content_option = any(getattr(options, f"{role}_column") for role in _CONTENT_ROLES)
+    if (ignored_names - known_names).intersection(_CONTENT_ROLES) and not has_content_option:
+        raise SourceFileError(_CONTENT_REASON)
+    for role in () if may_omit_names or fold_names(names) == known_names else ("note_id", "line"):
+        is_inherited = table.columns.get(role) == "" and getattr(options, f"{role}_column") is None
+        if is_inherited and _match_role(names, role, None):
+            option = _format_option(role)
+            raise SourceFileError(
+                f"a table with similar columns has {option} ''; pass that or {option} NAME once "
+                "for this one"
+            )
+
+
 def _format_option(role: str) -> str:
     return f"--{role.replace('_', '-')}-column"
 
@@ -267,12 +304,14 @@ def _get_named_columns(names: Sequence[str], options: ReadOptions) -> dict[str, 
     """Return the names given in this run, and for the other roles those remembered for `names`."""
     table = options.answers.find_table(names, options.note_id_prefix)
     given = {role: getattr(options, f"{role}_column") for role in _ROLES}
+    given_names = [name for name in given.values() if name]
     # That a role has no column is known only for the columns that were explained.
     is_known = table is not None and fold_names(names) <= fold_names(table.names)
     remembered = {
         role: name
         for role, name in (table.columns.items() if table else ())
         if (_match_name(names, name) if name else is_known)
+        and not (role in _CONTENT_ROLES and _match_name(given_names, name))
     }
     return remembered | {role: name for role, name in given.items() if name is not None}
 

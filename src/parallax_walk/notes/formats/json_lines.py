@@ -166,7 +166,9 @@ class RecordParser:
         if not has_note_column(names, self._options):
             return None
         # After an object with a patient, `_check_patient_field` decides.
-        layout = find_layout(names, self._options, not any(self._has_patient_field.values()))
+        layout = find_layout(
+            names, self._options, not any(self._has_patient_field.values()), may_omit_names=True
+        )
         return layout, open_table_source(names, layout, self._options, may_omit_names=True)
 
 
