@@ -199,3 +199,25 @@ def test_example_matches_its_text_parts_as_release_0_4_0_joined_them(tmp_path, f
     (tmp_path / "out").rename(tmp_path / "old")
     run_unanswered(tmp_path, "a.jsonl", encode_json_lines(build_example(*text) for text in texts))
     assert [note.messages[0].content for note in read_all_notes(tmp_path)] == ["e\nf"]
+
+
+def test_earlier_text_does_not_erase_a_restored_note(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "amended"))
+    run_remove(tmp_path, "--patient=1")
+    prepare_rows(tmp_path, (1, 1, "earlier"))
+    prepare_rows(tmp_path, (1, 1, "amended"), options=["--restore-withdrawn"])
+    assert prepare_rows(tmp_path, (1, 1, "earlier"))["withdrawn_count"] == 1
+    assert read_all_notes(tmp_path) == ["amended"]
+
+
+@pytest.mark.parametrize("note_count", [1, 2])
+def test_restoration_merges_a_number_that_changed_during_the_removal(tmp_path, note_count):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    run_remove(tmp_path, "--patient=1")
+    rows, options = [(9, 1, "a"), (9, 2, "b")][:note_count], ["--restore-withdrawn"]
+    prepare_rows(tmp_path, *rows)
+    if note_count == 1:
+        assert "--moved-notes" in prepare_rows(tmp_path, *rows, options=options)["error"]
+        options.append("--moved-notes=same-patient")
+    prepare_rows(tmp_path, *rows, options=options)
+    assert run_remove(tmp_path, "--patient=1")["removed_count"] == note_count

@@ -220,6 +220,15 @@ class PatientTracker:
         elif owner and not self._tables.find_note("text_digest = ?", text_digest):
             self._add_evidence("text", owner.unit_id, patient.unit_id, record)
 
+    def compare_restored_note(self, record: NoteRecord, text_hash: bytes) -> None:
+        """Its patient's number may have changed while they were withdrawn."""
+        id_digest = self._tables.key.digest_note_id(record.note_id or "")
+        for digest, is_withdrawn in self._withdrawals.read_owner_states(text_hash).items():
+            if is_withdrawn and not self._withdrawals.is_misfiled(id_digest, digest):
+                owner = self._tables.find_unit("digest = ?", digest)
+                if owner and (patient := self.register_patient(record)):
+                    self._add_evidence("restoration", owner.unit_id, patient.unit_id, record)
+
     def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:
         """Call it for a withdrawn patient's text that the patient did not have before."""
         condition = "text_digest = ?" + (" AND id_digest IS NULL" if record.note_id else "")
@@ -262,6 +271,8 @@ class PatientTracker:
         """Merge units and select the splits of new ones. Return the number of merges."""
         links = self._tables.execute("SELECT DISTINCT * FROM links")
         merged_count = sum(self._merge_units(*link) for link in links)
+        for row in self._list_evidence("restoration"):
+            merged_count += self._resolve_restoration(*row)
         for row in self._list_evidence("move"):
             merged_count += self._resolve_moves(*row)
         copying_ids = {target for _, target, count, _ in self._list_evidence("text") if count > 1}
@@ -334,6 +345,18 @@ class PatientTracker:
                 return False
             self._questions.add_optional_move(location)
             add_unconfirmed_merge(self._tables, source, moved_note[0])
+        return self._merge_units(source, target)
+
+    def _resolve_restoration(
+        self, source: int, target: int, note_count: int, location: str
+    ) -> bool:
+        withdrawals = self._withdrawals
+        total_count = withdrawals.count_owner_texts(self._tables.get_unit(source).digest)
+        if not (
+            is_certain_merge(note_count, total_count) or self._questions.is_move_a_merge(location)
+        ):
+            return False
+        withdrawals.clear_entries(withdrawals.list_unit_entries(self._get_survivor_id(source)))
         return self._merge_units(source, target)
 
     def _record_misfiled_notes(self) -> None:

@@ -40,6 +40,8 @@ class WithdrawalFilter:
             )
             entries += withdrawals.list_unit_entries(patient.unit_id) if patient else []
             withdrawals.clear_entries([*entries, text])
+            if Kind.PATIENT_NOTE_ID in kinds:
+                self._patients.compare_restored_note(record, text_hash)
             return False
         if (
             kinds <= {Kind.TEXT_OF_PATIENT, Kind.TEXT_WITHOUT_PATIENT}
@@ -50,6 +52,9 @@ class WithdrawalFilter:
             # The note has survived these entries, so they are from the removal of a double entry.
             withdrawals.clear_entries(entries if patient else ())
             return False
+        if kinds == {Kind.TEXT_OF_PATIENT} and stored and self._is_restored(stored):
+            # An earlier text of the note, which was skipped while its patient was withdrawn.
+            return True
         if kinds == {Kind.TEXT_OF_PATIENT} and self._is_original_kept(record, entries[0]):
             withdrawals.clear_entries(entries)
             return False
@@ -101,6 +106,9 @@ class WithdrawalFilter:
             and (patient := self._patients.register_patient(record))
         ):
             self._patients.add_shared_note(record, patient, id_digest, total_count=0)
+
+    def _is_restored(self, note: StoredNote) -> bool:
+        return self._withdrawals.read_state((Kind.PATIENT_NOTE_ID, note.id_digest or b"")) == 0
 
     def _is_original_kept(self, record: NoteRecord, entry: Entry) -> bool:
         """Format version 3 wrote `entry` for either copy of a double entry."""
