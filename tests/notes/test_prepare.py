@@ -263,3 +263,11 @@ def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):
 def test_other_list_of_a_json_wrapper_is_asked_about(tmp_path, item, expected_reason):
     content = json.dumps({"notes": [{"text": "a"}], "deleted": [item]}).encode()
     assert expected_reason in run_unanswered(tmp_path, "a.json", content)["error"]
+
+
+def test_committed_import_whose_report_fails_exits_3(tmp_path):
+    (tmp_path / "a.txt").write_text("a")
+    command = [sys.executable, "-m", "parallax_walk", "data", "prepare", "a.txt", "-o", "out"]
+    with open("/dev/full", "w") as output:
+        assert subprocess.run(command, cwd=tmp_path, stdout=output, stderr=output).returncode == 3
+    assert read_all_notes(tmp_path) == ["a"]

@@ -1,5 +1,6 @@
 """`parallax data`: prepare a site's notes for training, and withdraw them."""
 
+import contextlib
 import json
 import sys
 from collections.abc import Iterable
@@ -18,7 +19,7 @@ from parallax_walk.cli.data_report import (
     read_store_counts,
 )
 from parallax_walk.config.loading import read_text_file
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
 from parallax_walk.notes.formats.columns import is_patient_column
 from parallax_walk.notes.formats.rows import ReadOptions
@@ -142,7 +143,18 @@ def prepare_data(
         lines += format_import(report.reading, report.counts, sequence_length)
     fields = asdict(report.reading) | asdict(report.counts)
     error_status = INCOMPLETE_EXIT_STATUS if report.is_committed else 1
-    _print_result(output_directory, lines, fields, report.error, as_json, error_status)
+    try:
+        _print_result(output_directory, lines, fields, report.error, as_json, error_status)
+    except (OSError, StorageError) as error:
+        if not report.is_committed:
+            raise
+        with contextlib.suppress(OSError):
+            print(f"error: the import is in use, but its report failed: {error}", file=sys.stderr)
+        # A flush that fails at exit would replace the status.
+        for stream in (sys.stdout, sys.stderr):
+            with contextlib.suppress(OSError):
+                stream.close()
+        raise typer.Exit(error_status) from None
 
 
 @data_app.command("remove")
@@ -253,4 +265,5 @@ def _print_result(
         print(*lines, format_store_counts(counts), sep="\n")
         if error:
             print(f"error: {error}", file=sys.stderr)
+    sys.stdout.flush()
     raise typer.Exit(error_status if error else 0)

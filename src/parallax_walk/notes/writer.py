@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import secrets
+import sqlite3
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -58,7 +59,9 @@ class StoreWriter(NotesDatabase):
                 is_log_applied = not is_busy and applied_count == frame_count
                 add_revision(self._connection, self._path, is_log_applied)
                 yield
-            self.execute("PRAGMA journal_mode = WAL").fetchall()
+            # The transaction is committed, and the next one repeats this if the disk is full.
+            with contextlib.suppress(sqlite3.OperationalError):
+                self.execute("PRAGMA journal_mode = WAL").fetchall()
 
     def write_setting(self, name: str, value: object) -> None:
         self.execute("REPLACE INTO settings VALUES (?, ?)", (name, value))
