@@ -9,7 +9,6 @@ with it. A new number was withdrawn without a merge.
 **Fix.** Such a text is skipped, and the restored note stays. Restoring the notes merges the
 numbers, or asks. Merging them during the removal would let one misfiled note readmit a patient.
 
-**Cost.** A restoration can ask for `--moved-notes`. Without note identifiers the numbers are not
-merged.
+**Cost.** A restoration can ask for `--moved-notes`.
 
 **Test.** `tests/notes/test_removal_scope.py`.

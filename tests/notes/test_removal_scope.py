@@ -221,3 +221,22 @@ def test_restoration_merges_a_number_that_changed_during_the_removal(tmp_path, n
         options.append("--moved-notes=same-patient")
     prepare_rows(tmp_path, *rows, options=options)
     assert run_remove(tmp_path, "--patient=1")["removed_count"] == note_count
+
+
+@pytest.mark.parametrize("has_note_ids", [False, True])
+@pytest.mark.parametrize(("answer", "added_count"), [("same-patient", 1), ("other-patient", 0)])
+def test_restoration_of_equal_texts_readmits_nobody_unasked(
+    tmp_path, has_note_ids, answer, added_count
+):
+    rows = [(number, f"{number}{text}" * has_note_ids, text) for number in (1, 2) for text in "ab"]
+    prepare_rows(tmp_path, *rows, options=["--same-text=other-patient"])
+    run_remove(tmp_path, "--patient=1", "--patient=2")
+    options = ["--restore-withdrawn"]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows[2:], options=options)["error"]
+    prepare_rows(
+        tmp_path,
+        *rows[2:],
+        options=[*options, f"--moved-notes={answer}", "--same-text=other-patient"],
+    )
+    assert read_all_notes(tmp_path) == ["a", "b"]
+    assert prepare_rows(tmp_path, (1, 9, "new"))["added_count"] == added_count

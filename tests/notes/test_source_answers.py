@@ -236,5 +236,5 @@ def test_ignored_note_identifier_of_one_table_does_not_apply_to_another(tmp_path
     assert "--note-id-column" in prepare_rows(tmp_path, (2, 7, "old"))["error"]
     prepare_rows(tmp_path, (2, 7, "old"), options=["--note-id-column=note_id"])
     prepare_rows(tmp_path, (2, 7, "new"))
-    assert run_unanswered(tmp_path, "b.csv", None)["error"] is None
+    assert run_unanswered(tmp_path, "b.csv", None, options[0])["error"] is None
     assert read_all_notes(tmp_path) == ["a", "new"]

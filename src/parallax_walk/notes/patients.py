@@ -352,9 +352,9 @@ class PatientTracker:
     ) -> bool:
         withdrawals = self._withdrawals
         total_count = withdrawals.count_owner_texts(self._tables.get_unit(source).digest)
-        if not (
-            is_certain_merge(note_count, total_count) or self._questions.is_move_a_merge(location)
-        ):
+        # The texts may be templates, above all if `target` was known before.
+        evidence = (is_certain_merge(note_count, total_count), target > self._last_old_unit_id)
+        if not (all(evidence) or (any(evidence) and self._questions.is_move_a_merge(location))):
             return False
         withdrawals.clear_entries(withdrawals.list_unit_entries(self._get_survivor_id(source)))
         return self._merge_units(source, target)

@@ -40,7 +40,7 @@ class WithdrawalFilter:
             )
             entries += withdrawals.list_unit_entries(patient.unit_id) if patient else []
             withdrawals.clear_entries([*entries, text])
-            if Kind.PATIENT_NOTE_ID in kinds:
+            if Kind.PATIENT_NOTE_ID in kinds or record.note_id is None:
                 self._patients.compare_restored_note(record, text_hash)
             return False
         if (
