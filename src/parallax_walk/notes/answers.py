@@ -266,3 +266,11 @@ def has_most_names(names: frozenset[str], known_names: frozenset[str]) -> bool:
 
 def fold_names(names: Iterable[str]) -> frozenset[str]:
     return frozenset(name.strip().casefold() for name in names if name.strip())
+
+
+def require_answer(answers: SourceAnswers, question: str, location: str, reason: str) -> str:
+    """Raise UncertainSourcesError with `location` and `reason` if `question` has no answer."""
+    answer = answers.get_answer(question)
+    if answer is None:
+        raise UncertainSourcesError(location, reason)
+    return answer

@@ -5,7 +5,7 @@ There, 12 was stored as 3132. So in such a store 3132 keeps its own earlier form
 
 import re
 
-from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.answers import require_answer
 from parallax_walk.notes.digests import DIGEST_BYTES, NOTE_ID_KIND, PATIENT_ID_KIND
 from parallax_walk.notes.identifiers import (
     Identifier,
@@ -53,7 +53,7 @@ class BinaryIdentifiers:
         if not is_binary:
             earlier_type = self._select_source_type(record)
         elif _AMBIGUOUS_NUMBER.fullmatch(text) and not earlier_type:
-            earlier_type = self._write_setting("", _require_answer(record))
+            earlier_type = self._write_setting("", _require_earlier_type(record))
         if earlier_type != EarlierIdType.BINARY:
             is_changed = is_binary and earlier_type and _AMBIGUOUS_NUMBER.fullmatch(text)
             return add_prefix(self._prefix, text) if is_changed else identifier
@@ -75,14 +75,14 @@ class BinaryIdentifiers:
         suffix = f" source {sorted(record.answers.stored.key.names)}"
         if record.file:
             answer = self._settings.get(self._setting_name + suffix)
-            answer = answer or self._write_setting(suffix, _require_answer(record))
+            answer = answer or self._write_setting(suffix, _require_earlier_type(record))
         else:
             answers = {
                 value
                 for name, value in self._settings.items()
                 if value and name.partition(" source ")[0] == self._setting_name
             }
-            answer = answers.pop() if len(answers) == 1 else _require_answer(record)
+            answer = answers.pop() if len(answers) == 1 else _require_earlier_type(record)
         if answer == EarlierIdType.BINARY and not earlier_type:
             self._write_setting("", answer)
         return answer
@@ -120,13 +120,12 @@ class BinaryIdentifiers:
         return value
 
 
-def _require_answer(record: NoteRecord) -> str:
-    answer = record.answers.get_answer(Question.EARLIER_ID_TYPE)
-    if answer is None:
-        raise UncertainSourcesError(
-            record.format_location() if record.file else "an identifier to remove",
-            "an earlier release stored a short binary identifier like another number; pass "
-            "--earlier-id-type binary if these identifiers were in a binary Parquet column before "
-            "the upgrade, or else --earlier-id-type other",
-        )
-    return answer
+def _require_earlier_type(record: NoteRecord) -> str:
+    return require_answer(
+        record.answers,
+        Question.EARLIER_ID_TYPE,
+        record.format_location() if record.file else "an identifier to remove",
+        "an earlier release stored a short binary identifier like another number; pass "
+        "--earlier-id-type binary if these identifiers were in a binary Parquet column before "
+        "the upgrade, or else --earlier-id-type other",
+    )

@@ -188,8 +188,8 @@ class IdentifierConverter:
         is_same_text = note.text_digest == tables.key.digest_hash(hash_text(record.text))
         if record.patient_id is None or not tables.get_unit(note.unit_id).is_patient:
             return is_same_text or (is_delimited and not record.file)
-        unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id))
-        is_same_patient = unit is not None and tables.get_survivor(unit).unit_id == note.unit_id
+        unit = tables.find_patient_unit(record.patient_id)
+        is_same_patient = unit is not None and unit.unit_id == note.unit_id
         return is_same_patient and (is_same_text or is_delimited)
 
     def _copy_entry(self, entry: Entry, value: bytes) -> None:

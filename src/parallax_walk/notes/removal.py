@@ -201,10 +201,10 @@ def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
     id_digest = tables.key.digest_note_id(record.note_id)
     if stored := withdrawals.tables.find_note("id_digest = ?", id_digest):
         _check_identity(withdrawals.tables, record, stored)
-    unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id or ""))
+    unit = tables.find_patient_unit(record.patient_id or "")
     values = (
         tables.key.digest_hash(hash_text(record.text)),
-        unit and tables.get_survivor(unit).unit_id,
+        unit and unit.unit_id,
     )
     condition = "text_digest = ? AND unit_id = ? AND id_digest"
     if tables.find_note(
@@ -239,8 +239,7 @@ def _check_identity(tables: NoteTables, record: NoteRecord, stored: StoredNote) 
     if stored.text_digest == text_digest:
         return
     if record.patient_id is not None and owner.is_patient:
-        unit = tables.find_unit("digest = ?", tables.key.digest_patient_id(record.patient_id))
-        is_same_note = unit is not None and tables.get_survivor(unit) == owner
+        is_same_note = tables.find_patient_unit(record.patient_id) == owner
     else:
         is_same_note = tables.find_note("text_digest = ?", text_digest) is None
     if not is_same_note:

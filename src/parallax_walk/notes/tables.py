@@ -61,6 +61,11 @@ class NoteTables:
     def get_survivor(self, unit: Unit) -> Unit:
         return unit if unit.successor_id is None else self.get_unit(unit.successor_id)
 
+    def find_patient_unit(self, patient_id: str) -> Unit | None:
+        """Return the unit that now has the patient's notes."""
+        unit = self.find_unit("digest = ?", self.key.digest_patient_id(patient_id))
+        return unit and self.get_survivor(unit)
+
     def find_note(self, condition: str, *parameters: object) -> StoredNote | None:
         row = self.execute(f"SELECT * FROM notes WHERE {condition} LIMIT 1", parameters).fetchone()
         return row and StoredNote(*row)

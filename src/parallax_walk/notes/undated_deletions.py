@@ -2,7 +2,7 @@
 
 import time
 
-from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.answers import require_answer
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import DeletedNotes, Question
@@ -97,11 +97,11 @@ class UndatedDeletions:
 
 
 def _is_document_kept(record: NoteRecord) -> bool:
-    answer = record.answers.get_answer(Question.DELETED_NOTES)
-    if answer is None:
-        raise UncertainSourcesError(
-            record.format_location(),
-            "a deletion or retraction without a version may precede or follow this note's latest "
-            "one; pass --deleted-notes keep if the note exists now, or else --deleted-notes erase",
-        )
+    answer = require_answer(
+        record.answers,
+        Question.DELETED_NOTES,
+        record.format_location(),
+        "a deletion or retraction without a version may precede or follow this note's latest "
+        "one; pass --deleted-notes keep if the note exists now, or else --deleted-notes erase",
+    )
     return answer == DeletedNotes.KEEP

@@ -1,6 +1,6 @@
 """Keeps withdrawn records out of an import, and follows their patients to other numbers."""
 
-from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.answers import require_answer
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions
@@ -121,14 +121,14 @@ class WithdrawalFilter:
             or not writer.read_integer(query, Kind.NOTE_ID, withdrawals.read_version_4_start_ms())
         ):
             return False
-        answer = record.answers.get_answer(Question.DOUBLE_ENTRIES)
-        if answer is None:
-            raise UncertainSourcesError(
-                record.format_location(),
-                "release 0.4.0 removed this patient's text under another identifier or none; name "
-                "its directory with --previous, or pass --double-entries keep if only double "
-                "entries of such notes were removed, or else --double-entries erase",
-            )
+        answer = require_answer(
+            record.answers,
+            Question.DOUBLE_ENTRIES,
+            record.format_location(),
+            "release 0.4.0 removed this patient's text under another identifier or none; name "
+            "its directory with --previous, or pass --double-entries keep if only double "
+            "entries of such notes were removed, or else --double-entries erase",
+        )
         if answer == DeletedNotes.ERASE:
             id_digest = self._tables.key.digest_note_id(record.note_id)
             withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
