@@ -242,3 +242,21 @@ def test_replacement_of_a_url_erases_only_a_local_document(tmp_path, host, patie
     assert (prepare_resources(tmp_path, bundle)["error"] is None) == is_replaced
     prepare_resources(tmp_path, bundle, options=["--skip-bad-rows"])
     assert read_all_notes(tmp_path) == ["a", "b"][is_replaced:]
+
+
+@pytest.mark.xfail(strict=True, reason="without a fullUrl, the local server is unknown")
+def test_replacement_of_an_external_url_keeps_out_no_later_document(tmp_path):
+    target = {"reference": "https://other.example/DocumentReference/1"}
+    successor = build_version("b", 1, id="2", relatesTo=[{"code": "replaces", "target": target}])
+    prepare_resources(tmp_path, successor | {"subject": {"reference": "Patient/2"}})
+    report = prepare_resources(tmp_path, build_version("a", 2))
+    assert report["error"] or report["added_count"]
+
+
+@pytest.mark.xfail(strict=True, reason="the retracted version is unknown")
+def test_first_version_after_a_retraction_of_an_unknown_note_is_not_skipped(tmp_path):
+    header = ("mrn", "note_id", "text", "state", "changed")
+    options = ["--status-column=state", "--version-column=changed"]
+    for row in ((1, 1, "", "entered-in-error", ""), (1, 1, "signed again", "final", 3)):
+        report = prepare_rows(tmp_path, row, header=header, options=options)
+    assert report["error"] or report["added_count"]

@@ -238,3 +238,12 @@ def test_ignored_note_identifier_of_one_table_does_not_apply_to_another(tmp_path
     prepare_rows(tmp_path, (2, 7, "new"))
     assert run_unanswered(tmp_path, "b.csv", None, options[0])["error"] is None
     assert read_all_notes(tmp_path) == ["a", "new"]
+
+
+@pytest.mark.xfail(strict=True, reason="JSON objects with fewer fields count as the same table")
+def test_ignored_note_identifier_does_not_apply_to_json_with_fewer_fields(tmp_path):
+    options = ["--note-id-column=", "--ignore-other-columns"]
+    prepare_resources(tmp_path, {"mrn": 1, "note_id": 1, "text": "a", "ward": "x"}, options=options)
+    for text in ("old", "new"):
+        prepare_resources(tmp_path, {"mrn": 2, "note_id": 7, "text": text})
+    assert "old" not in read_all_notes(tmp_path)
