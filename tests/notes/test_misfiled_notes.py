@@ -298,3 +298,14 @@ def test_new_directory_follows_a_changed_number(tmp_path, has_note_ids, numbers,
         assert not run_unanswered(tmp_path, "a.csv", content, *NO_HELD_OUT, output=output)["error"]
     assert run_remove(tmp_path, "--patient=1")["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_repeated_exports_keep_notes_that_were_misfiled_under_a_removed_patient(tmp_path):
+    (tmp_path / "exports").mkdir()
+    nights = [[(1, 1, "a"), (1, 2, "b"), (1, 3, "c"), (2, 4, "d")], [(2, 2, "b"), (2, 3, "c")]]
+    for index, rows in enumerate(nights):
+        run_unanswered(tmp_path, f"exports/{index}.csv", encode_rows(HEADER, *rows), *NO_HELD_OUT)
+    run_remove(tmp_path, "--patient=1")
+    assert run_unanswered(tmp_path, "exports", None)["error"] is None
+    assert "--moved-notes" in run_unanswered(tmp_path, "exports/0.csv", None)["error"]
+    assert read_all_notes(tmp_path) == ["b", "c", "d"]

@@ -91,6 +91,7 @@ class NoteImporter:
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
+        self._withdrawal_filter.apply_deferred_records()
         for id_digest, deletion in self._deletions.pending.items():
             stored = self._tables.find_note("id_digest = ?", id_digest)
             if self._deletions.confirm_deletion(deletion, id_digest, stored):

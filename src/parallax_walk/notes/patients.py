@@ -262,7 +262,11 @@ class PatientTracker:
         if not owner.is_patient:
             self._withdrawals.withdraw_unit(owner)
         elif is_same_text or record.answers.trusts_note_ids:
-            self.add_shared_note(record, owner, stored.id_digest, self._count_notes(owner.unit_id))
+            # A row that repeats a corrected misfiling may be from an old export, so it asks.
+            digest = self._tables.key.digest_patient_id(record.patient_id or "")
+            is_misfiled = self._withdrawals.is_misfiled(stored.id_digest, digest)
+            total_count = 0 if is_misfiled else self._count_notes(owner.unit_id)
+            self.add_shared_note(record, owner, stored.id_digest, total_count)
             self._withdrawals.withdraw_notes("note_id = ?", stored.note_id)
         else:
             self._add_withdrawn_conflict(record, owner)

@@ -1,9 +1,10 @@
 """Keeps withdrawn records out of an import, and follows their patients to other numbers."""
 
 from parallax_walk.notes.answers import require_answer
+from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.patients import PatientTracker
-from parallax_walk.notes.retractions import Retractions
+from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import DeletedNotes, Question
 from parallax_walk.notes.tables import StoredNote
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
@@ -17,12 +18,40 @@ class WithdrawalFilter:
     ) -> None:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients, self._restores_withdrawn = patients, restores_withdrawn
+        # By identifier, the rows that would move a stored note to a withdrawn patient.
+        self._deferred_records: dict[bytes | None, list[NoteRecord]] = {}
         self._retractions = Retractions(self._tables)
 
     def exclude_record(
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
     ) -> bool:
         """Return whether `record` is withdrawn. `stored` is the note with its identifier."""
+        if stored is None or record.patient_id is None or self._withdrawals.is_empty:
+            return self._apply_entries(record, text_hash, stored)
+        entry = (Kind.PATIENT, self._tables.key.digest_patient_id(record.patient_id))
+        if not self._restores_withdrawn and self._withdrawals.is_withdrawn(entry):
+            # A later export of this run may move the note back.
+            self._deferred_records.setdefault(stored.id_digest, []).append(record)
+            return True
+        if records := self._deferred_records.get(stored.id_digest):
+            records[:] = [
+                other
+                for other in records
+                if (compare_record(record, other.version), record.file_index)
+                <= (0, other.file_index)
+            ]
+        return self._apply_entries(record, text_hash, stored)
+
+    def apply_deferred_records(self) -> None:
+        """Call it after the last row."""
+        for id_digest, records in self._deferred_records.items():
+            for record in records:
+                stored = self._tables.find_note("id_digest = ?", id_digest)
+                self._apply_entries(record, hash_text(record.text), stored)
+
+    def _apply_entries(
+        self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
+    ) -> bool:
         withdrawals = self._withdrawals
         if withdrawals.is_empty or not (entries := withdrawals.find_entries(record, text_hash)):
             return False
