@@ -146,3 +146,15 @@ def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
         read_all_notes(tmp_path / "restored")
     (directory / "notes.sqlite-wal").unlink()
     assert read_all_notes(tmp_path / "restored") == ["<kept>", "<withdrawn>"]
+
+
+@pytest.mark.xfail(strict=True, reason="neither the node nor a command has seen both directories")
+def test_removal_without_a_config_holds_under_another_parent(tmp_path):
+    for name in ("old", "new", "site"):
+        (tmp_path / name).mkdir()
+    prepare_export(tmp_path / "old")
+    run_remove(tmp_path / "old", "--patient=eAbC3")
+    prepare_export(tmp_path / "new")
+    assert read_training_notes(open_site_notes(tmp_path / "site", tmp_path / "new/out")) == [
+        "<kept>"
+    ]
