@@ -5,17 +5,17 @@ weights, and `parallax query` failed until the walk passed its stored step. Both
 
 **Cause.** The new generation continued from the newest surviving record, and no disk knew of the later steps.
 
-**Fix.** Unless a loss is ruled out, generation g continues at g × 10^12 plus the update count of its weights. The
+**Fix.** Unless a loss is ruled out, steps continue at an offset plus the update count of the weights. The
 recovery record publishes the newest surviving version again in that range, so every stored `min_step` is met at once.
-Rates, lookahead depth, measurements and checkpoints use the step modulo 10^12. A margin above the newest known
-step would give shorter numbers, but nothing bounds how old the backups are. The checkers' exemptions are gone.
+The offset is 10^6 times the seconds since 2025. Versions store it, so that rates, lookahead depth, measurements and checkpoints
+can subtract it. If the clock is behind a known step, multiples of 10^12 are added. The checkers' exemptions are gone.
 
-**Limit.** The generation comes from the signed manifest. If the authority directory and every answering site's
-`manifest_file` go back to before a recovery, its generation and steps can be used again. Every disk is then as it was
-before the first recovery, so no rule that reads only disks can number the second one differently. Ranges by the clock
-could, but 2^53 has room for 9,000, one a day for 25 years, which would still repeat within a day.
-`test_recovery_after_a_restore_of_the_authority_and_all_manifests_repeats_no_step` is an expected failure.
+**Failed attempt.** An offset of generation × 10^12. Restoring the authority and all sites from the same backups a second time
+repeated the generation, and so its steps. No disk can tell those two recoveries apart, but the clock can. Fixed ranges by
+the clock do not fit: 2^53 has room for only 9,000.
 
-**Cost.** Steps have 13 digits after such a recovery.
+**Limit.** If every disk has forgotten a recovery, the next one relies on its node's clock being later.
 
-**Tests.** `test_no_read_goes_back_and_no_step_repeats_after_a_lossy_recovery` and `tests/engine/test_renumbered_steps.py`.
+**Cost.** Steps have 14 digits after such a recovery, and 15 from 2028. Each version in a record grows by up to 9 bytes.
+
+**Tests.** `tests/simulator/test_reads_across_recovery.py` and `tests/engine/test_renumbered_steps.py`.

@@ -23,17 +23,17 @@ from parallax_walk.protocol.recovery import (
 )
 from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import create_state
-from parallax_walk.protocol.steps import STEPS_PER_GENERATION
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
     list_kept_versions,
     select_recovery_point,
 )
 from parallax_walk.protocol.verification import check_child
-from parallax_walk.protocol.versions import Review, Version
+from parallax_walk.protocol.versions import HeldVersion, Review, Version
 from tests.protocol.chains import FIRST_BALLOT, SECOND_BALLOT, append_record, commit_entry
 from tests.protocol.test_restores import ACCEPTOR, COMMITTED, MEMBERS, create_reports
 
+STEP_OFFSET = 7_000_000
 STATE = create_state(Holder(0, 1), ACCEPTOR, Identity(100))
 FORKED_STATE = replace(STATE, fork=Fork(*[LedgerRow(COMMITTED.anchor, None)] * 2))
 WEIGHTS = Version(1, COMMITTED.anchor.weights_hash, 0)
@@ -49,7 +49,7 @@ def create_entry(parent, weights, sources, loss=None, versions=(), generation=1,
         [*versions, parent.record.published],
     )
     return create_recovery_entry(
-        point, versions, loss, sources, OTHER_COMMITTEE, generation, 4, **options
+        point, versions, loss, sources, OTHER_COMMITTEE, generation, 4, STEP_OFFSET, **options
     )
 
 
@@ -126,6 +126,22 @@ def test_unknown_file_that_a_site_wrote_before_another_is_not_chosen():
     sources = {b"older": 0, b"newer": 1, COMMITTED.anchor.published.weights_hash: 0}
     point = select_recovery_point(COMMITTED, inventories, [], sources)
     assert (point.weights.weights_hash, point.unordered_hashes) == (b"newer", {b"older"})
+
+
+def test_held_weights_are_kept_for_another_verdict_and_not_published():
+    held, published = Version(8, b"held", 0), Version(6, b"published", 0)
+    review = Review(held=(HeldVersion(8, "", 0.0, 0),), consecutive_held_count=1)
+    chain = commit_entry(
+        append_record(COMMITTED, step=9, staged=held, published=published, review=review)
+    )
+    sources = {b"held": 0, b"published": 0}
+    point = select_recovery_point(chain, [], [], sources)
+    record = create_entry(point.parent, point.weights, sources, "loss").record
+    assert (record.weights_hash, record.staged.weights_hash) == (b"held", b"held")
+    assert {item.weights_hash for item in (record.published, *record.recovery.versions)} == {
+        b"published"
+    }
+    assert record.review == review
 
 
 def test_abandoned_versions_return_only_with_abandoned_weights():
@@ -213,14 +229,16 @@ def test_recovery_record_publishes_no_new_weights_and_renumbers_after_a_loss(
     sources = {b"%d" % step: 5 for step in range(weights_step + 1)}
     record = create_entry(parent, weights, sources, loss, [older], generation=2).record
     check_child(parent.record, record)
-    offset = 2 * STEPS_PER_GENERATION if loss else 0
+    offset = STEP_OFFSET if loss else 0
     assert (record.step, record.author) == (offset + weights_step, 5)
     assert (record.next_holder, record.next_acceptors, record.manifest_serial) == (
         None,
         OTHER_COMMITTEE,
         4,
     )
-    assert record.published == Version(offset + published_step, b"%d" % published_step, 0, 1.5)
+    assert record.published == Version(
+        offset + published_step, b"%d" % published_step, 0, 1.5, step_offset=offset
+    )
     assert record.staged.step == record.step
     assert record.staged.weights_hash == record.weights_hash == weights.weights_hash
 

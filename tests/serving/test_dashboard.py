@@ -79,6 +79,17 @@ class TestSummary:
         summary = asyncio.run(create_summarizer(backend, retention_slots=100).get_summary())
         assert summary.missing_slot_count == 0
 
+    def test_step_offsets_of_the_curve_are_listed(self):
+        backend = FakeBackend(newest_slot=100)
+        create_record = backend.create_record
+        published = msgspec.structs.replace(backend.manifest.genesis.published, step_offset=10**6)
+        backend.create_record = lambda slot: (
+            create_record(slot).replace_fields(published=published)
+            if slot > 50
+            else create_record(slot)
+        )
+        assert asyncio.run(create_summarizer(backend).get_summary()).step_offsets == [0, 10**6]
+
     def test_membership_records_are_listed_by_what_they_changed(self):
         backend = FakeBackend()
         create_record = backend.create_record

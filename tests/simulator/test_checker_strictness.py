@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.engine.weights.files import WeightFiles
-from parallax_walk.protocol import recovery
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.interventions import resolve_pauses
@@ -70,7 +69,7 @@ def test_unreadable_weights_excuse_no_vote_for_a_later_record(monkeypatch):
 
 
 def test_recovery_may_not_reuse_steps_that_no_reader_has_seen(monkeypatch):
-    monkeypatch.setattr(recovery, "renumber_step", lambda step, generation: step)
+    monkeypatch.setattr("parallax_walk.engine.consensus.recovery.compute_step_offset", lambda *_: 0)
     simulation = ScriptedSimulation(5)
     simulation.restore_sites(simulation.sites, simulation.create_backups(), "file_copy")
     simulation.start_sites(simulation.sites)

@@ -101,9 +101,6 @@ def test_no_read_goes_back_and_no_step_repeats_after_a_lossy_recovery():
             checker.check_read(site, version, None, seen_publications)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no disk has a trace of the first recovery"
-)
 def test_recovery_after_a_restore_of_the_authority_and_all_manifests_repeats_no_step(monkeypatch):
     simulation, published_steps = ScriptedSimulation(3), []
     backups, manifest = simulation.create_backups(), simulation.manifest

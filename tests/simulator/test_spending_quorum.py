@@ -8,7 +8,6 @@ import pytest
 
 from parallax_walk.engine.messages import VisitReady
 from parallax_walk.protocol.spending import RunCost, Spending
-from parallax_walk.protocol.steps import STEPS_PER_GENERATION
 from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.testbed.simulator import runner
 from parallax_walk.testbed.simulator.schedule import draw_schedule
@@ -63,7 +62,7 @@ def test_confirmation_returns_every_earlier_confirmed_cost_under_random_faults(s
 
         def check_confirmation():
             if engine.spending_quorum.is_confirmed:
-                expected = confirmed_runs[site, engine.replica.anchor.step // STEPS_PER_GENERATION]
+                expected = confirmed_runs[site, engine.replica.anchor.step_offset]
                 lost_runs.update(expected - engine.spendings.get_own_spending().runs.keys())
                 expected.add(key)
 

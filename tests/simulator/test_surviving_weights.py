@@ -173,7 +173,8 @@ def test_diffs_that_a_live_backup_copied_after_the_database_are_used():
     assert recover_walk(simulation).source_step >= saved_step
 
 
-def test_checker_reports_weights_that_were_deleted_before_the_recovery(monkeypatch):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_checker_reports_weights_that_were_deleted_before_the_recovery(monkeypatch, has_restart):
     monkeypatch.setattr(WeightCatalog, "list_pinned_hashes", lambda *args: [])
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     backups = simulation.create_backups()
@@ -183,6 +184,10 @@ def test_checker_reports_weights_that_were_deleted_before_the_recovery(monkeypat
     simulation.restore_sites(simulation.sites, backups, "file_copy")
     simulation.start_sites(simulation.sites)
     simulation.loop.run_for(10)
+    if has_restart:
+        simulation.stop_sites(simulation.sites)
+        simulation.start_sites(simulation.sites)
+        simulation.loop.run_for(10)
     with pytest.raises(ViolationError, match="had those of the saved step"):
         simulation.run_recover()
 
@@ -199,8 +204,9 @@ def test_saved_weights_outlast_a_plan_whose_weights_are_lost_before_the_push():
         if event == "recovery_signed" and simulation.manifest.generation == 1:
             prefix = simulation.checker.plans[0].entry.record.weights_hash.hex()
             simulation.stop_sites(simulation.sites)
-            for disk in (machine.disk for machine in simulation.machines):
+            for site, disk in enumerate(machine.disk for machine in simulation.machines):
                 disk.delete_blobs([name for name in disk.blobs if name.startswith(prefix)])
+                simulation.checker.survivors.reset_site(site, disk)
 
     simulation.listeners.append(lose_planned_weights)
     simulation.start_sites(others)

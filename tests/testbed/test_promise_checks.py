@@ -13,7 +13,7 @@ from benchmarks.faults.promises.version_checks import check_damage_pauses, check
 from benchmarks.faults.promises.visit_checks import check_visit_gaps
 from benchmarks.faults.promises.weight_files import list_intact_hashes
 from parallax_walk.protocol.records import Kind, RecoveryDetails
-from parallax_walk.protocol.steps import renumber_step
+from parallax_walk.protocol.steps import MAX_UPDATE_COUNT
 from parallax_walk.training.contribution import BudgetStatus
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -51,9 +51,9 @@ def create_sample(sampled_at, **fields):
 @pytest.mark.parametrize(
     ("source_step", "published_step", "restored_sites", "promises"),
     [
-        (6, renumber_step(0, 1), ["s000"], []),
-        (5, renumber_step(0, 1), ["s000"], ["surviving weights"]),
-        (6, renumber_step(0, 1), [], ["P2"]),
+        (6, MAX_UPDATE_COUNT, ["s000"], []),
+        (5, MAX_UPDATE_COUNT, ["s000"], ["surviving weights"]),
+        (6, MAX_UPDATE_COUNT, [], ["P2"]),
         (6, 9, ["s000"], ["P3"]),
     ],
 )

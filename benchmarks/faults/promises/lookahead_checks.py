@@ -25,7 +25,7 @@ def check_lookahead(
     # The slot of each site's first yield since its last update.
     yield_slots: dict[int, int] = {}
     for parent, record in pairwise(records):
-        depth = manifests[record.manifest_serial].training.get_lookahead_depth(parent.step)
+        depth = manifests[record.manifest_serial].training.get_lookahead_depth(parent.update_count)
         counts["max_depth"] = max(counts["max_depth"], depth)
         turn_count += record.kind != "yield"
         is_renamed = record.step == parent.step and record.weights_hash != parent.weights_hash

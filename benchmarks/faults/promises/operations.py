@@ -12,7 +12,7 @@ from benchmarks.faults.promises.backups import discard_state
 from benchmarks.faults.promises.cluster import CheckedCluster, LivenessError
 from benchmarks.faults.promises.history import Fault
 from parallax_walk.config.loading import load_node_config, write_node_config
-from parallax_walk.protocol.steps import get_update_count
+from parallax_walk.protocol.steps import STEPS_PER_SECOND
 from parallax_walk.testbed.cluster.network import format_address
 
 MAX_ADDED_COUNT = MAX_REMOVED_COUNT = 2
@@ -129,9 +129,9 @@ async def damage_training(cluster: CheckedCluster, random: Random, fault: Fault)
         return await cluster.fetch_json(random.choice(cluster.members), "/admin/status")
 
     async def has_learned() -> bool:
-        return (
-            get_update_count((await fetch_status())["published_step"]) >= MIN_LEARNED_UPDATE_COUNT
-        )
+        # A step offset is a multiple of STEPS_PER_SECOND, and no run has that many updates.
+        update_count = (await fetch_status())["published_step"] % STEPS_PER_SECOND
+        return update_count >= MIN_LEARNED_UPDATE_COUNT
 
     async def has_held_version() -> bool:
         return any(item["step"] > first_step for item in (await fetch_status())["held_versions"])

@@ -31,8 +31,12 @@ def check_recovery(
         (item.step for item in earlier if item.weights_hash == first.weights_hash),
         default=first.recovery.source_step,
     )
-    update_counts = {get_update_count(first.published.step) + 1, get_update_count(source_step)}
-    check(get_update_count(first.step) in update_counts, "P3", f"{label} miscounts the updates")
+    source_count = next(
+        (item.update_count for item in earlier if item.step == source_step),
+        get_update_count(source_step, first.recovery.source_step_offset),
+    )
+    update_counts = {first.published.update_count + 1, source_count}
+    check(first.update_count in update_counts, "P3", f"{label} miscounts the updates")
     retained = [save for save in saves if save["time"] > recovery.started_at]
     # Without privacy, a walk that a recovery has set back can repeat weights.
     older_hashes = {item.weights_hash.hex() for item in earlier if item.step <= source_step}

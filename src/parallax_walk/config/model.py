@@ -7,7 +7,6 @@ import msgspec
 
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.steps import get_update_count
 
 # The schedule is a staircase with this many levels per factor of two, because every change of
 # the learning rate moves the weights to another grid.
@@ -162,7 +161,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def get_schedule_factor(self, step: int) -> float:
         """Return the factor on the learning rate and the grid step for the visit after `step`."""
-        step = get_update_count(step)
         if step < self.warmup_steps:
             factor = (step + 1) / self.warmup_steps
         elif self.decay_steps:
@@ -176,7 +174,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def get_private_schedule_factor(self, step: int) -> float:
         """Return the factor with the decay of private training, which needs no planned end."""
-        step = get_update_count(step)
         decay = math.sqrt(1 + max(0, step - self.warmup_steps) / _PRIVATE_DECAY_STEP_COUNT)
         return min(self.get_schedule_factor(step), 1 / decay)
 
@@ -184,7 +181,6 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return how many sites may train besides the holder. It never falls as `step` rises."""
         if self.lookahead_depth != "auto":
             return self.lookahead_depth
-        step = get_update_count(step)
         factor = self.get_private_schedule_factor(max(step, self.warmup_steps))
         # More steps, or a larger batch, move the weights further along the gradient.
         batch_ratio = max(1.0, self.privacy.expected_batch_size / _CALIBRATED_BATCH_SIZE)

@@ -25,6 +25,9 @@ class Clock(Protocol):
     def get_time(self) -> float:
         """Return seconds on a monotonic clock that is not compared across sites."""
 
+    def get_unix_time(self) -> float:
+        """Return the time of day, which only the step offset of a recovery depends on."""
+
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None: ...
 
 

@@ -14,7 +14,6 @@ from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
-from parallax_walk.protocol.steps import STEPS_PER_GENERATION
 from parallax_walk.storage.layout import ACCEPTOR_KEY, PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import BudgetStatus
@@ -177,13 +176,13 @@ class BudgetBackup:
         self._started_at, self._is_exchange_requested = self._context.get_time(), False
         self._running_callbacks, self._queued_callbacks = self._queued_callbacks, []
         self._was_confirmed_at_exchange = self._quorum.is_confirmed
-        generation = self._replica.anchor.step // STEPS_PER_GENERATION
+        anchor = self._replica.anchor
         joined_generation = self._context.manifest.sites[self._context.site].joined_generation
         request = ExchangeRequest(
             self._table.get_own_spending(),
             self._context.manifest.training.privacy,
             self._context.manifest.genesis.hash,
-            generation if generation > joined_generation else 0,
+            anchor.step_offset if anchor.lossy_generation > joined_generation else 0,
             self._replica.is_caught_up,
             self._replica.has_rejoined
             and self._context.manifest.serial >= self._replica.anchor.manifest_serial,

@@ -17,7 +17,7 @@ class ExchangeRequest(NamedTuple):
     known: Spending
     settings: PrivacySettings
     genesis_hash: bytes
-    # That of the last recovery since the site was added that may have lost updates, or 0.
+    # The step offset of the last lossy recovery since the site was added, or 0.
     generation: int
     is_caught_up: bool
     has_rejoined: bool

@@ -27,6 +27,9 @@ class Scheduler:
         """Count suspended time too, so that no lease outlasts a suspension of the machine."""
         return time.clock_gettime(time.CLOCK_BOOTTIME)
 
+    def get_unix_time(self) -> float:
+        return time.time()
+
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         if delay_s > 0:
             self._loop.call_later(delay_s, self.invoke_callback, callback)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from parallax_walk.protocol.records import INITIAL_BALLOT, Ballot, Record
-from parallax_walk.protocol.steps import get_update_count
+from parallax_walk.protocol.steps import STEPS_PER_SECOND, get_update_count
 from parallax_walk.protocol.versions import Version
 
 
@@ -22,6 +22,8 @@ class Provenance(IntEnum):
 class Origin(NamedTuple):
     """The record from which a label was made."""
 
+    # The record's step offset in seconds, which orders two recoveries of one generation number.
+    recovered_at: int
     generation: int
     # The newest term and ballot in which the record's branch is known to have been proposed.
     term: int
@@ -35,8 +37,12 @@ class Origin(NamedTuple):
     has_same_step: bool
 
     @property
-    def rank(self) -> tuple[int, int, int, int]:
-        return self.generation, self.term, self.ballot_number, self.ballot_site
+    def recovery_id(self) -> tuple[int, int]:
+        return self.recovered_at, self.generation
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        return *self.recovery_id, self.term, self.ballot_number, self.ballot_site
 
 
 class WeightLabel(NamedTuple):
@@ -46,6 +52,11 @@ class WeightLabel(NamedTuple):
     origin: Origin | None = None
     # The file was in a directory into which a backup of an earlier generation was restored.
     is_leftover: bool = False
+    step_offset: int = 0
+
+    @property
+    def update_count(self) -> int:
+        return get_update_count(self.step, self.step_offset)
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):
@@ -60,10 +71,10 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
 
 def create_label(item: Record | Version, committed: Record | None = None) -> WeightLabel:
     """Return the label of the committed `item`. The record `committed` names it."""
-    if committed is None:
-        return WeightLabel(item.weights_hash, item.step)
-    origin = _create_origin(committed, committed.child_term, committed.child_ballot, item.step)
-    return WeightLabel(item.weights_hash, item.step, Provenance.COMMITTED, origin)
+    origin = None
+    if committed is not None:
+        origin = _create_origin(committed, committed.child_term, committed.child_ballot, item.step)
+    return WeightLabel(item.weights_hash, item.step, origin=origin, step_offset=item.step_offset)
 
 
 def create_excluded_label(weights_hash: bytes) -> WeightLabel:
@@ -77,7 +88,8 @@ def list_record_labels(record: Record) -> list[WeightLabel]:
     items += record.review.list_versions()
     if record.recovery is not None:
         items += record.recovery.versions
-        items.append(Version(record.recovery.source_step, record.weights_hash, 0))
+        step, offset = record.recovery.source_step, record.recovery.source_step_offset
+        items.append(Version(step, record.weights_hash, 0, step_offset=offset))
     return [create_label(item, record) for item in items]
 
 
@@ -92,14 +104,19 @@ def list_proposal_labels(anchor: Record, records: Collection[Record]) -> list[We
             item.step,
             Provenance.PROPOSED,
             _create_origin(item, term, ballots.get(item.election_id, INITIAL_BALLOT), item.step),
+            step_offset=item.step_offset,
         )
         for item in records
     ]
 
 
+def get_recovery_id(record: Record) -> tuple[int, int]:
+    return record.step_offset // STEPS_PER_SECOND, record.generation
+
+
 def _create_origin(record: Record, term: int, ballot: Ballot, step: int) -> Origin:
     return Origin(
-        record.generation,
+        *get_recovery_id(record),
         term,
         ballot.number,
         ballot.site,
@@ -122,7 +139,7 @@ def _combine_labels(old: WeightLabel, new: WeightLabel) -> WeightLabel:
     if Provenance.UNKNOWN in (old.provenance, new.provenance):
         return max(old, new, key=lambda label: (label.provenance, label.step))
     if old.step != new.step:
-        is_renumbered = get_update_count(new.step) == get_update_count(old.step)
+        is_renumbered = new.update_count == old.update_count
         return new if (new.step < old.step) == is_renumbered else old
     origin = old.origin or new.origin
     if old.origin and new.origin and new.origin.has_same_step:

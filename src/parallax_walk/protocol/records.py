@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from parallax_walk.protocol import record_format_1
 from parallax_walk.protocol.extensible import Extensible, append_unknown_fields, find_unknown_fields
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Review, Version
 
 RECORD_FORMAT_VERSION = 2
@@ -109,6 +110,7 @@ class RecoveryDetails(Extensible, frozen=True):
     reserved: tuple[tuple[int, ...], ...] = ()
     # The histories that this recovery, or an earlier one, chose after a fork. Oldest first.
     kept_elections: tuple[KeptElection, ...] = ()
+    source_step_offset: int = 0
 
 
 class Header(Extensible, frozen=True):
@@ -171,6 +173,8 @@ class Payload(Extensible, frozen=True):
     excess_age: int = 0
     # Set in a recovery record since release 0.5.0. Like `visit`, it is not inherited.
     recovery: RecoveryDetails | None = None
+    # The generation of the recovery that set the step offset.
+    lossy_generation: int = 0
 
     def get_identity(self) -> Hashable:
         return Payload
@@ -215,6 +219,17 @@ class Record(_RecordAttributes, frozen=True, array_like=True, dict=True):  # typ
             parts, untyped = _PARTS_DECODER.decode(self.data), msgspec.msgpack.decode(self.data)
             unknown_fields = dict(find_unknown_fields(parts, untyped))
         return _encode_record(self.get_fields() | changes, unknown_fields)
+
+    def create_version(self, walk_time_ms: int) -> Version:
+        return Version(self.step, self.weights_hash, walk_time_ms, step_offset=self.step_offset)
+
+    @property
+    def step_offset(self) -> int:
+        return self.published.step_offset
+
+    @property
+    def update_count(self) -> int:
+        return get_update_count(self.step, self.step_offset)
 
     @property
     def position(self) -> Position:

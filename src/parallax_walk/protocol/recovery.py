@@ -26,7 +26,7 @@ from parallax_walk.protocol.resumption import (
     list_obtainable_proposals,
 )
 from parallax_walk.protocol.state import ReplicaState
-from parallax_walk.protocol.steps import get_update_count, renumber_step
+from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.surviving_weights import RecoveryPoint
 from parallax_walk.protocol.versions import Review, Version
 
@@ -63,6 +63,7 @@ def create_recovery_entry(
     acceptors: Committee,
     generation: int,
     manifest_serial: int,
+    step_offset: int,
     has_linear_hash: bool = False,
     dropped_order_serial: int = 0,
     kept_elections: tuple[KeptElection, ...] = (),
@@ -70,7 +71,7 @@ def create_recovery_entry(
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
     After a possible `loss`, readers may have seen any step of an earlier generation. The weights
-    and the newest surviving one of `versions` then get steps in the range of `generation`.
+    and the newest surviving one of `versions` then get steps from `step_offset` on.
     Unpublished weights are staged. If they have a linear hash, a holder stages them later, unless
     no published version is left to serve.
     """
@@ -84,17 +85,19 @@ def create_recovery_entry(
         merge_labels(labels, map(create_label, versions))
         source = max(versions, key=lambda item: (labels[item.weights_hash].step, item.step))
         review = _drop_lost_versions(review, source, sources)
-        if get_update_count(source.step) > get_update_count(published.step):
+        if source.update_count > published.update_count:
             # The review predates `source`, and its baseline would admit much worse versions.
             review = replace(review, baseline=source, verified=None, baseline_regret=0.0)
         is_paced = review.next_measurement_step and source == published
-        next_step = renumber_step(review.next_measurement_step, generation) if is_paced else 0
-        review = replace(review, next_measurement_step=next_step)
-        published = replace(source, step=renumber_step(source.step, generation))
+        next_step = step_offset + get_update_count(review.next_measurement_step, parent.step_offset)
+        review = replace(review, next_measurement_step=next_step if is_paced else 0)
+        published = replace(source, step=step_offset + source.update_count, step_offset=step_offset)
         versions = [*versions, published]
         is_published = weights.weights_hash == published.weights_hash
-        step = max(renumber_step(weights.step, generation), published.step + (not is_published))
-    version = Version(step, weights.weights_hash, parent.walk_time_ms)
+        step = max(step_offset + weights.update_count, published.step + (not is_published))
+    version = Version(
+        step, weights.weights_hash, parent.walk_time_ms, step_offset=published.step_offset
+    )
     is_postponed = has_linear_hash and published.weights_hash in sources
     return create_child(
         parent,
@@ -102,6 +105,7 @@ def create_recovery_entry(
         sources[weights.weights_hash],
         point.parent.walk_state,
         generation=generation,
+        lossy_generation=parent.lossy_generation if loss is None else generation,
         step=step,
         next_acceptors=acceptors,
         next_holder=None,
@@ -115,7 +119,11 @@ def create_recovery_entry(
         if weights.weights_hash == parent.weights_hash
         else None,
         recovery=RecoveryDetails(
-            weights.step, tuple(versions), loss, kept_elections=kept_elections
+            weights.step,
+            tuple(versions),
+            loss,
+            kept_elections=kept_elections,
+            source_step_offset=weights.step_offset,
         ),
     )
 
@@ -169,7 +177,7 @@ def explain_loss(
     if state.fork is not None:
         return "The ledger has two histories, and the updates of the other one are lost."
     if weights.weights_hash != newest.tail.weights_hash:
-        if get_update_count(weights.step) >= get_update_count(newest.tail.step):
+        if weights.update_count >= newest.tail.update_count:
             return f"The records after slot {newest.tail.slot} are on no reachable site."
         return f"The weights of step {newest.tail.step} are on no reachable site."
     for committee in (newest.anchor.child_acceptors, newest.tail.child_acceptors):

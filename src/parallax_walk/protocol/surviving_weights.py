@@ -14,7 +14,6 @@ from parallax_walk.protocol.inventory import (
     merge_labels,
 )
 from parallax_walk.protocol.records import Entry, Record
-from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
 
@@ -57,7 +56,7 @@ def select_recovery_point(
     if weights.is_leftover:
         # The backup has updates that the recovery which preceded these files had lost.
         restored = branches.select_newest([item for item in candidates if not item.is_leftover])
-        if get_update_count(restored.step) > get_update_count(weights.step):
+        if restored.update_count > weights.update_count:
             weights, unordered = restored, {weights.weights_hash}
     successors = {
         base: key for item in inventories for base, key in item.successors.items() if key in unknown
@@ -67,7 +66,12 @@ def select_recovery_point(
     else:
         _, *hashes = _follow_links(weights.weights_hash, successors)
         if hashes:
-            weights = WeightLabel(hashes[-1], weights.step + len(hashes), Provenance.UNKNOWN)
+            weights = WeightLabel(
+                hashes[-1],
+                weights.step + len(hashes),
+                Provenance.UNKNOWN,
+                step_offset=weights.step_offset,
+            )
     bases = {key: base for base, key in successors.items()}
     unordered |= unknown.difference(_follow_links(weights.weights_hash, bases))
     is_same_branch = weights.origin is None or weights.origin.election_id == tail.election_id
@@ -82,9 +86,9 @@ class _Branches:
     """Orders weights. A branch contains every update that was saved on one of a lower rank."""
 
     def __init__(self, labels: Iterable[WeightLabel]) -> None:
-        # By generation and election id, the origin with the highest rank.
+        # By recovery and election id, the origin with the highest rank.
         self._origins = {
-            (origin.generation, origin.election_id): origin
+            (origin.recovery_id, origin.election_id): origin
             for origin in sorted({label.origin for label in labels if label.origin})
         }
 
@@ -103,14 +107,14 @@ class _Branches:
         )
 
     def _get_rank(self, origin: Origin) -> tuple[int, ...]:
-        return self._origins[origin.generation, origin.election_id].rank
+        return self._origins[origin.recovery_id, origin.election_id].rank
 
     def _get_sort_key(self, label: WeightLabel) -> tuple[int, ...]:
         """A proposal counts without the slots that a later election has replaced."""
         origin, replaced_count = label.origin, 0
         if origin is not None and label.provenance is Provenance.PROPOSED:
             for other in self._origins.values():
-                if other.generation == origin.generation and other.rank > self._get_rank(origin):
+                if other.recovery_id == origin.recovery_id and other.rank > self._get_rank(origin):
                     first_slot = max(origin.election_slot, other.election_slot)
                     replaced_count = max(replaced_count, origin.slot + 1 - first_slot)
         slot = origin.slot if origin and origin.has_same_step else 0

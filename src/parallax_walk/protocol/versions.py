@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import astuple
 
 from parallax_walk.protocol.extensible import Extensible
+from parallax_walk.protocol.steps import get_update_count
 
 # Stands for every higher loss, and for one that is not a number.
 MAX_LOSS = 100.0
@@ -45,6 +46,12 @@ class Version(Extensible, frozen=True):
     outlier_site: int | None = None
     # If `change` is from `Comparison.narrow_change`: the estimate that includes large changes.
     full_change: Estimate | None = None
+    # What the newest lossy recovery before this version added to the number of updates.
+    step_offset: int = 0
+
+    @property
+    def update_count(self) -> int:
+        return get_update_count(self.step, self.step_offset)
 
     def get_identity(self) -> Hashable:
         return Version, self.step, self.weights_hash

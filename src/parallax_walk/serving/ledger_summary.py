@@ -69,6 +69,8 @@ class Summary(msgspec.Struct, frozen=True):
     missing_slot_count: int
     # 0 if no slot is missing.
     newest_missing_slot: int
+    # The offsets of the steps in `curve` and of all retained versions.
+    step_offsets: list[int] = []
 
 
 class _Row(NamedTuple):
@@ -132,7 +134,14 @@ class LedgerSummarizer:
             events=self._list_events(),
             missing_slot_count=sum(map(len, gaps)),
             newest_missing_slot=gaps[-1][-1] if gaps else 0,
+            step_offsets=self._list_step_offsets(),
         )
+
+    def _list_step_offsets(self) -> list[int]:
+        versions = [version for sample in self._samples.values() for version in sample.versions]
+        if (entry := self._backend.get_manifest().recovery) and entry.record.recovery:
+            versions += entry.record.recovery.versions
+        return sorted({version.step_offset for version in versions})
 
     def _find_gaps(self, slots: range) -> list[range]:
         bounds = pairwise([slots.start - 1, *self._rows, slots.stop])

@@ -8,6 +8,7 @@ import msgspec
 
 from parallax_walk.protocol.inventory import Origin, Provenance, WeightLabel
 from parallax_walk.protocol.record_format_1 import wrap_records
+from parallax_walk.protocol.steps import STEPS_PER_SECOND
 from parallax_walk.protocol.versions import Version
 
 T = TypeVar("T")
@@ -63,7 +64,8 @@ def get_blob_name(
     """
     parts = [weights_hash.hex(), base_hash.hex() if base_hash else "full"]
     if label is not None and label.provenance is not Provenance.UNKNOWN:
-        fields = (label.step, label.provenance, *(label.origin or ()))
+        offset_s = label.step_offset // STEPS_PER_SECOND
+        fields = (label.step, offset_s, label.provenance, *(label.origin or ()))
         parts.insert(1, "-".join(f"{field:d}" for field in fields))
     return ".".join(parts)
 
@@ -84,9 +86,15 @@ def parse_blob_label(name: str) -> WeightLabel | None:
     """Return the label in `name`, or None if it has none."""
     try:
         weights_hash, text, _ = name.split(".")
-        step, provenance, *fields = map(int, text.split("-"))
+        step, offset_s, provenance, *fields = map(int, text.split("-"))
         origin = msgspec.convert(fields, Origin, strict=False) if fields else None
-        return WeightLabel(bytes.fromhex(weights_hash), step, Provenance(provenance), origin)
+        return WeightLabel(
+            bytes.fromhex(weights_hash),
+            step,
+            Provenance(provenance),
+            origin,
+            step_offset=offset_s * STEPS_PER_SECOND,
+        )
     except (ValueError, msgspec.ValidationError):
         return None
 

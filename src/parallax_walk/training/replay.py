@@ -57,7 +57,8 @@ def replay_record(
     assert visit is not None
     ancestor = visit.ancestor or Ancestor(record.step - 1, parent.weights_hash, 0)
     base, age = earlier_weights[ancestor.weights_hash], ancestor.max_age
-    inputs = (ancestor.step + age, visit.data_position, visit.step_count)
+    update_count = record.update_count - (record.step - ancestor.step)
+    inputs = (update_count + age, visit.data_position, visit.step_count)
     update = _replay_update(base, model, settings, notes_config, *inputs, age)
     weights = apply_update(parent, refine_update(update, parent.grid_step))
     return weights.match_hash(record.weights_hash) or weights

@@ -18,6 +18,7 @@ from parallax_walk.protocol.inventory import (
     WeightLabel,
     create_excluded_label,
     create_label,
+    get_recovery_id,
     list_proposal_labels,
     list_record_labels,
     merge_labels,
@@ -59,7 +60,12 @@ class WeightCatalog:
         merge_labels(
             self._labels,
             (
-                WeightLabel(item, state.anchor.step, Provenance.UNKNOWN)
+                WeightLabel(
+                    item,
+                    state.anchor.step,
+                    Provenance.UNKNOWN,
+                    step_offset=state.anchor.step_offset,
+                )
                 for item in self._initial_hashes
                 if item not in self._labels
             ),
@@ -71,7 +77,7 @@ class WeightCatalog:
         stored = self._labels.get(label.weights_hash)
         if stored == create_excluded_label(label.weights_hash):
             return
-        is_later = label.origin is not None and label.origin.generation > anchor.generation
+        is_later = label.origin is not None and label.origin.recovery_id > get_recovery_id(anchor)
         is_leftover = stored.is_leftover if stored else is_later and anchor.has_walk_started
         merge_labels(self._labels, [label._replace(is_leftover=is_leftover)])
 

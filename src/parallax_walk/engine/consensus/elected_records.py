@@ -45,7 +45,7 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
         has_failed,
         run_limits=limits,
     )
-    limit = context.manifest.training.get_max_overtaken_count(parent.step)
+    limit = context.manifest.training.get_max_overtaken_count(parent.update_count)
     return walk and select_receiver(walk, (), limit)
 
 

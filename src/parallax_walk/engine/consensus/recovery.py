@@ -35,6 +35,7 @@ from parallax_walk.protocol.recovery import (
     select_recovered_chain,
 )
 from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.steps import compute_step_offset
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
     list_kept_versions,
@@ -211,6 +212,8 @@ class RecoveryPlanner:
                 dropped_serial = order.serial
             outcome = "dropped" if dropped_serial else "then carried out, unless you cancel it"
             order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
+        steps = [label.step for item in site_inventories.values() for label in item.labels]
+        known_step = max(newest.tail.step, previous.step if previous else 0, *steps)
         entry = create_recovery_entry(
             point,
             versions,
@@ -219,6 +222,7 @@ class RecoveryPlanner:
             create_committee(context, choose_initial_acceptors(view), parent),
             manifest.generation,
             manifest.serial,
+            compute_step_offset(context.host.clock.get_unix_time(), known_step),
             is_linear_hash(weights.weights_hash),
             dropped_serial,
             elections,

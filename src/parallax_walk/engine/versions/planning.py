@@ -19,8 +19,7 @@ from parallax_walk.engine.versions.review import (
 )
 from parallax_walk.evaluation.types import EvaluationPlan
 from parallax_walk.protocol.records import Record
-from parallax_walk.protocol.steps import get_update_count
-from parallax_walk.protocol.versions import Review
+from parallax_walk.protocol.versions import Review, Version
 from parallax_walk.walk.view import NetworkView
 
 # A limit counts as exceeded, or as met, only by this many standard errors.
@@ -103,10 +102,10 @@ def get_max_distance(manifest: Manifest, review: Review) -> float:
     return (math.sqrt(0.25 + max(0.0, allowance) / DISTANCE_FACTOR) - 0.5) ** 2
 
 
-def compute_next_measurement_step(step: int, consortium_share: float) -> int:
-    """`consortium_share` is what the measurement at `step` cost, of all sites' remaining budget."""
-    count = get_update_count(step)
-    return step - count + int(count * (1 + PACING_FACTOR * consortium_share))
+def compute_next_measurement_step(version: Version, consortium_share: float) -> int:
+    """`consortium_share` is what measuring `version` cost, of all sites' remaining budget."""
+    count = version.update_count
+    return version.step - count + int(count * (1 + PACING_FACTOR * consortium_share))
 
 
 def rank_evaluators(view: NetworkView, seed: bytes) -> list[int]:

@@ -115,8 +115,8 @@ class Publisher:
             return fields._replace(review=replace(review, held=review.held[:-1]))
         else:
             is_idle = self.is_walk_idle(parent)
-            due_count = get_update_count(review.next_measurement_step)
-            if is_idle and get_update_count(current.step) * IDLE_STEP_FACTOR >= due_count:
+            due_count = get_update_count(review.next_measurement_step, parent.step_offset)
+            if is_idle and current.update_count * IDLE_STEP_FACTOR >= due_count:
                 review = replace(review, next_measurement_step=0)
             share = HELD_INTERVAL_SHARE if review.consecutive_held_count else 1
             may_be_close = review.is_plain_text and get_current_hold(parent) is None
@@ -140,7 +140,12 @@ class Publisher:
                 review = record_rollback(review, current.step, None)
                 return VersionFields(current, parent.published, review)
             source = known
-        published = replace(source, step=current.step, walk_time_ms=current.walk_time_ms)
+        published = replace(
+            source,
+            step=current.step,
+            walk_time_ms=current.walk_time_ms,
+            step_offset=current.step_offset,
+        )
         review = record_rollback(review, current.step, published if source.step else None)
         return VersionFields(current, published, review)
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Collection, Iterable
 
-from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 
 MAX_CHECKPOINT_COUNT = 8
@@ -19,7 +18,7 @@ def select_retained_versions(
     """
     ordered = sorted(versions, key=lambda item: item.step)
     steps = [item.step for item in ordered]
-    shift = (max(map(get_update_count, steps)) // MAX_CHECKPOINT_COUNT).bit_length()
-    checkpoints = {get_update_count(step) >> shift: step for step in reversed(steps)}
+    shift = (max(item.update_count for item in ordered) // MAX_CHECKPOINT_COUNT).bit_length()
+    checkpoints = {item.update_count >> shift: item.step for item in reversed(ordered)}
     retained = {*checkpoints.values(), *steps[-max(1, newest_count) :], *pinned_steps}
     return [item for item in ordered if item.step in retained]

@@ -94,7 +94,7 @@ def judge_version(
         held = replace(held, value=evidence.change.value, error=evidence.change.error)
         repetition = statistics.median_high(item.repetition for item in measurements)
         if damage := _find_damage(manifest, review, evidence, repetition, held):
-            return _hold_damaged_version(manifest, review, evidence, damage, record.published.step)
+            return _hold_damaged_version(manifest, review, evidence, damage, record.published)
         limit = manifest.evaluation.max_loss_increase - review.baseline_regret
         bound = evidence.change.value + _compute_publication_margin(review) * evidence.change.error
         if max(bound, evidence.change_without_best.value) <= limit:
@@ -163,7 +163,7 @@ def _record_costs(
     share = statistics.median_high(shares)
     # A site pays whenever it is drawn, however many of the others abstain.
     consortium_share = share * min(1.0, len(reports) / candidate_count)
-    next_step = compute_next_measurement_step(record.staged.step, consortium_share)
+    next_step = compute_next_measurement_step(record.staged, consortium_share)
     return replace(review, next_measurement_step=next_step, budget_share=share)
 
 
@@ -206,7 +206,7 @@ def _find_damage(
 
 
 def _hold_damaged_version(
-    manifest: Manifest, review: Review, evidence: Evidence, held: HeldVersion, published_step: int
+    manifest: Manifest, review: Review, evidence: Evidence, held: HeldVersion, published: Version
 ) -> PublicationDecision:
     """Only a decline at several sites leads to a pause, so that one site cannot cause it.
 
@@ -219,7 +219,7 @@ def _hold_damaged_version(
     is_overdue = (
         decline > limit
         and manifest.training.privacy.enabled
-        and get_update_count(held.step) >= 2 * get_update_count(published_step)
+        and get_update_count(held.step, published.step_offset) >= 2 * published.update_count
     )
     if is_severe and review.consecutive_held_count < MAX_UNPACED_COUNT:
         # An early pause saves more budget than the pacing would.

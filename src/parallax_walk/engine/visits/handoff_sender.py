@@ -61,7 +61,7 @@ class HandoffSender:
             context.network.discard_shared_tree()
 
     def _has_lookahead(self, chain: Chain) -> bool:
-        return self._context.manifest.training.get_lookahead_depth(chain.tail.step) > 0
+        return self._context.manifest.training.get_lookahead_depth(chain.tail.update_count) > 0
 
     def _plan_trees(self, chain: Chain, route: Sequence[int]) -> Trees:
         context, network = self._context, self._context.network

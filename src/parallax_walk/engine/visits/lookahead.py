@@ -100,7 +100,7 @@ class Lookahead:
     def _remember_records(self, chain: Chain) -> None:
         records = self._recent_records
         records.update((entry.record.weights_hash, entry.record) for entry in chain.entries)
-        max_age = self._context.manifest.training.get_max_age(chain.tail.step)
+        max_age = self._context.manifest.training.get_max_age(chain.tail.update_count)
         while len(records) > max_age + len(chain.entries):
             del records[next(iter(records))]
 
@@ -121,7 +121,7 @@ class Lookahead:
     def _start_visit(self, tail: Record, walk: WalkState, distance: int) -> None:
         """Start on the newest weights at hand, unless waiting gives an age within the depth."""
         context, manifest = self._context, self._context.manifest
-        depth = manifest.training.get_lookahead_depth(tail.step)
+        depth = manifest.training.get_lookahead_depth(tail.update_count)
         policy = FollowerPolicy(context, self._replica.latest.chain)
         start_age = policy.get_start_index(context.site)
         if distance > start_age or (record := self._find_ancestor(tail)) is None:
@@ -135,7 +135,7 @@ class Lookahead:
         if distance == 0 and not get_overtaken_count(walk, context.site):
             # A holder that yields lets the late sites go first.
             max_age += min(depth, len(walk.late_sites))
-        if max_age > manifest.training.get_max_start_age(tail.step):
+        if max_age > manifest.training.get_max_start_age(tail.update_count):
             return
         entry = self._weights.get(record.weights_hash)
         assert entry is not None
@@ -146,7 +146,7 @@ class Lookahead:
         context.host.trainer.start_visit(
             manifest,
             entry.weights,
-            record.step + max_age,
+            record.update_count + max_age,
             position,
             partial(self._finish_visit, visit),
             age=max_age,

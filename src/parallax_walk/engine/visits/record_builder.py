@@ -23,7 +23,6 @@ from parallax_walk.protocol.records import (
     Voter,
     get_quorum_size,
 )
-from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.versions import Version
 from parallax_walk.walk.mean_age import sum_excess_age
 from parallax_walk.walk.placement import SPREAD_REBALANCE_SLOTS, choose_next_acceptors
@@ -71,9 +70,9 @@ class RecordBuilder:
             interval_ms = walk_time_ms - parent.walk_time_ms
             changes["typical_interval_ms"] = _estimate_interval_ms(parent, interval_ms)
             changes["version_hashes"] = self.version_hashes
-            depth = context.manifest.training.get_lookahead_depth(parent.step)
+            depth = context.manifest.training.get_lookahead_depth(parent.update_count)
             changes["excess_age"] = sum_excess_age(parent, visit, depth)
-        current = Version(parent.step, parent.weights_hash, walk_time_ms)
+        current = parent.create_version(walk_time_ms)
         if update is not None and kind is Kind.MEMBERSHIP:
             current = replace(current, weights_hash=update.weights_hash)
             changes["version_hashes"] = update.weights_hash, parent.weights_hash
@@ -87,7 +86,7 @@ class RecordBuilder:
             changes |= self._publisher.choose_rollback_versions(parent, current)._asdict()
         else:
             changes |= self._choose_versions(parent, current)._asdict()
-        has_lookahead = context.manifest.training.get_lookahead_depth(parent.step) > 0
+        has_lookahead = context.manifest.training.get_lookahead_depth(parent.update_count) > 0
         size = 0 if has_lookahead else changes.get("diff_size", parent.diff_size)
         path = context.network.get_path(receiver, size)
         serial = context.manifest.serial if kind is Kind.MEMBERSHIP else parent.manifest_serial
@@ -112,7 +111,8 @@ class RecordBuilder:
 
     def is_version_due(self, parent: Record, delay_ms: int) -> bool:
         """Return whether an update of `parent` would have been staged `delay_ms` ago."""
-        current = Version(parent.step + 1, b"", self._get_walk_time_ms(parent) - delay_ms)
+        current = parent.create_version(self._get_walk_time_ms(parent) - delay_ms)
+        current = replace(current, step=parent.step + 1, weights_hash=b"")
         return self._publisher.choose_versions(parent, current).staged is current
 
     def needs_renaming(self, parent: Record) -> bool:
@@ -140,7 +140,7 @@ class RecordBuilder:
         return get_version_fields(parent) if is_postponed else fields
 
     def _get_version(self, parent: Record) -> Version:
-        return Version(parent.step, parent.weights_hash, self._get_walk_time_ms(parent))
+        return parent.create_version(self._get_walk_time_ms(parent))
 
     def _get_walk_time_ms(self, parent: Record) -> int:
         return parent.walk_time_ms + round(1000 * (self._context.get_time() - self._parent_time))
@@ -163,7 +163,9 @@ class RecordBuilder:
             slot_count = SPREAD_REBALANCE_SLOTS if placement == "spread" else 0
         elif placement == "spread":
             # A new acceptor fetches complete weights, so a faster walk has longer terms.
-            slot_count //= 1 + context.manifest.training.get_lookahead_depth(parent.step) // 2
+            slot_count //= (
+                1 + context.manifest.training.get_lookahead_depth(parent.update_count) // 2
+            )
         sites = choose_next_acceptors(
             topology.get_view(), usable, walk.route, placement, slot_count, parent.hash
         )
@@ -213,6 +215,6 @@ def _update_estimates(parent: Record, visit: Visit) -> dict[str, Any]:
         typical_ms = min(visit_ms, int(typical_ms * VISIT_ESTIMATE_GROWTH) + 1)
     loss = parent.recent_loss
     if visit.held_out_loss is not None and math.isfinite(visit.held_out_loss):
-        weight = max(LOSS_SMOOTHING, 1 / (get_update_count(parent.step) + 1))
+        weight = max(LOSS_SMOOTHING, 1 / (parent.update_count + 1))
         loss = visit.held_out_loss if loss is None else loss + weight * (visit.held_out_loss - loss)
     return {"typical_visit_ms": typical_ms, "recent_loss": loss}

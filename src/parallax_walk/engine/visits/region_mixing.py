@@ -27,7 +27,7 @@ def plan_run_limits(
     manifest: Manifest, view: NetworkView, state: WalkState, parent: Record
 ) -> RunLimits:
     """Return the limits for the visit that a child of `parent` appends to the route of `state`."""
-    training, step = manifest.training, parent.step + len(state.route)
+    training, step = manifest.training, parent.update_count + len(state.route)
     if training.privacy.enabled:
         rate_factor = get_schedule_factor(training, manifest.model.parameter_count, step)
     else:

@@ -175,7 +175,7 @@ class Turn:
         return context.get_time() - started_at > timeout_s + self._weights.get_stall_timeout_s()
 
     def _get_depth(self) -> int:
-        return self._context.manifest.training.get_lookahead_depth(self.parent.step)
+        return self._context.manifest.training.get_lookahead_depth(self.parent.update_count)
 
     def _get_parent_weights(self) -> CachedWeights | None:
         """Return the weights once the follower has obtained them. Fail if they stop coming."""
@@ -197,7 +197,12 @@ class Turn:
         context, job = self._context, self._create_job(base)
         position = get_data_position(self.walk, context.site)
         context.host.trainer.start_visit(
-            context.manifest, base.weights, self.parent.step, position, job.finish, job.send_deltas
+            context.manifest,
+            base.weights,
+            self.parent.update_count,
+            position,
+            job.finish,
+            job.send_deltas,
         )
         context.host.clock.call_later(PLANNING_DELAY_S, self._plan_handoff)
         self._log_visit()
@@ -254,7 +259,7 @@ class Turn:
     def _yield_if_late(self, remaining_s: float) -> None:
         context = self._context
         ready = self._lookahead.ready_sites.list_ready(self.walk)
-        limit = context.manifest.training.get_max_overtaken_count(self.parent.step)
+        limit = context.manifest.training.get_max_overtaken_count(self.parent.update_count)
         walk = yield_turn(self.walk, ready, limit)
         if walk is None or walk.route[0] not in context.topology.get_view().trainable:
             return
@@ -371,7 +376,7 @@ class Turn:
                 self.walk, view, context.site, policy, size, parent.hash, depth, limits
             )
             if walk is not None and walk.late_sites:
-                limit = context.manifest.training.get_max_overtaken_count(parent.step)
+                limit = context.manifest.training.get_max_overtaken_count(parent.update_count)
                 walk = select_receiver(walk, self._lookahead.ready_sites.list_ready(walk), limit)
             self._planned_walk = walk
         return self._planned_walk

@@ -134,7 +134,7 @@ class Follower:
         if is_holder and not is_receiving:
             self._require_tail(get_save_purpose(tail), chain, priority)
         elif not context.has_early_visit:
-            max_age = context.manifest.training.get_max_start_age(tail.step)
+            max_age = context.manifest.training.get_max_start_age(tail.update_count)
             if target.weights_hash in self._cache:
                 # No visit starts on a record from before an election, which may have discarded it.
                 age = tail.step - target.step + self._distance
@@ -150,7 +150,9 @@ class Follower:
         """Commits reach the whole route, so a site hears of its visit before it needs weights."""
         state = decode_walk_state(chain.entries[-1].walk_state)
         max_distance = math.ceil(PREPARATION_LEAD_MS / max(1, chain.tail.typical_visit_ms))
-        max_distance *= self._context.manifest.training.get_lookahead_depth(chain.tail.step) + 1
+        max_distance *= (
+            self._context.manifest.training.get_lookahead_depth(chain.tail.update_count) + 1
+        )
         site = self._context.site
         if site in state.route[: max_distance + 1] and site != state.route[0]:
             self._prepare_visit(state)

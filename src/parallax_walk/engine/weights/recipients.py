@@ -44,7 +44,7 @@ class FollowerPolicy:
     def __init__(self, context: Context, chain: Chain) -> None:
         self._context = context
         self._chain = chain
-        depth = context.manifest.training.get_lookahead_depth(chain.tail.step)
+        depth = context.manifest.training.get_lookahead_depth(chain.tail.update_count)
         # The index of the route at which a site of normal speed starts its visit.
         self.depth = get_start_age(chain.tail, depth)
         self._walk = decode_walk_state(chain.entries[-1].walk_state)

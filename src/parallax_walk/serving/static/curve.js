@@ -17,22 +17,21 @@ function getErrorRange({ loss, error }) {
   return [Math.max(0, loss - 2 * error), loss + 2 * error];
 }
 
-// A recovery that may have lost updates adds a multiple of this to the step.
-const STEPS_PER_GENERATION = 1e12;
-
-function getUpdateCount(step) {
-  return step % STEPS_PER_GENERATION;
+// A recovery that may have lost updates adds an offset to the steps.
+function getUpdateCount(step, stepOffsets) {
+  return step - Math.max(0, ...stepOffsets.filter((offset) => offset <= step));
 }
 
 // Draws the axes, and returns the functions that map a step and a loss to coordinates.
-function drawAxes(svg, plot, points) {
-  const [losses, steps] = [points.flatMap(getErrorRange), points.map((point) => getUpdateCount(point.step))];
+function drawAxes(svg, plot, points, stepOffsets) {
+  const losses = points.flatMap(getErrorRange);
+  const steps = points.map((point) => getUpdateCount(point.step, stepOffsets));
   const lossInterval = computeTickInterval(Math.max(0.01, Math.max(...losses) - Math.min(...losses)), 6);
   const lowTick = Math.floor(Math.min(...losses) / lossInterval);
   const highTick = Math.floor(Math.max(...losses) / lossInterval) + 1;
   const firstStep = Math.min(...steps);
   const stepSpan = Math.max(1, Math.max(...steps) - firstStep);
-  const scaleX = (step) => plot.left + ((getUpdateCount(step) - firstStep) / stepSpan) * (plot.right - plot.left);
+  const scaleX = (step) => plot.left + ((getUpdateCount(step, stepOffsets) - firstStep) / stepSpan) * (plot.right - plot.left);
   const scaleY = (loss) =>
     plot.bottom - ((loss / lossInterval - lowTick) / (highTick - lowTick)) * (plot.bottom - plot.top);
   const digitCount = Math.max(0, -Math.floor(Math.log10(lossInterval)));
@@ -87,7 +86,7 @@ export function drawCurve(history) {
     appendShape(svg, "text", { x: "50%", y: "50%", "text-anchor": "middle" }, "No loss has been measured yet");
     return;
   }
-  const [scaleX, scaleY] = drawAxes(svg, plot, labeledPoints);
+  const [scaleX, scaleY] = drawAxes(svg, plot, labeledPoints, history.ledger.step_offsets);
   for (const point of labeledPoints) Object.assign(point, { x: scaleX(point.step), y: scaleY(point.loss) });
   history.ledger.curve.forEach((point, index, points) => {
     const x = scaleX(point.step);

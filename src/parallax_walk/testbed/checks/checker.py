@@ -94,7 +94,7 @@ def check_age_limits(record: Record, manifest: Manifest) -> Iterator[str]:
         return
     age, depth = (
         record.step - 1 - ancestor.step,
-        manifest.training.get_lookahead_depth(record.step - 1),
+        manifest.training.get_lookahead_depth(record.update_count - 1),
     )
     if ancestor.max_age > MAX_START_AGE_RATIO * depth or age > MAX_AGE_RATIO * depth:
         yield (

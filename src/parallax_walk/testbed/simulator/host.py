@@ -8,6 +8,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.steps import EPOCH_UNIX_TIME
 from parallax_walk.testbed.simulator.evaluator import SimulatedEvaluator
 from parallax_walk.testbed.simulator.event_loop import Process, ProcessCrash
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
@@ -55,6 +56,9 @@ class SimulatedHost(Process):
 
     def get_time(self) -> float:
         return self._loop.now * self._machine.clock_rate + self.clock_offset_s
+
+    def get_unix_time(self) -> float:
+        return EPOCH_UNIX_TIME + 365 * 86_400 + self._loop.now
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay_s / self._machine.clock_rate, self, callback)

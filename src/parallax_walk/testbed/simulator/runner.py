@@ -11,7 +11,6 @@ from typing import Any
 
 import msgspec
 
-from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.testbed.simulator.coverage import Coverage
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
@@ -81,7 +80,7 @@ def run_schedule(schedule: Schedule, listener: EventListener | None = None) -> S
         pause_causes=pause_causes,
         recovery_counts=dict(injector.authority.recovery_counts),
         head_hash=head.hash.hex(),
-        update_count=get_update_count(head.step),
+        update_count=head.update_count,
         regeneration_count=head.epoch,
         read_count=simulation.event_counts["read"],
         fault_counts=dict(injector.fired_counts),

@@ -97,7 +97,7 @@ class Simulation:
         if machine.stop_count or (site in self.hosts and self.hosts[site].is_alive):
             return
         machine.disk.observe_batch = partial(self.checker.check_batch, site, machine.disk)
-        self.checker.survivors.reset_site(site, machine.disk)
+        self.checker.survivors.record_start(site, machine.disk)
         self.hosts[site] = host = SimulatedHost(self, machine)
         machine.start_times[host.boot_id] = self.loop.now
         host.engine.replica.add_commit_listener(partial(self.checker.check_commit, site))

@@ -17,14 +17,23 @@ class SurvivorChecker:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        # By site, its files at the start of its process and of each recovery since.
+        # By site, its files at each start of a process or a recovery, since a fault changed them.
         self._blob_sets: dict[int, list[dict[str, bytes]]] = {}
         # The sites whose disks a fault may have changed after the survey of a recovery began.
         self.changed_sites: set[int] = set()
+        self._disks: dict[int, SimulatedDisk] = {}
+
+    def record_start(self, site: int, disk: SimulatedDisk) -> None:
+        """A restart on the same disk does not excuse what the previous process deleted."""
+        if self._disks.get(site) is disk:
+            self.record_files(site, disk)
+        else:
+            self.reset_site(site, disk)
 
     def reset_site(self, site: int, disk: SimulatedDisk) -> None:
         """Forget the earlier files of `site`, which a fault may have changed."""
         self._blob_sets[site] = []
+        self._disks[site] = disk
         self.changed_sites.add(site)
         self.record_files(site, disk)
 

@@ -14,7 +14,6 @@ import numpy as np
 from parallax_walk.adapter.update import BLOCKS_PER_PAGE, count_blocks
 from parallax_walk.adapter.weights import IntegerArray
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.protocol.steps import get_update_count
 
 # The ratio of batch to noise from which a step has the full learning rate.
 _FULL_SIGNAL = 256
@@ -86,7 +85,7 @@ def get_rate_factor(
 
 def get_damping_threshold(step: int) -> float:
     """Return the curvature, as a multiple of the mean, above which a direction is damped."""
-    return max(MIN_DAMPING_THRESHOLD, _FIRST_DAMPING_THRESHOLD / (1 + get_update_count(step)))
+    return max(MIN_DAMPING_THRESHOLD, _FIRST_DAMPING_THRESHOLD / (1 + step))
 
 
 def _get_grid_level(settings: TrainingSettings, parameter_count: int, step: int) -> float:
