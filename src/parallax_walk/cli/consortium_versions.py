@@ -57,13 +57,9 @@ def order_rollback(
     version = None
     if step is not None:
         if weights_hash is None:
+            genesis_hash = authority.load_manifest().genesis.hash.hex()
             with create_client(urls, api_key, ca_file) as client:
-                hashes = {item.step: item.weights_hash for item in client.list_versions()}
-            if step not in hashes:
-                raise ConfigurationError(
-                    f"the node stores no version at step {step}; it stores steps {list(hashes)}"
-                )
-            weights_hash = hashes[step]
+                weights_hash = client.find_version(step, genesis_hash).weights_hash
         if not re.fullmatch("[0-9a-fA-F]{64}", weights_hash):
             raise ConfigurationError("--weights-hash must have 64 hexadecimal digits")
         version = Version(step, bytes.fromhex(weights_hash), 0)

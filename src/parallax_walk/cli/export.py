@@ -32,13 +32,9 @@ def export_version(
         raise ConfigurationError("--best and --step exclude each other")
     with options.create_client(urls, api_key, ca_file) as client:
         if selects_best:
-            step = next((v.step for v in client.list_versions() if v.is_best), None)
-            if step is None:
-                raise ConfigurationError(
-                    "--best: no stored version has a loss yet; if the sites have too few held-out "
-                    "notes, run `parallax consortium pin-texts`"
-                )
-        directory = client.export_version(output_directory, step)
+            directory = client.export_best_version(output_directory)
+        else:
+            directory = client.export_version(output_directory, step)
     rank = json.loads((directory / "adapter_config.json").read_text())["r"]
     if rank > _VLLM_DEFAULT_MAX_RANK:
         limit = next((limit for limit in _VLLM_MAX_RANKS if limit >= rank), None)

@@ -11,13 +11,15 @@ import tempfile
 import time
 import zipfile
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
 
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ReadRefusedError, StorageError
 from parallax_walk.evaluation.local_types import DEFAULT_NOTE_COUNT, LocalEvaluation, LocalRequest
 from parallax_walk.protocol.records import Record
 from parallax_walk.serving.step_store import StepStore, get_default_state_directory
@@ -119,33 +121,46 @@ class Client:
 
     def export_version(self, output_directory: str | Path, step: int | None = None) -> Path:
         """Download a PEFT adapter into a new subdirectory named by its step, and return it."""
-        parent = Path(output_directory)
-        parent.mkdir(parents=True, exist_ok=True)
-        route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip"
-        with tempfile.TemporaryDirectory(dir=parent, prefix=".parallax-export-") as staging:
+        return self._export_adapter(Path(output_directory), step, selects_best=False)
 
-            def download_adapter(
-                url: str, headers: Mapping[str, str], timeout_s: float
-            ) -> tuple[int, str]:
-                for earlier_download in Path(staging).iterdir():
-                    shutil.rmtree(earlier_download)
-                response = self._transport.send_request(
-                    url + route, None, headers, False, timeout_s
-                )
-                with response, tempfile.TemporaryFile(dir=staging) as archive:
-                    shutil.copyfileobj(response, archive)
-                    try:
-                        zipfile.ZipFile(archive).extractall(staging)
-                    except zipfile.BadZipFile as error:
-                        raise SiteError(f"the download is corrupt: {error}") from None
-                served_step = int(response.headers[STEP_HEADER])
-                return served_step, format_adapter_name(served_step)
-
-            name = self._read_version(download_adapter, is_pinned=step is not None)
-            return move_new_directory(Path(staging, name), parent / name)
+    def export_best_version(self, output_directory: str | Path) -> Path:
+        """Export the best version of the first site that has reached the highest step seen."""
+        return self._export_adapter(Path(output_directory), None, selects_best=True)
 
     def list_versions(self) -> list[VersionStatus]:
-        return self._get_json("/v1/versions", ListBody[VersionStatus]).data
+        """List the first site that has reached the highest step seen, or else the least behind."""
+        genesis_hash, min_step = self._get_genesis_hash(), 0
+        # Listing stores no step, so it needs no writable state_directory.
+        with suppress(StorageError):
+            min_step = StepStore(self._state_directory, genesis_hash).read_step()
+        outdated_lists = []
+
+        def list_from_site(url: str) -> list[VersionStatus]:
+            versions = self._fetch_versions(url, genesis_hash)
+            if get_newest_step(versions) < min_step:
+                outdated_lists.append(versions)
+                raise SiteError(f"the site has not reached step {min_step}")
+            return versions
+
+        try:
+            return self._transport.call_with_failover(list_from_site)
+        except (SiteError, ReadRefusedError):
+            if not outdated_lists:
+                raise
+            return max(outdated_lists, key=get_newest_step)
+
+    def find_version(self, step: int, genesis_hash: str) -> VersionStatus:
+        """Return the version at `step` from the first site of `genesis_hash` that stores it."""
+
+        def find_at_site(url: str) -> VersionStatus:
+            versions = {item.step: item for item in self._fetch_versions(url, genesis_hash)}
+            if step not in versions:
+                raise SiteError(
+                    f"the node stores no version at step {step}; it stores steps {list(versions)}"
+                )
+            return versions[step]
+
+        return self._transport.call_with_failover(find_at_site)
 
     def get_status(self) -> NodeStatus:
         return self._get_json("/admin/status", NodeStatus)
@@ -203,6 +218,52 @@ class Client:
             lambda url: decode_json(self._transport.send_request(url + route).data, body_type)
         )
 
+    def _get_genesis_hash(self) -> str:
+        if self._genesis_hash is None:
+            self._genesis_hash = self._get_json(f"/v1/models/{MODEL_NAME}", ModelBody).genesis_hash
+        return self._genesis_hash
+
+    def _fetch_versions(self, url: str, genesis_hash: str) -> list[VersionStatus]:
+        headers = {GENESIS_HEADER: genesis_hash}
+        response = self._transport.send_request(f"{url}/v1/versions", None, headers)
+        return decode_json(response.data, ListBody[VersionStatus]).data
+
+    def _export_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
+        parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=parent, prefix=".parallax-export-") as staging:
+
+            def download_adapter(
+                url: str, headers: Mapping[str, str], timeout_s: float, step: int | None = step
+            ) -> tuple[int, str]:
+                for earlier_download in Path(staging).iterdir():
+                    shutil.rmtree(earlier_download)
+                route = f"/v1/versions/{'latest' if step is None else step}/adapter.zip"
+                response = self._transport.send_request(
+                    url + route, None, headers, False, timeout_s
+                )
+                with response, tempfile.TemporaryFile(dir=staging) as archive:
+                    shutil.copyfileobj(response, archive)
+                    try:
+                        zipfile.ZipFile(archive).extractall(staging)
+                    except zipfile.BadZipFile as error:
+                        raise SiteError(f"the download is corrupt: {error}") from None
+                served_step = int(response.headers[STEP_HEADER])
+                return served_step, format_adapter_name(served_step)
+
+            def download_best(
+                url: str, headers: Mapping[str, str], timeout_s: float
+            ) -> tuple[int, str]:
+                """`min_step` applies to the site's newest step, because the best can be older."""
+                versions = self._fetch_versions(url, headers[GENESIS_HEADER])
+                best_step = select_best_step(versions, int(headers[MIN_STEP_HEADER]))
+                pinned_headers = {**headers, MIN_STEP_HEADER: "0"}
+                _, name = download_adapter(url, pinned_headers, timeout_s, best_step)
+                return get_newest_step(versions), name
+
+            download = download_best if selects_best else download_adapter
+            name = self._read_version(download, is_pinned=step is not None)
+            return move_new_directory(Path(staging, name), parent / name)
+
     def _request_answer(self, route: str, fields: dict[str, Any], step: int | None) -> Answer:
         for name in ("model", "n", "stream"):
             if name in fields:
@@ -230,9 +291,7 @@ class Client:
         self, read: Callable[[str, Mapping[str, str], float], tuple[int, Result]], is_pinned: bool
     ) -> Result:
         """Call `read`, which returns a step and a result, and store the step before returning."""
-        if self._genesis_hash is None:
-            self._genesis_hash = self._get_json(f"/v1/models/{MODEL_NAME}", ModelBody).genesis_hash
-        genesis_hash = self._genesis_hash
+        genesis_hash = self._get_genesis_hash()
         store = StepStore(self._state_directory, genesis_hash)
 
         def read_from_site(url: str) -> Result:
@@ -254,6 +313,26 @@ class Client:
             )
 
         return self._transport.call_with_failover(read_from_site)
+
+
+def get_newest_step(versions: Sequence[VersionStatus]) -> int:
+    return max((version.step for version in versions), default=0)
+
+
+def select_best_step(versions: Sequence[VersionStatus], min_step: int) -> int:
+    if (newest_step := get_newest_step(versions)) < min_step:
+        raise SiteError(
+            f"the site's newest version is step {newest_step}, but you have seen step {min_step}, "
+            "so its best may be outdated; use another site, or pin a version with --step",
+            HTTPStatus.SERVICE_UNAVAILABLE,
+        )
+    best_step = next((version.step for version in versions if version.is_best), None)
+    if best_step is None:
+        raise SiteError(
+            "--best: no stored version has a loss yet; if the sites have too few held-out "
+            "notes, run `parallax consortium pin-texts`"
+        )
+    return best_step
 
 
 def move_new_directory(source: Path, destination: Path) -> Path:
