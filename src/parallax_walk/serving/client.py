@@ -5,7 +5,9 @@ with Client(["https://a.example:8400", "https://b.example:8400"], api_key=key) a
     print(answer.step, answer.text)
 """
 
+import errno
 import filecmp
+import os
 import shutil
 import tempfile
 import time
@@ -335,10 +337,29 @@ def select_best_step(versions: Sequence[VersionStatus], min_step: int) -> int:
     return best_step
 
 
+def sync_directory(directory: Path) -> None:
+    try:
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        # Windows cannot open a directory, and some network file systems cannot fsync one.
+        if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
+            raise
+
+
 def move_new_directory(source: Path, destination: Path) -> Path:
-    """Rename `source`. An existing `destination` is kept, and must hold the same files."""
+    """Rename `source` durably. An existing `destination` is kept, and must hold the same files."""
     if not destination.exists():
-        return source.rename(destination)
+        for path in source.iterdir():
+            with path.open("r+b") as file:
+                os.fsync(file.fileno())
+        sync_directory(source)
+        source.rename(destination)
+        sync_directory(destination.parent)
+        return destination
     names = [path.name for path in source.iterdir()]
     _, different, missing = filecmp.cmpfiles(source, destination, names, shallow=False)
     if different or missing:
