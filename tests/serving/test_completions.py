@@ -72,7 +72,7 @@ def test_prompt_list_and_n_give_ordered_choices(start_server):
     assert [(c.index, c.text) for c in answer.choices] == list(
         enumerate(["10:a", "10:a", "10:b", "10:b"])
     )
-    assert [request.seed for request in server.inference.requests] == [5, 6, 5, 6]
+    assert [request.seed for request in server.inference.requests] == [5, 0x4F1BBCDCBFA53E10] * 2
     assert (answer.usage.prompt_tokens, answer.usage.completion_tokens) == (10, 8)
 
 
@@ -223,3 +223,10 @@ def test_unsupported_message_field_is_refused_unless_empty(start_server, name, v
     error = post_message(value).json()["error"]
     assert (error["code"], error["param"]) == ("unsupported_parameter", f"messages[1].{name}")
     assert [post_message(empty).status for empty in (None, type(value)())] == [200, 200]
+
+
+def test_consecutive_seeds_share_no_choice(start_server):
+    server = start_server()
+    for seed in range(-2, 3):
+        assert server.post_completion(seed=seed, n=32).status == 200
+    assert len({request.seed for request in server.inference.requests}) == 5 * 32

@@ -16,6 +16,8 @@ DEFAULT_COMPLETION_TOKENS = 16
 DEFAULT_CHAT_TOKENS = 256
 MAX_TOP_LOGPROB_COUNT = 20
 SEED_MODULUS = 2**63
+# SEED_MODULUS over the golden ratio: the choices of seeds under 10**17 apart share no seed.
+CHOICE_SEED_STRIDE = 0x4F1BBCDCBFA53E0B
 
 # Unimplemented parameters, each with the values besides null that leave the answer unchanged.
 NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
@@ -201,6 +203,10 @@ def _get_top_logprob_count(body: CompletionBody | ChatBody) -> int | None:
     return body.top_logprobs if body.logprobs else None
 
 
+def _derive_choice_seed(seed: int | None, choice_index: int) -> int | None:
+    return None if seed is None else (seed + choice_index * CHOICE_SEED_STRIDE) % SEED_MODULUS
+
+
 def _build_generations(
     body: CompletionBody | ChatBody, token_limit: int, client_id: int
 ) -> list[GenerationRequest]:
@@ -228,7 +234,7 @@ def _build_generations(
             temperature=body.temperature,
             top_p=body.top_p,
             stop=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
-            seed=None if body.seed is None else (body.seed + index) % SEED_MODULUS,
+            seed=_derive_choice_seed(body.seed, index),
             top_logprob_count=_get_top_logprob_count(body),
             client_id=client_id,
         )
