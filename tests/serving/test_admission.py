@@ -1,7 +1,11 @@
 """Refusals under overload, and readiness when the inference worker cannot answer."""
 
 import asyncio
+import heapq
+import math
+import random
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -113,8 +117,49 @@ def test_back_to_back_requests_do_not_exclude_hundreds_of_other_keys(monkeypatch
     assert (len(served), len(queue)) == (150, 4)
 
 
-@pytest.mark.xfail(strict=True, reason="over 32 competing keys take turns on an overloaded site")
-def test_key_without_a_completion_is_admitted_beside_over_32_keys(monkeypatch):
-    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
-    control = AdmissionControl(4.0)
-    assert all(try_admission(control, client_id) for client_id in range(33))
+def simulate_retries(monkeypatch, retry_intervals_s, completions_per_s, duration_s):
+    """Return each key's admission times and the settled backlog. An answered key asks at once."""
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4 * completions_per_s)
+    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: now))
+    now, control, queue, max_backlog = 0.0, AdmissionControl(4.0), [], 0
+    admission_times, generator = [[] for _ in retry_intervals_s], random.Random(0)
+    arrivals = sorted((generator.random(), index) for index in range(len(retry_intervals_s)))
+    for tick in range(1, int(duration_s * completions_per_s)):
+        while arrivals and arrivals[0][0] < tick / completions_per_s:
+            now, client_id = heapq.heappop(arrivals)
+            if try_admission(control, client_id):
+                queue.append(client_id)
+                admission_times[client_id].append(now)
+            else:
+                heapq.heappush(arrivals, (now + retry_intervals_s[client_id], client_id))
+        now = tick / completions_per_s
+        if now > duration_s / 2:
+            max_backlog = max(max_backlog, len(queue))
+        if queue:
+            control.record_chunk(GenerationChunk("a", "length", 5, 1))
+            control.remove_completion(finished := queue.pop(0))
+            heapq.heappush(arrivals, (now, finished))
+    return admission_times, max_backlog
+
+
+@pytest.mark.parametrize(("key_count", "completions_per_s"), [(33, 1), (50, 3), (50, 8), (500, 10)])
+@pytest.mark.parametrize("fast_interval_s", [1.0, 0.1])
+def test_over_32_retrying_keys_get_equal_shares(
+    monkeypatch, key_count, completions_per_s, fast_interval_s
+):
+    round_s = key_count / completions_per_s
+    intervals_s = [fast_interval_s] * 16 + [1.0] * (key_count - 16)
+    times_by_key, max_backlog = simulate_retries(
+        monkeypatch, intervals_s, completions_per_s, 10 * round_s
+    )
+    assert sum(map(len, times_by_key)) >= 10 * key_count - 1
+    assert max_backlog <= max(admission.MAX_GUARANTEED_CLIENTS, 4 * completions_per_s + 1)
+    for times in times_by_key:
+        # A key waits for one round, and its own answer takes at most another.
+        assert max(end - start for start, end in pairwise([0, *times, 10 * round_s])) <= 2 * round_s
+
+
+def test_keys_that_stop_retrying_leave_no_capacity_unused(monkeypatch):
+    times_by_key, _ = simulate_retries(monkeypatch, [1.0] * 40 + [math.inf] * 200, 3, 100)
+    assert sum(map(len, times_by_key)) >= 299
+    assert min(map(len, times_by_key[:40])) >= 5

@@ -21,6 +21,11 @@ MIN_LIMIT = 4
 MAX_GUARANTEED_CLIENTS = 32
 # A refused client counts as competing for this long.
 REFUSAL_WINDOW_S = 30.0
+# A refused client with no running completion keeps its queue position if it retries this often.
+QUEUE_TIMEOUT_S = 10.0
+# The share of the limit that is closed to a client which has overtaken a queued one. With the
+# default target latency, that many completions finish between two retries.
+RESERVED_SHARE = 0.25
 
 
 class AdmissionControl:
@@ -30,7 +35,11 @@ class AdmissionControl:
         self._running_count = 0
         # The last refusal of each client that has not been admitted since, oldest first.
         self._refusal_times: dict[int, float] = {}
-        self._finish_times: dict[int, float] = {}
+        self._admission_count = 0
+        # The value of `_admission_count` after each client's last admission.
+        self._last_admissions: dict[int, int] = {}
+        # Its value at the first refusal of each queued client, oldest first.
+        self._queued_clients: dict[int, int] = {}
         # Sums over the time in which completions ran, with a time constant of the target latency.
         self._query_count = self._busy_s = 0.0
         self._limit: float = INITIAL_LIMIT
@@ -48,41 +57,50 @@ class AdmissionControl:
     def check_capacity(self, client_id: int) -> None:
         """Raise ApiError if the limit is reached and `client_id` has had its equal share of it."""
         now, refusal_times = time.monotonic(), self._refusal_times
+        self._expire_queued_clients(now)
         refusal_times.pop(client_id, None)
         while refusal_times and next(iter(refusal_times.values())) < now - REFUSAL_WINDOW_S:
             del refusal_times[next(iter(refusal_times))]
         if not self._has_capacity(client_id):
             refusal_times[client_id] = now
+            if not self.has_completions(client_id):
+                self._queued_clients.setdefault(client_id, self._admission_count)
             message = (
                 f"this site is overloaded: {self._running_count} running completions fill "
                 f"api.target_latency_s = {self._target_latency_s:g}; retry, or use another site"
             )
             raise ApiError(503, "overloaded", message)
 
+    def _expire_queued_clients(self, now: float) -> None:
+        while self._queued_clients:
+            client_id = next(iter(self._queued_clients))
+            if self._refusal_times.get(client_id, -math.inf) >= now - QUEUE_TIMEOUT_S:
+                return
+            del self._queued_clients[client_id]
+
     def _has_capacity(self, client_id: int) -> bool:
-        if self._running_count < self._limit - 1:
+        queued_since = next(iter(self._queued_clients.values()), math.inf)
+        has_overtaken = self._last_admissions.get(client_id, 0) > queued_since
+        limit = self._limit * (1 - RESERVED_SHARE) if has_overtaken else self._limit
+        if self._running_count < limit:
             return True
         own_count = self._running_counts[client_id]
         running_clients = self._running_counts.keys() | {client_id}
-        if len(running_clients | self._refusal_times.keys()) <= MAX_GUARANTEED_CLIENTS:
-            if not own_count:
-                return True
-        elif len(running_clients) > self._limit - 1:
-            # Otherwise clients that send requests back to back would exclude all others.
-            idle_s = time.monotonic() - self._finish_times.get(client_id, -math.inf)
-            if idle_s < self._target_latency_s:
-                return False
-        is_below_share = own_count + 1 <= self._limit / len(running_clients)
-        return self._running_count < self._limit or is_below_share
+        competitor_count = len(running_clients | self._refusal_times.keys())
+        if not own_count and not has_overtaken and competitor_count <= MAX_GUARANTEED_CLIENTS:
+            return True
+        return own_count + 1 <= limit / len(running_clients)
 
     def add_completion(self, client_id: int) -> None:
         if not self._running_count:
             self._progress_time = time.monotonic()
+        self._admission_count += 1
+        self._last_admissions[client_id] = self._admission_count
+        self._queued_clients.pop(client_id, None)
         self._running_count += 1
         self._running_counts[client_id] += 1
 
     def remove_completion(self, client_id: int) -> None:
-        self._finish_times[client_id] = time.monotonic()
         self._running_count -= 1
         self._running_counts[client_id] -= 1
         if not self._running_counts[client_id]:
