@@ -50,7 +50,12 @@ CONSORTIA = [
     Sites(3, 50),
     Sites(3, 10),
 ]
-DAMAGES = [Damage(0.25), Damage(5.0, note_share=0.1), Damage(3.0, site_share=0.1)]
+DAMAGES = [
+    Damage(0.25),
+    Damage(5.0, note_share=0.1),
+    Damage(5.0, note_share=0.06),
+    Damage(3.0, site_share=0.1),
+]
 
 
 def is_damage_served(sites, damage, seed, offer_count=OFFER_COUNT, spent_share=0.0):
@@ -59,7 +64,7 @@ def is_damage_served(sites, damage, seed, offer_count=OFFER_COUNT, spent_share=0
         costs["held_out"] = spent_share * ACCOUNTANT.limit
     model.judge(HEALTHY_LOSS, 100)
     model.changed_share = damage.note_share
-    is_damaged = np.arange(sites.site_count) < round(damage.site_share * sites.site_count)
+    is_damaged = np.arange(sites.site_count) < max(1, round(damage.site_share * sites.site_count))
     for _ in range(offer_count):
         step = max(model.record.step + 12, model.review.next_measurement_step)
         if (

@@ -55,7 +55,7 @@ def test_errors_cover_the_choice_of_sites_and_best_ignores_noise(site_count, is_
 
 @pytest.mark.parametrize("has_examples", [False, True])
 @pytest.mark.parametrize(
-    ("site_count", "unit_count", "seed_count"), [(3, 10, 300), (7, 200, 300), (7, 2000, 200)]
+    ("site_count", "unit_count", "seed_count"), [(3, 10, 100), (7, 200, 500), (7, 2000, 200)]
 )
 def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
     site_count, unit_count, seed_count, has_examples
@@ -70,6 +70,8 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
             max_shares = {10: 0.25, 200: 0.06 * has_examples, 2000: 0}
             assert costs["training"] <= max_shares[unit_count] * ACCOUNTANT.limit
         is_recent.append(model.published[-1].step > LAST_STEP / 3)
+        if seed >= 100:
+            continue
         for index in range(1, 61):
             model.judge(3.0 + 0.02 * index, int(step * 1.02**index))
         error = max(item.change.error for item in model.published if item.change)
@@ -78,7 +80,7 @@ def test_after_thirty_days_budget_is_left_and_slow_damage_is_not_served(
         is_last_within_limit.append(last <= best + LIMIT)
         assert "is not published" in explain_publication(model.manifest, model.record)
     assert unit_count == 10 or np.mean(is_recent) >= 0.9
-    assert np.mean(is_last_within_limit) >= 0.95
+    assert np.mean(is_last_within_limit) >= 0.97
 
 
 def test_small_sites_get_versions_by_distance_and_spend_only_when_the_model_has_moved():
@@ -114,6 +116,14 @@ def test_one_report_of_examples_does_not_move_sites_to_the_training_budget(monke
         model.judge(2.0 - index / 2, step * 4**index)
         training_costs.append(model.spent_costs[0]["training"])
     assert training_costs[:2] == [0, 0] and training_costs[2] > 0
+
+
+@pytest.mark.xfail(strict=True, reason="only a measurement shows that the notes became examples")
+def test_distance_stops_vouching_when_plain_text_is_replaced_by_examples():
+    model = ConsortiumModel(5, 200, is_private=True)
+    assert model.judge(4.0, 100) is None
+    model.has_examples = True
+    assert model.judge(4.5, 101) is not None
 
 
 def test_small_site_among_large_ones_keeps_budget():
@@ -169,7 +179,9 @@ def test_clipping_does_not_hide_the_loss_of_a_rare_label(unit_count):
     ids=str,
 )
 def test_lasting_damage_is_not_served(sites, damage, offer_count):
-    assert sum(is_damage_served(sites, damage, seed, offer_count) for seed in SEEDS) <= 1
+    seeds = range(40 if sites.site_count * offer_count > 100 else 300)
+    rate = np.mean([is_damage_served(sites, damage, seed, offer_count) for seed in seeds])
+    assert rate <= (0.05 if sites.unit_count == 10 else 0.03)
 
 
 @pytest.mark.parametrize(("has_examples", "rise"), [(True, 5.0), (False, 1.5)])

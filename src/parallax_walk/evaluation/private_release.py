@@ -18,7 +18,8 @@ from parallax_walk.training.privacy.budget import Mechanism
 
 MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 32, 128
 # A small sample saves time and costs more budget. Above this share, the budget matters more, and
-# a larger sample is taken if it gives the same noise for half of the cost.
+# a larger sample is taken if it gives the same noise for half of the cost. Examples vary more,
+# so any saving suffices for them.
 SMALL_SAMPLE_BUDGET_SHARE, LARGER_SAMPLE_SIZES = 0.005, (MAX_SAMPLE_SIZE, 2 * MAX_SAMPLE_SIZE)
 MAX_RADIUS = 12.0
 # For plain text, a site spends up to this share so that `change` meets `plan.target_noise`. It
@@ -31,7 +32,7 @@ NEGLIGIBLE_BUDGET_SHARE = 1 / 2000
 # Above this multiple of `plan.target_noise`, the error takes up most of the limit. The training
 # units may then be used, with this share of their remaining budget in the place of the held-out
 # budget.
-MAX_HELD_OUT_NOISE_FACTOR, TRAINING_BUDGET_SHARE = 1.2, 0.1
+MAX_HELD_OUT_NOISE_FACTOR, TRAINING_BUDGET_SHARE = 1.1, 0.1
 UNIT_COUNT_LEVELS_PER_OCTAVE = 4
 MIN_SCORED_SHARE = 0.05
 
@@ -83,7 +84,8 @@ def select_release(
             if release and release.budget_share <= SMALL_SAMPLE_BUDGET_SHARE:
                 break
             larger = plan_release(plan, accountant, split, cost, unit_counts[split], size)
-            if 2 * _compute_precision_cost(larger) <= _compute_precision_cost(release):
+            factor = 2 if plan.is_plain_text else 1
+            if factor * _compute_precision_cost(larger) <= _compute_precision_cost(release):
                 release = larger
         return release
 
