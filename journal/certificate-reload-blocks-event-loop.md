@@ -5,11 +5,10 @@
   request or a handshake would stop votes and relaying.
 - **Cause:** Both check the certificate files for a renewal, and the dashboard read its assets for
   each request.
-- **Fix:** The assets are read at the start. The check runs in a thread, for which the loop waits at
-  most 1 s, and not again while it is outstanding. The wait keeps a renewal effective for the very
-  next handshake.
-- **Cost:** A thread for each check. On a slow file system the checks share a wait budget of 1 s plus
-  5% of the time, and a renewal can take effect one check later.
-- **Open:** The first check of a hung directory delays the loop by 1 s
-  (`test_first_hung_check_does_not_block`).
+- **Fix:** The assets are read at the start. The check runs in a thread. Only the connection or request that
+  needs it waits, for at most 1 s after the check's start, so a renewal applies to the very next handshake.
+- **Failed attempt:** The event loop first joined the thread, within a wait budget. A hung directory still
+  stopped the node for 1 s each for the links, the API and the status.
+- **Cost:** A thread for each check. On a slow file system a new connection or a status request takes up to
+  1 s longer, and a renewal can take effect one check later.
 - **Test:** `tests/serving/test_hung_files.py`.

@@ -1,5 +1,6 @@
 """`doctor` passes a site only if its node would work, and reports what the links really use."""
 
+import asyncio
 import errno
 import os
 import shutil
@@ -98,6 +99,7 @@ def test_certificate_of_another_site_does_not_postpone_the_expiry(authority, con
     monitor = CertificateMonitor(config)
     for site, expected_days in ((1, 4), (0, 699)):
         shutil.copy(create_certificate(authority, site, 700), config.certificate_file)
+        asyncio.run(monitor.reload_files())
         assert (monitor.get_expiry()[0] - datetime.now(UTC)).days == expected_days
 
 

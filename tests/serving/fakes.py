@@ -76,6 +76,9 @@ class FakeBackend:
     def list_signed_manifests(self):
         return [self.signed_manifest]
 
+    async def reload_certificates(self):
+        pass
+
     def get_status(self):
         site_ids = [site.site_id for site in self.manifest.sites]
         record = self.create_record(self.newest_slot)

@@ -1,14 +1,18 @@
 """Requests do not keep the event loop waiting for a file system that hangs."""
 
+import asyncio
 import threading
-import time
-from types import SimpleNamespace
 
 import pytest
 
+from parallax_walk import waiting
 from parallax_walk.config import reloading
+from parallax_walk.overlay.connection import LinkLostError
 from parallax_walk.serving import dashboard_routes
+from parallax_walk.serving.client import Client
+from parallax_walk.testbed.link_network import Network
 from tests.serving.fakes import wait_until
+from tests.serving.test_access import write_certificate
 
 
 def test_hung_reload_keeps_the_loaded_value(tmp_path, monkeypatch):
@@ -25,9 +29,9 @@ def test_hung_reload_keeps_the_loaded_value(tmp_path, monkeypatch):
     value = reloading.ReloadedValue([str(path)], load_text)
     is_readable.clear()
     path.write_text("renewed")
-    assert [value.reload_value() for _ in range(3)] == ["old"] * 3
+    assert [asyncio.run(value.reload_value()) for _ in range(3)] == ["old"] * 3
     is_readable.set()
-    wait_until(lambda: value.reload_value() == "renewed")
+    wait_until(lambda: asyncio.run(value.reload_value()) == "renewed")
     assert len(load_calls) == 2
 
 
@@ -38,34 +42,75 @@ def test_dashboard_is_served_from_memory(start_server, monkeypatch, tmp_path):
         assert server.send_request("GET", path).status == 200
 
 
-def test_slow_checks_share_one_timeout(monkeypatch):
-    value, timeouts_s = reloading.ReloadedValue(["a"], str), []
-    clock = SimpleNamespace(now=time.monotonic())
-
-    class RecordingThread(threading.Thread):
-        def join(self, timeout):
-            timeouts_s.append(timeout)
-            super().join()
-
-    def get_file_version(_):
-        clock.now += 0.9
-
-    monkeypatch.setattr(reloading, "threading", SimpleNamespace(Thread=RecordingThread))
-    monkeypatch.setattr(reloading, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    monkeypatch.setattr(reloading, "_get_file_version", get_file_version)
-    for _ in range(100):
-        value.reload_value()
-    assert sum(timeouts_s) < 7
-    clock.now += 60
-    value.reload_value()
-    assert timeouts_s[-1] == reloading.RELOAD_TIMEOUT_S
-
-
-@pytest.mark.xfail(strict=True, reason="the first check of a hung directory blocks for 1 s")
 def test_first_hung_check_does_not_block(monkeypatch):
-    value, is_readable = reloading.ReloadedValue(["a"], str), threading.Event()
-    monkeypatch.setattr(reloading, "_get_file_version", lambda _: is_readable.wait(30))
-    start_time = time.monotonic()
-    value.reload_value()
+    """Only a callback of the event loop ends the check."""
+    monkeypatch.setattr(reloading, "RELOAD_TIMEOUT_S", 60)
+    value, is_readable, results = reloading.ReloadedValue(["a"], str), threading.Event(), []
+    monkeypatch.setattr(
+        reloading, "_get_file_version", lambda _: results.append(is_readable.wait(30))
+    )
+
+    async def release_check():
+        is_readable.set()
+
+    async def reload_concurrently():
+        await asyncio.gather(*(value.reload_value() for _ in range(100)), release_check())
+
+    asyncio.run(reload_concurrently())
+    assert results == [True]
+
+
+@pytest.fixture
+def block_file_checks(monkeypatch):
+    is_readable = threading.Event()
+    monkeypatch.setattr(reloading, "RELOAD_TIMEOUT_S", 0.1)
+    yield lambda: monkeypatch.setattr(reloading, "_get_file_version", lambda _: is_readable.wait())
     is_readable.set()
-    assert time.monotonic() - start_time < 0.5
+
+
+def test_api_accepts_connections_while_files_hang(start_server, tmp_path, block_file_checks):
+    certificate_path, key_path = write_certificate(tmp_path)
+    server = start_server(tls_certificate_file=str(certificate_path), tls_key_file=str(key_path))
+    block_file_checks()
+    assert Client(server.url, ca_file=certificate_path).complete("a").step == 10
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_next_link_uses_renewed_certificates_unless_files_hang(
+    tmp_path, monkeypatch, block_file_checks, is_hung
+):
+    network = Network(tmp_path)
+
+    async def renew_and_reconnect():
+        first, second, _ = await network.start_proxied_pair()
+        old_serials = dict(network.serials)
+        if is_hung:
+            block_file_checks()
+        else:
+            monkeypatch.setattr(reloading, "RELOAD_TIMEOUT_S", 20)
+        for site in (0, 1):
+            network.create_certificate(site, key=network.keys[site])
+        neighbors = {1: first.layer._neighbors[1], 0: second.layer._neighbors[0]}
+        old_links = [None, *(neighbor.link for neighbor in neighbors.values())]
+        neighbors[1].link.connection.abort_connection(LinkLostError("test"))
+        await waiting.wait_until(
+            lambda: all(item.link is not old for item in neighbors.values() for old in old_links)
+        )
+        serials = {site: neighbor.link.identity.serial for site, neighbor in neighbors.items()}
+        assert serials == (old_serials if is_hung else network.serials)
+
+    network.run_scenario(renew_and_reconnect)
+
+
+@pytest.mark.parametrize("path", ["/admin/status", "/metrics", "/readyz"])
+def test_status_is_read_after_the_certificates_are_reloaded(start_server, path):
+    server, calls = start_server(), []
+    get_status = server.backend.get_status
+
+    async def reload_certificates():
+        calls.append("reload")
+
+    server.backend.reload_certificates = reload_certificates
+    server.backend.get_status = lambda: calls.append("status") or get_status()
+    server.send_request("GET", path)
+    assert calls == ["reload", "status"]

@@ -1,17 +1,17 @@
 """A value that is loaded from files, and loaded again when one of them is replaced."""
 
+import asyncio
 import os
 import threading
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
-# The callers run on the event loop, which a hung file system delays once by this much.
+# Callers wait for a check of the files until this long after its start.
 RELOAD_TIMEOUT_S = 1.0
-# Beyond that, a slow file system delays it for at most this share of the time.
-_MAX_WAIT_SHARE = 0.05
 
 
 class ReloadedValue(Generic[T]):
@@ -19,38 +19,35 @@ class ReloadedValue(Generic[T]):
         self._paths = paths
         self._load_value = load_value
         self._file_versions = self._get_file_versions()
-        self._thread: threading.Thread | None = None
+        self._check: Future[None] | None = None
+        self._check_deadline = 0.0
         self._errors: list[Exception] = []
-        self._wait_budget_s, self._refill_time = RELOAD_TIMEOUT_S, time.monotonic()
         self.value = load_value()
 
-    def reload_value(self) -> T:
+    async def reload_value(self) -> T:
         """Return the value. If loading raises, `value` is kept and the next call tries again.
 
-        While file access is outstanding or has used up the wait budget, `value` is returned at
-        once, and a later call gets the result.
+        Concurrent callers share one thread. While it runs past RELOAD_TIMEOUT_S, `value` is
+        returned at once, and a later call gets the result.
         """
-        if self._thread is None or not self._thread.is_alive():
-            now = time.monotonic()
-            refill_s = (now - self._refill_time) * _MAX_WAIT_SHARE
-            timeout_s = min(RELOAD_TIMEOUT_S, self._wait_budget_s + refill_s)
-            self._wait_budget_s, self._refill_time = timeout_s, now
-            self._thread = threading.Thread(target=self._load_changed_files, daemon=True)
-            self._thread.start()
-            self._thread.join(timeout_s)
+        if self._check is None or self._check.done():
+            check: Future[None] = Future()
+            threading.Thread(target=self._load_changed_files, args=(check,), daemon=True).start()
+            self._check, self._check_deadline = check, time.monotonic() + RELOAD_TIMEOUT_S
+        if (remaining_s := self._check_deadline - time.monotonic()) > 0:
+            await asyncio.wait([asyncio.wrap_future(self._check)], timeout=remaining_s)
         if errors := self._errors:
             raise errors.pop()
         return self.value
 
-    def _load_changed_files(self) -> None:
-        start_time = time.monotonic()
+    def _load_changed_files(self, check: Future[None]) -> None:
         try:
             if (versions := self._get_file_versions()) != self._file_versions:
                 self.value, self._file_versions = self._load_value(), versions
             self._errors = []
         except Exception as error:
             self._errors = [error]
-        self._wait_budget_s = max(0.0, self._wait_budget_s - (time.monotonic() - start_time))
+        check.set_result(None)
 
     def _get_file_versions(self) -> list[tuple[int, int, int] | None]:
         return [_get_file_version(path) for path in self._paths]

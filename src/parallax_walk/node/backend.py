@@ -47,6 +47,9 @@ class SiteBackend:
     def list_signed_manifests(self) -> list[bytes]:
         return [self._site.manifests.signed_manifest, *self._site.manifests.conflicting_manifests]
 
+    async def reload_certificates(self) -> None:
+        await self._certificates.reload_files()
+
     def get_status(self) -> NodeStatus:
         status = reporting.get_node_status(self._site)
         status.counters.update(self._host.links.get_counters())

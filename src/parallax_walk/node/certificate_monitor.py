@@ -25,11 +25,13 @@ class CertificateMonitor:
 
         self._expiries = ReloadedValue((*paths, config.key_file), load_expiries)
 
-    def get_expiry(self) -> tuple[datetime, str, str]:
-        """Return the earlier expiry, the name of its certificate, and the remedy."""
+    async def reload_files(self) -> None:
         # Links keep using the old files while the new ones do not load.
         with contextlib.suppress(ConfigurationError):
-            self._expiries.reload_value()
+            await self._expiries.reload_value()
+
+    def get_expiry(self) -> tuple[datetime, str, str]:
+        """Return the earlier expiry, the name of its certificate, and the remedy."""
         site_expiry, ca_expiry = self._expiries.value
         if ca_expiry < site_expiry:
             return ca_expiry, "the CA certificate", NEW_ROOT_FIX

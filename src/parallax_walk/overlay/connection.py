@@ -58,6 +58,17 @@ class Connection(asyncio.Protocol):
         self._decoder = FrameDecoder(self._dispatch_frame)
         self._is_authenticated = False
         self._transport: asyncio.Transport | None = None
+        self._deferred_input: bytes | None = None
+
+    def defer_handshake(self) -> None:
+        """Hold the input of an accepted connection until `resume_handshake`."""
+        self._deferred_input = b""
+
+    def resume_handshake(self, session: TlsSession) -> None:
+        data, self._deferred_input, self._session = self._deferred_input, None, session
+        if data and self._transport is not None and not self._transport.is_closing():
+            self._transport.resume_reading()
+            self.data_received(data)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -70,6 +81,10 @@ class Connection(asyncio.Protocol):
         self._guard_call(self._start_session)
 
     def data_received(self, data: bytes) -> None:
+        if self._deferred_input is not None and self._transport is not None:
+            self._deferred_input += data
+            self._transport.pause_reading()
+            return
         self.has_received = True
         self._counters["bytes_received"] += len(data)
         if not self.is_closed:

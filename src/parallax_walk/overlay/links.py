@@ -114,6 +114,7 @@ class LinkLayer:
         self._scheduler = Scheduler(time.monotonic, self._call_later, self._counters)
         self._neighbors: dict[int, _Neighbor] = {}
         self._inbound_handshakes: list[Handshake] = []
+        self._reload_tasks: set[asyncio.Task[None]] = set()
         self._server: asyncio.Server | None = None
         self._tick_timer: asyncio.TimerHandle | None = None
         self._is_running = False
@@ -296,11 +297,19 @@ class LinkLayer:
         elif connection.idle_tick_count >= HEARTBEAT_TICK_COUNT and connection.is_writable:
             connection.send_heartbeat()
 
-    def _create_handshake(self, dialed_peer: int | None = None) -> Handshake:
+    async def _reload_credentials(self) -> None:
         try:
-            self._credentials.reload_files()
+            await self._credentials.reload_files()
         except ConfigurationError as error:
             self._log_warning("credentials_not_reloaded", "", error)
+
+    async def _resume_handshake(self, connection: Connection) -> None:
+        try:
+            await self._reload_credentials()
+        finally:
+            connection.resume_handshake(self._credentials.create_session(server_side=True))
+
+    def _create_handshake(self, dialed_peer: int | None = None) -> Handshake:
         return Handshake(self, self._credentials, self._counters, _HANDSHAKE_TIMEOUT_S, dialed_peer)
 
     def _accept_connection(self) -> Connection:
@@ -314,6 +323,10 @@ class LinkLayer:
         handshake.outcome.add_done_callback(
             lambda outcome: self._record_outcome(handshake.connection.remote_host, outcome.result())
         )
+        handshake.connection.defer_handshake()
+        task = asyncio.create_task(self._resume_handshake(handshake.connection))
+        self._reload_tasks.add(task)
+        task.add_done_callback(self._reload_tasks.discard)
         return handshake.connection
 
     def _start_dialing(self, neighbor: _Neighbor) -> None:
@@ -335,6 +348,7 @@ class LinkLayer:
         attempt_count = 0
         while neighbor.link is None:
             await asyncio.sleep(delay_s * random.uniform(0.6, 1.0))
+            await self._reload_credentials()
             if neighbor.link is not None:
                 return
             attempt_count += 1

@@ -97,9 +97,9 @@ class Credentials:
         self._paths = (config.certificate_file, config.key_file, config.ca_file)
         self._contexts = ReloadedValue(self._paths, self._create_contexts)
 
-    def reload_files(self) -> None:
+    async def reload_files(self) -> None:
         """Load the files if they changed. On ConfigurationError the old contexts stay in use."""
-        self._contexts.reload_value()
+        await self._contexts.reload_value()
 
     def create_session(self, server_side: bool) -> TlsSession:
         return TlsSession(self._contexts.value[server_side], server_side)

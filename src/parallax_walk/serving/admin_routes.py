@@ -23,6 +23,7 @@ class AdminRoutes:
         self._ledger = ledger
 
     async def get_status(self, request: web.Request) -> web.Response:
+        await self._backend.reload_certificates()
         return build_json_response(self._backend.get_status())
 
     async def list_sites(self, request: web.Request) -> web.Response:

@@ -15,6 +15,9 @@ class NodeBackend(Protocol):
     def list_signed_manifests(self) -> list[bytes]:
         """Return the current manifest, followed by any that conflict with it."""
 
+    async def reload_certificates(self) -> None:
+        """Update the certificate fields of `get_status` from the files."""
+
     def get_status(self) -> NodeStatus: ...
 
     def get_newest_record(self) -> tuple[Record, float]:

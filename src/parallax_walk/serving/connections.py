@@ -14,6 +14,8 @@ from typing import Any, cast
 
 from aiohttp import web
 
+from parallax_walk.config.reloading import ReloadedValue
+from parallax_walk.serving.listener import reload_tls_context
 from parallax_walk.serving.throttle import Throttle
 
 LISTEN_BACKLOG = 1024
@@ -154,7 +156,7 @@ class ConnectionAcceptor:
         self,
         create_handler: Callable[[], asyncio.Protocol],
         throttle: Throttle,
-        tls_context: ssl.SSLContext | None,
+        tls_context: ReloadedValue[ssl.SSLContext] | None,
     ) -> None:
         self._create_handler = create_handler
         self._throttle = throttle
@@ -215,14 +217,20 @@ class ConnectionAcceptor:
         return task.cancel()
 
     async def _serve_connection(self, accepted: socket.socket, connection: Connection) -> None:
+        tls_context = None
         if self._tls_context is not None:
             self._throttle.charge_time(TLS_HANDSHAKE_CPU_S)
+            try:
+                tls_context = await reload_tls_context(self._tls_context)
+            except BaseException:
+                accepted.close()
+                raise
         with suppress(OSError):
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: connection,
                 accepted,
-                ssl=self._tls_context,
-                ssl_handshake_timeout=TLS_HANDSHAKE_TIMEOUT_S if self._tls_context else None,
+                ssl=tls_context,
+                ssl_handshake_timeout=TLS_HANDSHAKE_TIMEOUT_S if tls_context else None,
             )
             try:
                 await connection.closed.wait()

@@ -23,26 +23,24 @@ def parse_listen_address(config: ApiConfig) -> tuple[str, int]:
     return host, port
 
 
-def create_tls_context(config: ApiConfig) -> ssl.SSLContext | None:
-    """Return a context whose handshakes use the files as they are at that time."""
+def create_tls_context(config: ApiConfig) -> ReloadedValue[ssl.SSLContext] | None:
     certificate_file, key_file = config.tls_certificate_file, config.tls_key_file
     if certificate_file is None and key_file is None:
         return None
     if certificate_file is None or key_file is None:
         raise ConfigurationError("set both api.tls_certificate_file and api.tls_key_file, or none")
-    contexts = ReloadedValue(
+    return ReloadedValue(
         (certificate_file, key_file), partial(_load_context, certificate_file, key_file)
     )
 
-    def select_context(connection: ssl.SSLObject | ssl.SSLSocket, *_: object) -> None:
-        try:
-            contexts.reload_value()
-        except ConfigurationError as error:
-            logger.warning("api_certificate_not_reloaded", extra={"fields": {"cause": str(error)}})
-        connection.context = contexts.value
 
-    contexts.value.sni_callback = select_context
-    return contexts.value
+async def reload_tls_context(context: ReloadedValue[ssl.SSLContext]) -> ssl.SSLContext:
+    """Return the context of the current files, or the previous one if they do not load."""
+    try:
+        await context.reload_value()
+    except ConfigurationError as error:
+        logger.warning("api_certificate_not_reloaded", extra={"fields": {"cause": str(error)}})
+    return context.value
 
 
 def _load_context(certificate_file: str, key_file: str) -> ssl.SSLContext:

@@ -110,6 +110,7 @@ class NodeCollector(Collector):
 
 class Metrics:
     def __init__(self, backend: NodeBackend) -> None:
+        self._backend = backend
         self._registry = CollectorRegistry()
         self._registry.register(NodeCollector(backend))
         ProcessCollector(registry=self._registry)
@@ -128,5 +129,6 @@ class Metrics:
         self._durations.labels(route).observe(duration_s)
 
     async def export_metrics(self, request: web.Request) -> web.Response:
+        await self._backend.reload_certificates()
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=generate_latest(self._registry), headers=headers)

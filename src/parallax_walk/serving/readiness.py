@@ -46,6 +46,7 @@ class ProbeRoutes:
         return build_json_response({"status": "ready"})
 
     async def _find_obstacle(self) -> str | None:
+        await self._backend.reload_certificates()
         status = self._backend.get_status()
         if status.storage_error is not None and not status.is_storage_slow:
             return "the node cannot write to its disk"
