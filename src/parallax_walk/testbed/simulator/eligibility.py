@@ -75,8 +75,9 @@ class Eligibility:
 
     def _is_impaired(self, site: int) -> bool:
         """Return whether a slow disk or a recent suspension may keep `site` off the route."""
-        run_s = self._simulation.loop.now - self._resumed_at.get(site, -math.inf)
-        return run_s <= STABLE_RUN_S or self._simulation.machines[site].disk_slowdown > 1
+        slow_until = self._simulation.hosts[site].disk_slow_until
+        healthy_since = max(self._resumed_at.get(site, -math.inf), slow_until)
+        return self._simulation.loop.now - healthy_since <= STABLE_RUN_S
 
     def _is_withheld(self, site: int) -> bool:
         host = self._simulation.hosts[site]

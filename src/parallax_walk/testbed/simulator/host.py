@@ -43,6 +43,7 @@ class SimulatedHost(Process):
         self._machine = machine
         self._loop = simulation.loop
         self._random = simulation.random
+        self.disk_slow_until = float("-inf")
         self._io_jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
         self.trainer = SimulatedTrainer(simulation, machine, self)
         self.evaluator = SimulatedEvaluator(simulation, self)
@@ -71,7 +72,7 @@ class SimulatedHost(Process):
     def run_io(self, function: Callable[[], Any], callback: Callable[[Any], None]) -> None:
         self._io_jobs.append((function, callback))
         if len(self._io_jobs) == 1:
-            self._loop.call_later(self._draw_disk_latency_s(), self, self._write_to_disk)
+            self._schedule_disk_step(self._write_to_disk)
 
     def run_compute(self, function: Callable[[], Any], callback: Callable[[Any], None]) -> None:
         parameter_count = self._simulation.schedule.parameter_count
@@ -117,7 +118,13 @@ class SimulatedHost(Process):
     def _write_to_disk(self) -> None:
         self._pass_crash_point("write")
         result = _call_function(self._io_jobs[0][0])
-        self._loop.call_later(self._draw_disk_latency_s(), self, self._sync_disk, result)
+        self._schedule_disk_step(self._sync_disk, result)
+
+    def _schedule_disk_step(self, function: Callable[..., None], *arguments: Any) -> None:
+        latency_s = self._draw_disk_latency_s()
+        if latency_s > DISK_LATENCY_RANGE_S[1]:
+            self.disk_slow_until = self._loop.now + latency_s
+        self._loop.call_later(latency_s, self, function, *arguments)
 
     def _sync_disk(self, result: Any) -> None:
         self._pass_crash_point("sync")
@@ -125,7 +132,7 @@ class SimulatedHost(Process):
         self._pass_crash_point("synced")
         _, callback = self._io_jobs.popleft()
         if self._io_jobs:
-            self._loop.call_later(self._draw_disk_latency_s(), self, self._write_to_disk)
+            self._schedule_disk_step(self._write_to_disk)
         callback(result)
 
     def _pass_crash_point(self, operation: str) -> None:
