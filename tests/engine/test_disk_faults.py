@@ -194,3 +194,13 @@ def test_idle_holder_with_a_failed_disk_gives_up_the_token():
     simulation.hosts[holder.site].engine.replica.writer.set_value("key", b"value")
     simulation.loop.run_for(90)
     assert simulation.checker.chosen[-1].next_holder not in (holder, None)
+
+
+def test_site_without_room_for_weights_keeps_serving_its_newest_version():
+    simulation, steps = ScriptedSimulation(5), []
+    simulation.wait_for_saves(75)
+    set_failure(simulation, 2, "write_blob", True)
+    for _ in range(20):
+        simulation.hosts[2].engine.reads.resolve_version(0, lambda item: steps.append(item.step))
+        simulation.loop.run_for(2)
+    assert steps == sorted(steps) and len(steps) == 20

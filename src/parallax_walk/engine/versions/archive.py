@@ -187,7 +187,8 @@ class Archive:
         reviewed = anchor.review.list_versions()
         known = (*reviewed, manifest.genesis.published, *versions, *self.versions, anchor.published)
         by_step = {item.step: item for item in known if item.step <= anchor.published.step}
-        pinned_steps = {item.step for item in reviewed}
+        # Readers keep the newest stored version until a later one is stored.
+        pinned_steps = {item.step for item in (*reviewed, *self.list_published()[-1:])}
         # The version that release 0.2.0 kept as its best.
         if earlier := [v for v in by_step.values() if v.held_out_loss and not v.loss_source]:
             pinned_steps.add(min(earlier, key=lambda item: item.held_out_loss or 0.0).step)
