@@ -6,6 +6,7 @@ import re
 import socket
 import subprocess
 import sys
+import threading
 import tomllib
 from pathlib import Path
 from types import SimpleNamespace
@@ -158,6 +159,25 @@ def test_query_timeout_is_named():
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         result = CliRunner().invoke(app, ["query", "a", "--timeout", "0.2", "--url", url])
     assert "timeout of 0.2 s" in str(result.exception)
+
+
+@pytest.mark.parametrize("prefix", [b"X-Padding: ", b"Content-Length: 99999\r\n\r\n"])
+def test_timeout_ends_a_response_that_arrives_byte_by_byte(prefix):
+    is_finished = threading.Event()
+
+    def send_response():
+        with listener.accept()[0] as connection:
+            connection.sendall(b"HTTP/1.1 200 OK\r\n" + prefix)
+            for _ in range(500):
+                if is_finished.wait(0.02):
+                    break
+                connection.sendall(b" ")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=send_response, daemon=True).start()
+        with pytest.raises(ParallaxError, match="timeout of 1 s"):
+            Client(f"127.0.0.1:{listener.getsockname()[1]}", timeout_s=1).complete("a")
+        is_finished.set()
 
 
 def test_wrong_scheme_or_path_is_explained(start_server):

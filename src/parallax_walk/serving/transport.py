@@ -1,7 +1,10 @@
 """Sends the client's HTTP requests, and fails over between sites."""
 
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -54,6 +57,27 @@ def decode_json(data: bytes, body_type: type[Result]) -> Result:
         raise SiteError(f"the response is not from a Parallax Walk node: {error}") from None
 
 
+class _DeadlineError(urllib3.exceptions.TimeoutError):
+    pass
+
+
+def _call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Result:
+    """A socket's timeout restarts with every received segment, so it is no deadline."""
+    future: Future[Result] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    try:
+        return future.result(timeout_s)
+    except TimeoutError:
+        raise _DeadlineError from None
+
+
 class Transport:
     def __init__(
         self,
@@ -91,8 +115,13 @@ class Transport:
         preload_content: bool = True,
         timeout_s: float | None = None,
     ) -> urllib3.BaseHTTPResponse:
-        """POST `body`, or GET if it is None. Raise SiteError unless the status is 200."""
-        response = self._pool.request(
+        """POST `body`, or GET if it is None. Raise SiteError unless the status is 200.
+
+        The timeout limits the whole request. For a POST without `timeout_s`, and for content that
+        is not preloaded, it limits each period without progress.
+        """
+        send = partial(
+            self._pool.request,
             "GET" if body is None else "POST",
             url,
             body=body,
@@ -100,6 +129,8 @@ class Transport:
             preload_content=preload_content,
             timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=timeout_s or self._timeout_s),
         )
+        is_upload = body is not None and timeout_s is None
+        response = send() if is_upload else _call_with_timeout(send, timeout_s or self._timeout_s)
         if response.status == 200:
             return response
         try:
@@ -142,7 +173,7 @@ class Transport:
     def _describe_failure(self, error: urllib3.exceptions.HTTPError) -> str:
         cause = error.__cause__ or error
         match error:
-            case urllib3.exceptions.ReadTimeoutError():
+            case urllib3.exceptions.ReadTimeoutError() | _DeadlineError():
                 return (
                     f"no response within the timeout of {self._timeout_s:g} s; "
                     "the site may be overloaded, or still loading the model"
