@@ -161,6 +161,17 @@ def test_pause_at_a_cut_off_site_says_that_fewer_sites_may_end_it():
     simulation.wait_for_saves(3)
 
 
+def test_pause_says_that_members_other_than_acceptors_may_complete_the_majority():
+    simulation = ScriptedSimulation(9)
+    acceptors = simulation.list_acceptors()
+    others = simulation.list_others(acceptors)
+    simulation.stop_sites(acceptors[:4] + others)
+    pause = simulation.expect_pause()
+    assert (pause.site_count, pause.has_alternatives) == (2, True)
+    simulation.start_sites([acceptors[0], others[0]])
+    simulation.wait_for_saves(3)
+
+
 @pytest.mark.parametrize("absent", [(4,), (2, 3, 4, 5, 6)])
 def test_pause_after_a_blackout_has_no_alternatives(absent):
     simulation = ScriptedSimulation(9, link_offsets=(1, 2))

@@ -205,6 +205,8 @@ def _create_pause(
         has_alternatives = max(count, deficit) > 0 and not adjacent >= (
             parents.keys() if deficit else candidates - view.reachable
         )
+        # Any member counts toward the majority.
+        has_alternatives |= deficit > count and not interchangeable >= parents.keys()
         reason += ALTERNATIVES_ADVICE * has_alternatives
         sites = tuple(sorted(interchangeable))
         return Pause(cause, reason, sites, max(count, deficit), has_alternatives)
