@@ -34,6 +34,8 @@ RANK_DELAY_S = 0.8
 PRE_VOTE_RESEND_INTERVAL_S = 0.08
 PREPARE_RESEND_INTERVAL_S = 0.2
 ELECTION_TIMEOUT_S = 3.0
+# A candidate that could not receive weights which exist stands last for this long.
+DEMOTION_S = 600.0
 # If no trainer is ready after this time, the candidate takes the token itself, to publish the last
 # updates and carry out orders.
 IDLE_ELECTION_DELAY_S = 10.0

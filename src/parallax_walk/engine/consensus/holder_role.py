@@ -91,6 +91,7 @@ class HolderRole:
                 self._resign(turn, "commits are stalled")
                 return
         if turn.failure is not None:
+            turn.record_failure(replica.anchor)
             self._resign(turn, turn.failure)
         elif handoff := turn.create_handoff(replica.latest.chain):
             self._propose_child(turn, handoff)

@@ -57,7 +57,11 @@ class Regenerator:
         self._attempt: Attempt | None = None
         self._suspicious_since: float | None = None
         self._retry_at = float("-inf")
+        self._resumption_started_at = context.get_time()
         self._attempt_count = 0
+        # The attempts since the last commit that failed to receive weights which another site has.
+        self._failed_fetch_count = 0
+        self._demoted_until = float("-inf")
         # Records whose weights no site delivered.
         self._unobtainable_hashes: set[bytes] = set()
         replica.add_commit_listener(self._reset_backoff)
@@ -66,7 +70,7 @@ class Regenerator:
     def poll(self) -> None:
         replica, attempt = self._replica, self._attempt
         is_eligible = replica.is_acceptor_site and replica.is_active
-        is_resumer = is_eligible and self._resumer.is_responsible()
+        is_resumer = is_eligible and self._is_resumer()
         if not is_resumer:
             self._resumer.stop_survey()
         if not is_eligible or (attempt and attempt.term_id != get_term_id(replica.anchor)):
@@ -83,6 +87,15 @@ class Regenerator:
         elif attempt is not None or (attempt := self._start_attempt()) is not None:
             self._continue_pre_vote(attempt)
         self._search.poll()
+
+    def _is_resumer(self) -> bool:
+        """While the first site's resumption stalls, those that have the weights try in turn."""
+        state, now = self._replica.state, self._context.get_time()
+        if state.resumption is None or state.resumption[0] != get_term_id(state.anchor):
+            self._resumption_started_at = now
+        turn = int((now - self._resumption_started_at) / self._get_max_fetch_s())
+        has_weights = self._weights.has_file(state.acceptor.chain.tail.weights_hash)
+        return self._resumer.is_responsible(turn if has_weights else 0)
 
     def _is_regeneration_needed(self) -> bool:
         state = self._replica.state
@@ -114,7 +127,8 @@ class Regenerator:
         ranking = sorted(voters, key=lambda voter: voter.site not in durable)
         if context.voter not in ranking:
             return None
-        if now - self._suspicious_since < timeouts.RANK_DELAY_S * ranking.index(context.voter):
+        rank = ranking.index(context.voter) + len(ranking) * (now < self._demoted_until)
+        if now - self._suspicious_since < timeouts.RANK_DELAY_S * rank:
             return None
         if self._watchdog.is_receiving_update():
             return None
@@ -180,17 +194,35 @@ class Regenerator:
             timeout_s += get_vote_delay_s(self._context.topology, replica.anchor)
         else:
             timeout_s += self._weights.get_stall_timeout_s()
-        if now - max(attempt.progress_at, self._weights.get_progress_time()) <= timeout_s:
+        # Transfers that break and restart make progress without end.
+        progress_at = min(
+            self._weights.get_progress_time(),
+            attempt.progress_at + self._get_max_fetch_s() * 2**self._failed_fetch_count,
+        )
+        if now - max(attempt.progress_at, progress_at) <= timeout_s:
             if now - attempt.sent_at >= timeouts.PREPARE_RESEND_INTERVAL_S:
                 attempt.sent_at = now
                 replica.apply_input(RequestPromises())
             return
+        self._end_attempt()
         if chain is not None:
+            is_repeated = chain.tail.hash in self._unobtainable_hashes
+            if is_repeated and self._search.list_sources(chain.tail.weights_hash):
+                self._demote_site()
             self._search.start_search()
             if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
                 self._search.required_hash = chain.tail.weights_hash
             self._unobtainable_hashes.add(chain.tail.hash)
-        self._end_attempt()
+
+    def _demote_site(self) -> None:
+        """Stay silent until the other acceptors suspect this candidate, and then stand last."""
+        now = self._context.get_time()
+        self._failed_fetch_count = min(self._failed_fetch_count + 1, MAX_BACKOFF_EXPONENT)
+        self._retry_at = now + timeouts.MIN_SILENCE_TIMEOUT_S * (2**self._failed_fetch_count - 1)
+        self._demoted_until = now + timeouts.DEMOTION_S
+
+    def _get_max_fetch_s(self) -> float:
+        return timeouts.MAX_WAIT_TRANSFER_COUNT * self._weights.get_stall_timeout_s()
 
     def _require_weights(self, candidacy: Candidacy, chain: Chain) -> bool:
         weights_hash = chain.tail.weights_hash
@@ -230,7 +262,7 @@ class Regenerator:
         self._attempt = self._suspicious_since = None
 
     def _reset_backoff(self, records: list[Record]) -> None:
-        self._attempt_count = 0
+        self._attempt_count = self._failed_fetch_count = 0
         self._search.stop_search()
         self._unobtainable_hashes.clear()
         if records[-1].next_holder is None:

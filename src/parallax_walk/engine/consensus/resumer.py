@@ -12,7 +12,7 @@ from parallax_walk.status import PauseCause
 
 
 class Resumer:
-    """Only the first acceptor site that can write surveys, because every site replies."""
+    """At most two acceptor sites survey at a time, because every site replies."""
 
     def __init__(
         self, context: Context, replica: Replica, surveys: Surveys, notices: Notices
@@ -27,12 +27,15 @@ class Resumer:
         self._pending_notice: tuple[PauseCause, frozenset[int], frozenset[int]] | None = None
         replica.subscribe(ReportSurvey, self._record_decision)
 
-    def is_responsible(self) -> bool:
-        """Return whether the open term needs a resumption, and this site must lead it."""
+    def is_responsible(self, rank: int) -> bool:
+        """Return whether the open term needs a resumption, and this site is first or has `rank`."""
         topology, anchor = self._context.topology, self._replica.anchor
         durable = topology.get_view().durable
         writable = [voter for voter in anchor.child_acceptors if voter.site in durable]
-        if not writable or writable[0].site != self._context.site:
+        if not writable or self._context.site not in (
+            writable[0].site,
+            writable[rank % len(writable)].site,
+        ):
             return False
         continuous = [voter for voter in writable if topology.is_present(voter)]
         return len(continuous) < len(writable) and not has_quorum(anchor, continuous)

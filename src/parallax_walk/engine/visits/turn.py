@@ -27,7 +27,7 @@ from parallax_walk.engine.weights.recipients import FollowerPolicy
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.errors import ParallaxError, WorkerError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.records import Entry, Kind, Visit
+from parallax_walk.protocol.records import Entry, Kind, Record, Visit
 from parallax_walk.training.update import TrainedUpdate
 from parallax_walk.walk.policies import advance_walk
 from parallax_walk.walk.readiness import get_overtaken_count, select_receiver, yield_turn
@@ -40,6 +40,7 @@ PLANNING_DELAY_S = 0.002
 # first time. It waits for the second beyond the expected end of its visit.
 YIELD_COST_S, OVERDUE_TIMEOUT_S = 0.15, 0.05
 VERSION_DELAY_MS = 3000
+MISSING_WEIGHTS_MESSAGE = "the weights did not arrive"
 OVERDUE_MESSAGE = "the visit gave no result long after walk.visit_deadline_s"
 
 
@@ -139,6 +140,14 @@ class Turn:
             self._cancel_job()
             self._fail_visit(WorkerError(OVERDUE_MESSAGE))
 
+    def record_failure(self, anchor: Record) -> None:
+        """Missing weights count as a failed visit if a quorum of acceptors has received them."""
+        if (
+            self.failure == MISSING_WEIGHTS_MESSAGE
+            and anchor.weights_hash == self.parent.weights_hash
+        ):
+            self._fail_visit(ParallaxError(self.failure))
+
     def skip_visit(self) -> None:
         """Abandon a running visit."""
         if self._is_working and self._outcome is None:
@@ -190,7 +199,7 @@ class Turn:
             # Bytes that keep arriving and never amount to the weights must not hold the token.
             max_wait_s = timeouts.MAX_WAIT_TRANSFER_COUNT * transfer_s
             if context.get_time() - min(progress_at, self.received_at + max_wait_s) > timeout_s:
-                self.failure = "the weights did not arrive"
+                self.failure = MISSING_WEIGHTS_MESSAGE
         return entry
 
     def _start_visit(self, base: CachedWeights) -> None:

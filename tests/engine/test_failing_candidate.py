@@ -1,0 +1,35 @@
+"""An acceptor that receives small messages but no whole weights cannot block elections."""
+
+import pytest
+
+from parallax_walk.engine.messages import DiffChunk, WeightsChunk
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def drop_weights(simulation, site, shows_progress):
+    engine = simulation.hosts[site].engine
+    for message_type in (DiffChunk, WeightsChunk):
+        engine.context.network._handlers[message_type].clear()
+    engine.weights.observe_proposal = lambda *_: None
+    if shows_progress:
+        engine.weights.get_progress_time = lambda: engine.context.get_time() - 0.5
+
+
+@pytest.mark.parametrize("shows_progress", [False, True])
+@pytest.mark.parametrize("is_blackout", [False, True])
+def test_other_acceptors_replace_a_candidate_without_weights(is_blackout, shows_progress):
+    simulation = ScriptedSimulation(7)
+    site = simulation.list_acceptors()[0]
+    simulation.stop_sites([site])
+    simulation.wait_for_saves(3)
+    (simulation.cut_power if is_blackout else simulation.stop_sites)(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    drop_weights(simulation, site, shows_progress)
+    simulation.wait_for_saves(20, timeout_s=240)
+
+
+def test_holder_without_weights_does_not_cause_regenerations_in_every_round():
+    simulation = ScriptedSimulation(7)
+    drop_weights(simulation, simulation.list_acceptors()[-1], shows_progress=False)
+    simulation.wait_for_saves(150, timeout_s=120)
+    assert simulation.event_counts["regenerated"] <= 4
