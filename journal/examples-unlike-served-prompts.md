@@ -15,7 +15,6 @@ true, and its column is matched like any other.
 renamed. Examples with several text parts that an earlier release stored stay joined until they are
 prepared into a new directory.
 
-**Open.** `/v1/completions` keeps CRLF, because an echoed or scored prompt must stay the client's text.
-An example of two strings is still stored with LF.
+`/v1/completions` [keeps CRLF](crlf-in-text-prompts.md).
 
 **Test.** `tests/training/test_served_prompts.py`.

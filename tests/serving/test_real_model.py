@@ -134,3 +134,17 @@ def test_stream_helper_counts_each_logprob_once(start_server):
     with completions.stream(**options) as stream:
         choices = stream.until_done().current_completion_snapshot.choices
     assert [len(choice.logprobs.content) for choice in choices] == expected == [3, 3, 3]
+
+
+def test_text_prompt_keeps_its_line_endings_as_in_stock_peft(start_server, tmp_path):
+    server = start_server(FakeBackend(STEPS), uses_worker=True)
+    client, tokenizer, texts = Client(server.url), ByteTokenizer(), set()
+    directory = client.export_version(tmp_path)
+    stock_model = PeftModel.from_pretrained(create_tiny_model(MODEL), directory).eval()
+    for prompt in ("pain\nfever\n", "pain\r\nfever\r\n"):
+        tokens = torch.tensor([tokenizer.start_tokens + list(prompt.encode())])
+        output = stock_model.generate(input_ids=tokens, max_new_tokens=16, do_sample=False)
+        expected = tokenizer.decode_tokens(output[0, tokens.shape[1] :].tolist())
+        assert client.complete(prompt, temperature=0).text == expected
+        texts.add(expected)
+    assert len(texts) == 2
