@@ -14,7 +14,7 @@ from parallax_walk.overlay.router import LEDGER_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.testbed.scenario import create_scenario
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.walk.state import MAX_ROUTE_LENGTH
+from parallax_walk.walk.state import MAX_ROUTE_LENGTH, decode_walk_state
 
 SITE_COUNT, SLOW_SITE = 40, 21
 
@@ -70,11 +70,19 @@ def test_site_without_diffs_fetches_again_after_an_election():
     engine = simulation.hosts[SLOW_SITE].engine
     follower, chosen = engine.weights._follower, simulation.checker.chosen
 
+    def get_newest_route():
+        entries = [
+            host.engine.replica.latest.chain.entries[-1] for host in simulation.hosts.values()
+        ]
+        return decode_walk_state(max(entries, key=lambda item: item.record.slot).walk_state).route
+
     def has_unused_weights():
         target = follower._target and follower._target[0]
         is_recent = target and target.step > chosen[-1].step - 15
         has_weights = is_recent and target.weights_hash in follower._cache
-        return has_weights and not engine.context.has_early_visit and follower._distance > 10
+        # A proposal that is still in flight must not start the visit before the election.
+        is_distant = follower._distance > 10 and SLOW_SITE in get_newest_route()[11:]
+        return has_weights and not engine.context.has_early_visit and is_distant
 
     while not has_unused_weights():
         assert simulation.loop.now < 60
@@ -86,8 +94,7 @@ def test_site_without_diffs_fetches_again_after_an_election():
             and start_tails.append(engine.replica.latest.chain.tail)
         )
     )
-    tails = [host.engine.replica.latest.chain.tail for host in simulation.hosts.values()]
-    simulation.stop_site(max(tails, key=lambda tail: tail.slot).next_holder.site, is_silent=False)
+    simulation.stop_site(get_newest_route()[0], is_silent=False)
     assert simulation.loop.run_until(lambda: start_tails, 10)
     tail = start_tails[0]
     assert tail.epoch > 0 and tail.next_holder.site != SLOW_SITE
