@@ -309,3 +309,13 @@ def test_repeated_exports_keep_notes_that_were_misfiled_under_a_removed_patient(
     assert run_unanswered(tmp_path, "exports", None)["error"] is None
     assert "--moved-notes" in run_unanswered(tmp_path, "exports/0.csv", None)["error"]
     assert read_all_notes(tmp_path) == ["b", "c", "d"]
+
+
+def test_two_changes_of_a_number_in_one_run_need_no_note_identifiers(tmp_path):
+    (tmp_path / "exports").mkdir()
+    prepare_rows(tmp_path, (1, "", "a"), (1, "", "b"))
+    for number in (8, 9):
+        content = encode_rows(HEADER, (number, "", "a"), (number, "", "b"))
+        (tmp_path / f"exports/{number}.csv").write_bytes(content)
+    assert run_unanswered(tmp_path, "exports", None)["merged_patient_count"] == 2
+    assert list_units(tmp_path) == [["a", "b"]]

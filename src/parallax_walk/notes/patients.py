@@ -43,6 +43,12 @@ _SPLIT_KINDS = (Kind.TRAINING_PATIENT, Kind.HELD_OUT_PATIENT)
 _THIRD_HOLDER = """
 SELECT 1 FROM notes AS own CROSS JOIN notes AS other USING (text_digest)
 WHERE own.unit_id = ?1 AND other.unit_id NOT IN (?1, ?2)"""
+# The first of a text's only two holders, if the second has copied their texts in an earlier file.
+_COPIED_HOLDER = """
+WITH holders AS (SELECT unit_id FROM notes WHERE text_digest = ?1 LIMIT 3)
+SELECT source FROM evidence WHERE (SELECT count(*) FROM holders) = 2
+    AND kind = 'text' AND source IN holders AND target IN holders
+    AND note_count > 1 AND file_index < ?2"""
 # A text that a further patient has is a template.
 _SHARED_NOTES = """
 SELECT unit_id, count(DISTINCT id_digest), max(total_count), min(location)
@@ -209,6 +215,11 @@ class PatientTracker:
                 self._add_evidence("text", holder.unit_id, patient.unit_id, record)
                 if record.note_id is not None and holder.id_digest is not None:
                     self._doubtful_pairs.add((holder.unit_id, patient.unit_id))
+            elif record.note_id is None and patient.unit_id > self._last_old_unit_id:
+                if source := self._read_integer(
+                    _COPIED_HOLDER, holder.text_digest, record.file_index
+                ):
+                    self._add_evidence("text", source, patient.unit_id, record)
 
     def compare_former_owner(
         self, record: NoteRecord, patient: Unit, id_digest: bytes | None, text_digest: bytes
@@ -394,7 +405,9 @@ class PatientTracker:
         self, source: int, target: int, match_count: int, location: str, copying_ids: set[int]
     ) -> bool:
         is_withdrawn = source == _WITHDRAWN_UNIT_ID
-        note_count = self._count_notes(target if is_withdrawn else source)
+        if not is_withdrawn and self._get_survivor_id(source) == self._get_survivor_id(target):
+            return False
+        note_count = self._count_notes(target if is_withdrawn else self._get_survivor_id(source))
         if not is_withdrawn and not self._tables.get_unit(source).is_patient:
             return False
         min_match_count = 1 if self._is_withdrawn(target) else min(2, note_count)
