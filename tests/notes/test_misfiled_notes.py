@@ -319,3 +319,14 @@ def test_two_changes_of_a_number_in_one_run_need_no_note_identifiers(tmp_path):
         (tmp_path / f"exports/{number}.csv").write_bytes(content)
     assert run_unanswered(tmp_path, "exports", None)["merged_patient_count"] == 2
     assert list_units(tmp_path) == [["a", "b"]]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_removed_note_under_another_patients_new_number_erases_nobody_unasked(tmp_path, step):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    run_remove(tmp_path, "--patient=1")
+    rows = [(9, 1, "a"), (9, 3, "c"), (9, 4, "d")][::step]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows)["error"]
+    assert (
+        prepare_rows(tmp_path, *rows, options=["--moved-notes=same-patient"])["removed_count"] == 2
+    )

@@ -33,6 +33,16 @@ class PatientQuestions:
             self._unanswered_moves[location] = True
         return answer == SameText.SAME_PATIENT
 
+    def require_merge(self, record: NoteRecord) -> None:
+        """The rows of `record`'s patient are already skipped, so no other answer can be applied."""
+        if self._given.get(Question.MOVED_NOTES) != SameText.SAME_PATIENT:
+            raise UncertainSourcesError(
+                record.format_location(),
+                "this new record number has notes of both a withdrawn and a stored patient; pass "
+                "--moved-notes same-patient if they are one patient, or else first import the "
+                "stored patient's rows in a separate run",
+            )
+
     def is_same_patient(self, location: str, may_be_template: bool = True) -> bool:
         """A stored answer counts only if it is `other-patient`, and with `may_be_template`."""
         answer = self._answers_by_location[location].get_answer(Question.SAME_TEXT)

@@ -79,6 +79,8 @@ class PatientTracker:
         self._questions = PatientQuestions(answers)
         # The pairs of units whose equal texts may be templates, however many they are.
         self._doubtful_pairs: set[tuple[int, int]] = set()
+        # The new numbers that this import has withdrawn, because they had a withdrawn note.
+        self._newly_withdrawn_digests: set[bytes] = set()
         # By unit, the withdrawn patients who had each of its withdrawn texts.
         self._common_owners: dict[int, set[bytes]] = {}
         for table in _TEMPORARY_TABLES:
@@ -258,7 +260,8 @@ class PatientTracker:
             return
         if not (withdrawals.is_withdrawn(entry) or record.answers.trusts_note_ids):
             self._add_withdrawn_conflict(record, self.register_patient(record))
-        elif patient is None or patient.unit_id > self._last_old_unit_id:
+        elif patient is None or not self._has_earlier_notes(patient):
+            self._newly_withdrawn_digests.add(patient_digest)
             withdrawals.withdraw_entries(withdrawals.list_patient_entries(record.patient_id or ""))
         else:
             total_count = withdrawals.count_patient_texts(text_hash)
@@ -275,6 +278,8 @@ class PatientTracker:
         elif is_same_text or record.answers.trusts_note_ids:
             # A row that repeats a corrected misfiling may be from an old export, so it asks.
             digest = self._tables.key.digest_patient_id(record.patient_id or "")
+            if digest in self._newly_withdrawn_digests:
+                self._questions.require_merge(record)
             is_misfiled = self._withdrawals.is_misfiled(stored.id_digest, digest)
             total_count = 0 if is_misfiled else self._count_notes(owner.unit_id)
             self.add_shared_note(record, owner, stored.id_digest, total_count)
@@ -576,6 +581,14 @@ class PatientTracker:
     def _is_withdrawn(self, unit_id: int) -> bool:
         entries = self._withdrawals.list_unit_entries(unit_id)
         return any(map(self._withdrawals.is_withdrawn, entries))
+
+    def _has_earlier_notes(self, unit: Unit) -> bool:
+        """Whether `unit` is older than this import, or has received a stored note."""
+        return unit.unit_id <= self._last_old_unit_id or bool(
+            self._tables.find_note(
+                "unit_id = ? AND +note_id <= ?", unit.unit_id, self._last_old_note_id
+            )
+        )
 
     def _is_named(self, unit_id: int) -> bool:
         query = "SELECT 1 FROM named WHERE unit_id = ?"
