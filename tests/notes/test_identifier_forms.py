@@ -154,3 +154,8 @@ def test_link_to_an_unknown_patient_fails_the_run(tmp_path, link_type, reference
     assert "link" in prepare_resources(tmp_path, *resources, options=options)["error"]
     prepare_resources(tmp_path, *resources, options=[*options, "--skip-bad-rows"])
     assert list_units(tmp_path) == [["a", "c"], ["b"]]
+
+
+def test_round_number_that_r_writes_with_an_exponent_is_that_number(tmp_path):
+    prepare_rows(tmp_path, ("1e+05", 1, "a"), ("1e05", 2, "b"))
+    assert run_remove(tmp_path, "--patient=100000")["removed_count"] == 1

@@ -240,3 +240,10 @@ def test_restoration_of_equal_texts_readmits_nobody_unasked(
     )
     assert read_all_notes(tmp_path) == ["a", "b"]
     assert prepare_rows(tmp_path, (1, 9, "new"))["added_count"] == added_count
+
+
+def test_row_that_matches_by_text_also_withdraws_its_identifier(tmp_path):
+    prepare_rows(tmp_path, (1, "", "a"))
+    for _ in range(2):
+        assert remove_records(tmp_path, {"mrn": 1, "note_id": 1, "text": "a"})["error"] is None
+    assert prepare_rows(tmp_path, (1, 1, "amended"))["withdrawn_count"] == 1

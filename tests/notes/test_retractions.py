@@ -260,3 +260,11 @@ def test_first_version_after_a_retraction_of_an_unknown_note_is_not_skipped(tmp_
     for row in ((1, 1, "", "entered-in-error", ""), (1, 1, "signed again", "final", 3)):
         report = prepare_rows(tmp_path, row, header=header, options=options)
     assert report["error"] or report["added_count"]
+
+
+def test_earlier_retraction_without_an_identifier_keeps_a_later_version(tmp_path):
+    header = ("mrn", "text", "state", "changed")
+    options = ["--status-column=state", "--version-column=changed"]
+    for row in ((1, "a", "final", 3), (1, "a", "entered-in-error", 2)):
+        assert prepare_rows(tmp_path, row, header=header, options=options)["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]

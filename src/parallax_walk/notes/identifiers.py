@@ -8,6 +8,8 @@ _FHIR_PATIENT_REFERENCE = re.compile(
 )
 # Three zeros after a comma are thousands.
 _INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
+# R writes the number 100000 as 1e+05.
+_EXPONENT_FORM = re.compile(r"([1-9])e\+(0[5-9]|1[0-4])")
 _VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
 INTEGER_BYTE_COUNTS = (2, 4, 8)
 _MAX_ZERO_COUNT = 18
@@ -88,4 +90,6 @@ def _normalize_text(text: str, integer_pattern: re.Pattern[str] = _INTEGER) -> s
     text = unicodedata.normalize("NFKC", text).strip()
     if match := _FHIR_PATIENT_REFERENCE.fullmatch(text):
         text = match[1] or match[2]
+    if integer_pattern is _INTEGER and (match := _EXPONENT_FORM.fullmatch(text)):
+        return match[1] + "0" * int(match[2])
     return match[1] if (match := integer_pattern.fullmatch(text)) else text

@@ -362,6 +362,9 @@ class NoteImporter:
             )
         if stored is None:
             return
+        if not self._ignores_versions and compare_record(record, stored.version) < 0:
+            self._counts.outdated_count += 1
+            return
         if not (has_id_only or stored.text_digest == digest):
             if is_new and stored.note_id <= self._last_old_note_id:
                 self._unmatched_supersessions[id_digest] = record.format_location()

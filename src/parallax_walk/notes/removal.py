@@ -221,7 +221,7 @@ def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
         elif record.text:
             _withdraw_unidentified_copy(withdrawals, record)
         return _withdraw_note_id(withdrawals, record.note_id)
-    return _withdraw_text(withdrawals, record) or _withdraw_note_id(withdrawals, record.note_id)
+    return _withdraw_text(withdrawals, record) | _withdraw_note_id(withdrawals, record.note_id)
 
 
 def _withdraw_unidentified_copy(withdrawals: Withdrawals, record: NoteRecord) -> None:
