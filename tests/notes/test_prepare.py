@@ -271,3 +271,8 @@ def test_committed_import_whose_report_fails_exits_3(tmp_path):
     with open("/dev/full", "w") as output:
         assert subprocess.run(command, cwd=tmp_path, stdout=output, stderr=output).returncode == 3
     assert read_all_notes(tmp_path) == ["a"]
+
+
+def test_header_below_its_rows_is_refused(tmp_path):
+    run_prepare(tmp_path, "a.csv", b"mrn,text\n1,a\n")
+    assert "--header-line" in run_prepare(tmp_path, "a.csv", b"2,b\nmrn,text\n")["error"]

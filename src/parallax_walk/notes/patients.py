@@ -218,9 +218,8 @@ class PatientTracker:
                 if record.note_id is not None and holder.id_digest is not None:
                     self._doubtful_pairs.add((holder.unit_id, patient.unit_id))
             elif record.note_id is None and patient.unit_id > self._last_old_unit_id:
-                if source := self._read_integer(
-                    _COPIED_HOLDER, holder.text_digest, record.file_index
-                ):
+                source = self._read_integer(_COPIED_HOLDER, holder.text_digest, record.file_index)
+                if source:
                     self._add_evidence("text", source, patient.unit_id, record)
 
     def compare_former_owner(

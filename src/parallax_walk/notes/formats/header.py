@@ -61,6 +61,13 @@ def require_header(lines: Sequence[str], options: ReadOptions) -> Header:
             f"line {header.line_number} may be the header or a row; name the header with "
             "--header-line"
         )
+    earlier_records = split_records(lines[: header.line_number - 1], header.separator)
+    has_earlier_rows = any(len(cells) == len(header.names) > 1 for _, cells in earlier_records)
+    if has_earlier_rows and header.line_number == len(lines) < MAX_HEADER_LINE_NUMBER:
+        raise SourceFileError(
+            "the header is the last line, as after sorting; move it above the rows, or pass "
+            "--header-line if the other lines are titles"
+        )
     # A title such as `Format,Text` also names the text column.
     for line_number, other in _list_later_headers(lines, header, options):
         if other != header.names:
