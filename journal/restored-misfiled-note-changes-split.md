@@ -6,9 +6,9 @@ one.
 **Cause.** The backup had the note under a patient who was removed later. The site's list deleted
 it, and the repeated export added it as a new note of its right patient.
 
-**Fix.** That deletion keeps the split under the digest of the text, unless another note has the
-text.
+**Fix.** That deletion keeps the split under the note's identifier. The first attempt used its text,
+which failed for an amended note at seed 3148.
 
-**Cost.** None.
+**Cost.** One lookup for each new note at a site with withdrawals.
 
 **Test.** `tests/notes/test_random_histories.py`.

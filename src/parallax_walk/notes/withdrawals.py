@@ -237,12 +237,9 @@ class Withdrawals:
         for note in self.tables.drain_notes("unit_id = ?", unit_id):
             if self.is_misfiled(note.id_digest, self.tables.get_unit(unit_id).digest):
                 self.delete_note(note)
-                # The note returns with its right patient, and a unit of its text keeps its split.
-                self.tables.execute(
-                    """INSERT OR IGNORE INTO units (digest, is_patient, is_held_out)
-                    SELECT ?1, 0, ?2 WHERE ?1 NOT IN (SELECT text_digest FROM notes)""",
-                    (note.text_digest, note.is_held_out),
-                )
+                # The note returns with its right patient. A unit of its identifier keeps its split.
+                query = "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out)"
+                self.tables.execute(f"{query} VALUES (?, 0, ?)", (note.id_digest, note.is_held_out))
             else:
                 self._withdraw_note(note, Kind.PATIENT_NOTE_ID if unit.is_patient else Kind.NOTE_ID)
 
