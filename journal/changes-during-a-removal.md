@@ -8,6 +8,7 @@ with it. A new number was withdrawn without a merge.
 
 **Fix.** Such a text is skipped, and the restored note stays. Restoring the notes merges the
 numbers, or asks. Merging them during the removal would let one misfiled note readmit a patient.
+A retracted row of the restoring export also ends its note's withdrawal, so a later version is stored.
 
 **Cost.** A restoration can ask for `--moved-notes`.
 

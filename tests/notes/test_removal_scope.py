@@ -247,3 +247,16 @@ def test_row_that_matches_by_text_also_withdraws_its_identifier(tmp_path):
     for _ in range(2):
         assert remove_records(tmp_path, {"mrn": 1, "note_id": 1, "text": "a"})["error"] is None
     assert prepare_rows(tmp_path, (1, 1, "amended"))["withdrawn_count"] == 1
+
+
+def test_restoration_admits_a_later_version_of_a_retracted_note(tmp_path):
+    def prepare_versions(status, version, *options):
+        rows = [(1, 1, "a", status, version), (1, 2, "b", "final", 1)]
+        options = ["--status-column=state", "--version-column=changed", *options]
+        prepare_rows(tmp_path, *rows, header=(*HEADER, "state", "changed"), options=options)
+
+    prepare_versions("final", 1)
+    run_remove(tmp_path, "--patient=1")
+    prepare_versions("entered-in-error", 2, "--restore-withdrawn")
+    prepare_versions("final", 3)
+    assert read_all_notes(tmp_path) == ["a", "b"]

@@ -122,6 +122,12 @@ class WithdrawalFilter:
         if withdrawals.is_empty or record.note_id is None or record.patient_id is None:
             return
         id_digest = key.digest_note_id(record.note_id)
+        if self._restores_withdrawn:
+            # A later version of a retracted note is admitted like the patient's other notes.
+            if withdrawals.is_withdrawn(entry := (Kind.PATIENT_NOTE_ID, id_digest)):
+                text = key.encrypt_hashes(text_hash) + key.digest_patient_id(record.patient_id)
+                withdrawals.clear_entries([entry, (Kind.TEXT_OF_PATIENT, text)])
+            return
         state = withdrawals.read_state((Kind.PATIENT_NOTE_ID, id_digest))
         if state is None and withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
             # The note may have been removed before its patient.
