@@ -45,12 +45,10 @@ their distance, which is an empirical bound.
 
 - **A few small sites still miss damage to few notes.** Ten sites of 100 patients already spend all that the pacing allows on a clip of 1. A clip of 5
   would make their error about as large as the limit, so only large gains could be published. With `--spent-share 0.9`, ten sites of 200
-  held-out patients also served it in 50 of 50 runs; the other rows served it in none. The test is an expected failure.
+  held-out patients also served it in 50 of 50 runs; the other rows served it in none.
 - Counting every version above half of the limit as a failed check stopped a healthy, oscillating walk from publishing for good.
 
-Running the tests over many seeds showed one more fault. Noise could make plain text look like examples for one report, and the cap on that report's
-cost then moved large sites to their training budget. The cap is now lifted for that report. A second review, with other seeds, showed that this still happens
-in 12 of 400 runs of seven sites, and costs 0.6% of the training budget. Its test is an expected failure. A field in `Review` that kept that report on
-the held-out patients fixed it, but was undone because a test of forks and one of slow links then failed.
+The clips and figures above were later replaced: see [the narrow clip](narrow-clip-hid-damage.md). Running the tests over many seeds also showed
+[needless spending](noise-spent-training-budget.md) and [a rate at its limit](thirty-day-test-passed-by-seed.md).
 
 Tests: `tests/evaluation/test_verdict_rates.py`.
