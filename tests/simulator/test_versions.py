@@ -252,6 +252,22 @@ def test_pinned_texts_vouch_for_the_last_version_of_an_idle_walk(monkeypatch):
     assert simulation.get_status(0).publication_notice is None
 
 
+def test_last_version_of_an_idle_walk_is_published_once_the_budgets_are_usable(monkeypatch):
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    abstention = Measurement(abstention_cause=AbstentionCause.UNREADABLE)
+    with monkeypatch.context() as patch:
+        patch.setattr(evaluator.SimulatedEvaluator, "measure_version", lambda *_: abstention)
+        simulation.wait_until(lambda: simulation.head.review.held)
+        simulation.authority.pause_walk()
+        simulation.loop.run_for(30)
+        slot = simulation.head.slot
+        simulation.loop.run_for(30)
+        assert simulation.head.published.step < simulation.head.step
+        assert simulation.head.slot <= slot + 6
+    simulation.wait_until(lambda: simulation.head.published.step == simulation.head.step)
+    simulation.wait_until(lambda: simulation.get_status(0).publication_notice is None)
+
+
 def test_recovery_without_the_best_version_compares_with_the_published_one(monkeypatch):
     simulation = VersionSimulation(monkeypatch, get_loss=lambda step, site: 3.0)
     simulation.wait_until(lambda: simulation.head.review.baseline)

@@ -117,6 +117,12 @@ class Evaluations:
         if current is not None and key != (current.version, current.loss_source):
             if current.is_running:
                 context.host.evaluator.cancel_evaluation()
+            # The version may be evaluated again, and these reports must not decide that verdict.
+            self._received = {
+                site: message
+                for site, message in self._received.items()
+                if (message.version, message.loss_source) != (current.version, current.loss_source)
+            }
             self._current = current = None
             self.broadcast.set_message(None)
         if key is None:

@@ -29,7 +29,7 @@ from parallax_walk.engine.versions.verdict import judge_version
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.steps import get_update_count
-from parallax_walk.protocol.versions import Review, Version
+from parallax_walk.protocol.versions import AbstentionCause, Review, Version
 
 SPREAD_BASE_S = 0.5
 # The time to spread a version, in transfers over the slowest link.
@@ -40,6 +40,9 @@ VERDICT_TIMEOUT_S = 1800.0
 HELD_INTERVAL_SHARE = 0.25
 # An idle walk may have made its last version, which is measured up to this much earlier than due.
 IDLE_STEP_FACTOR = 1.25
+# Operators can end these abstentions, so an idle walk evaluates again, with exponential backoff.
+RETRIED_CAUSES = (AbstentionCause.UNREADABLE, AbstentionCause.NO_CONSENT)
+MAX_RETRY_DELAY_S = 600.0
 
 
 class VersionFields(NamedTuple):
@@ -109,9 +112,10 @@ class Publisher:
         elif is_damage_lasting(manifest, parent):
             is_due = False
         elif current.step == parent.staged.step and is_evidence_missing(parent):
-            if review.loss_source == parent.review.loss_source:
+            is_same_source = review.loss_source == parent.review.loss_source
+            if is_same_source and not _is_retry_due(parent, age_s, interval_s):
                 return fields
-            # The last version of an idle walk gets another verdict from the new source.
+            # The last version of an idle walk gets another verdict.
             return fields._replace(review=replace(review, held=review.held[:-1]))
         else:
             is_idle = self.is_walk_idle(parent)
@@ -175,6 +179,17 @@ class Publisher:
                 if is_damage_lasting(context.manifest, record):
                     cause = explain_damage_pause(context.manifest, record)
                     context.log_event(events.WalkPausedByDamage(cause=cause))
+
+
+def _is_retry_due(parent: Record, age_s: float, interval_s: float) -> bool:
+    """If a site has spent budget on the last attempt, the pacing by steps still applies."""
+    review, held_age_s = parent.review, (parent.walk_time_ms - parent.staged.walk_time_ms) / 1000
+    return (
+        review.held[-1].error is None
+        and review.next_measurement_step <= parent.staged.step
+        and any(item.cause in RETRIED_CAUSES for item in review.abstentions)
+        and age_s - held_age_s >= max(interval_s, min(held_age_s, MAX_RETRY_DELAY_S))
+    )
 
 
 def get_version_fields(record: Record) -> VersionFields:
