@@ -47,7 +47,10 @@ def check_publications(
             # The row that published a later version can be lost.
             kept = record.recovery.versions if record.recovery else ()
             sources.update(item for item in kept if max_step < item.step < version.step)
-            is_repeated = any(replace(item, step=version.step) == version for item in sources)
+            is_repeated = any(
+                replace(item, step=version.step, step_offset=version.step_offset) == version
+                for item in sources
+            )
             check(is_repeated, "publication", f"slot {record.slot} publishes {version}")
             continue
         is_new = version.step > parent.published.step and record.kind != "rollback"
