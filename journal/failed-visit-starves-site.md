@@ -6,7 +6,7 @@ again within seconds, but waited over 300 updates against a bound of 23, and `st
 **Cause.** A failed visit made its site advertise itself as not trainable for five times the visit's duration.
 That is a time, while the bound counts handoffs. The simulator took the advertisement as the truth, so it saw no wait.
 
-**Fix.** One failure costs only its turn. Further consecutive failures cost at most 8, 64 and then 512 rounds, and
+**Fix.** One failure costs only its turn. [Further failures](intermittent-hang-stalls-walk.md) cost at most 8, 64 and then 512 rounds, and
 never more time than before. `status` reports what remains. The simulator counts the wait of any site whose
 machine could train, and has its own count of failures and its own copy of these limits.
 

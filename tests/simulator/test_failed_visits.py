@@ -39,7 +39,7 @@ def test_second_failure_costs_the_rounds_that_status_states():
     simulation = fail_visits(2)
     status = simulation.get_status(0)
     assert not status.is_trainer_ready
-    assert "consecutive failed visits (2)" in status.trainer_error
+    assert "repeated failed visits (2)" in status.trainer_error
     penalty_count = 8 * (SITE_COUNT - 1)
     update_count = count_updates_until_visit(simulation)
     assert penalty_count / 2 < update_count <= penalty_count + get_max_gap_updates(SITE_COUNT)
@@ -51,6 +51,35 @@ def test_trainer_that_stays_hung_rarely_holds_the_token():
     simulation.machines[0].is_trainer_hung = True
     simulation.loop.run_for(300)
     assert simulation.event_counts["visit_failed"] == 4
+
+
+def hang_periodically(success_count, duration_s):
+    """Return a simulation in which site 0 has hung after every `success_count` updates."""
+    simulation = ScriptedSimulation(SITE_COUNT, walk=WalkSettings())
+    loop, machine, checker = simulation.loop, simulation.machines[0], simulation.checker
+
+    def wait_for_change(get_value):
+        value = get_value()
+        assert loop.run_until(lambda: get_value() != value, 300)
+
+    while loop.now < duration_s:
+        machine.is_trainer_hung = True
+        wait_for_change(lambda: simulation.event_counts["visit_failed"])
+        machine.is_trainer_hung = False
+        for _ in range(success_count if loop.now < duration_s else 0):
+            wait_for_change(lambda: checker.last_update_positions[0])
+    assert loop.run_until(simulation.hosts[0].trainer.is_ready, 5)
+    return simulation
+
+
+def test_trainer_that_hangs_at_every_second_visit_rarely_holds_the_token():
+    assert hang_periodically(1, 180).event_counts["visit_failed"] == 3
+
+
+def test_failure_after_sixteen_successes_costs_only_that_turn():
+    simulation = hang_periodically(16, 80)
+    assert simulation.event_counts["visit_failed"] == 2
+    assert count_updates_until_visit(simulation) <= get_max_gap_updates(SITE_COUNT)
 
 
 def test_checker_reports_a_ready_site_that_stays_off_the_route(monkeypatch):

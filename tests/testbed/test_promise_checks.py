@@ -137,6 +137,18 @@ def test_second_failed_visit_excuses_eight_rounds(simulation, round_count, promi
     assert list(history.violations) == promises
 
 
+@pytest.mark.parametrize(("success_count", "promises"), [(15, []), (16, ["P5"])])
+def test_sixteen_updates_reset_the_count_of_failed_visits(simulation, success_count, promises):
+    records, history = create_records(simulation, [1, 2, 3, 4] * 15), History()
+    times = [("visit_started", -60), ("visit_failed", -30), *[("proposed", -30)] * success_count]
+    times += [("visit_started", -30), ("visit_failed", 0)]
+    fields = {"site": "s000", "wait_s": 0, "kind": "update", "epoch": -1, "slot": 0, "step": 0}
+    events = [{"event": name, "time": time, **fields} for name, time in times]
+    events += create_proposals(records)[1:]
+    check_visit_gaps(history, records, {1: simulation.manifest}, events)
+    assert list(history.violations) == promises
+
+
 @pytest.mark.parametrize(("damage_count", "promises"), [(2, []), (3, ["pause"])])
 def test_no_update_follows_three_severely_damaged_versions(simulation, damage_count, promises):
     (parent, record), history = create_records(simulation, [0]), History()

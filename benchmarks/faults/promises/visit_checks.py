@@ -11,8 +11,9 @@ from parallax_walk.protocol.records import Record
 # For the advertisement of a site that has returned to reach the holder.
 ADVERTISEMENT_DELAY_S = 1.0
 HANDOFF_DELAY_S = 0.2
-# The limits of docs/walk.md, by the number of consecutive failures.
+# The limits of docs/walk.md, by the number of counted failures.
 PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
+RESET_SUCCESS_COUNT = 16
 MAX_PENALTY_S = 600.0
 TURN_KINDS = ("update", "skip")
 
@@ -75,11 +76,12 @@ def _list_penalties(
     events: Sequence[dict], site_id: str, turn_times: Sequence[float], site_count: int
 ) -> Iterator[tuple[float, float]]:
     """Yield the time off the route that docs/walk.md allows after each failed visit."""
-    started_at, durations_s = 0.0, []
+    started_at, durations_s, success_count = 0.0, [], 0
     for event in (item for item in events if item["site"] == site_id):
         if event["event"] == "visit_started":
             started_at = event["time"] - event["wait_s"]
         elif event["event"] == "visit_failed":
+            success_count = 0
             durations_s.append(event["time"] - started_at)
             turn_count = (PENALTY_ROUND_COUNTS[: len(durations_s)][-1] + 1) * site_count
             delays_s = [time - event["time"] for time in turn_times if time > event["time"]]
@@ -88,7 +90,9 @@ def _list_penalties(
             # The interval includes the record with which the site passes the token on.
             yield started_at, event["time"] + (penalty_s if durations_s[1:] else HANDOFF_DELAY_S)
         elif event["event"] == "proposed" and event["kind"] == "update":
-            durations_s = []
+            success_count += 1
+            if success_count == RESET_SUCCESS_COUNT:
+                durations_s = []
 
 
 def _list_affected_sites(history: History, fault: Fault, manifest: Manifest) -> set[str]:

@@ -4,11 +4,13 @@ from collections.abc import Callable
 
 from parallax_walk.config.manifest import Policy
 
-# The rounds that a site stays off the route after its first, second, ... consecutive failure.
+# The rounds that a site stays off the route after its first, second, ... failure.
 SUSPENSION_ROUND_COUNTS = (0, 8, 64, 512)
+# This many consecutive successes reset the count of failures.
+RESET_SUCCESS_COUNT = 16
 # Without a sweep, neighboring hung sites would pass the token among themselves.
 MIN_BASELINE_ROUND_COUNT = 1
-# A suspension also ends after the duration of the consecutive failures plus this multiple of the
+# A suspension also ends after the duration of the counted failures plus this multiple of the
 # last, because rounds may be long or may not advance at all.
 LAST_FAILURE_FACTOR = 4
 MAX_SUSPENSION_S = 600.0
@@ -17,7 +19,7 @@ MAX_SUSPENSION_S = 600.0
 class VisitBackoff:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self._get_time = get_time
-        self._failure_count = 0
+        self._failure_count = self._success_count = 0
         self._lost_s = 0.0
         self._suspended_until = float("-inf")
         self._first_round: int | None = None
@@ -31,19 +33,23 @@ class VisitBackoff:
         if not self.is_suspended:
             return None
         return (
-            f"the site is off the route after consecutive failed visits ({self._failure_count}), "
+            f"the site is off the route after repeated failed visits ({self._failure_count}), "
             f"for at most {self._remaining_round_count} more rounds or "
             f"{self._suspended_until - self._get_time():.0f} s; see the visit_failed log event"
         )
 
     def record_failure(self, duration_s: float) -> None:
         self._failure_count += 1
+        self._success_count = 0
         self._lost_s += duration_s
         suspension_s = min(self._lost_s + LAST_FAILURE_FACTOR * duration_s, MAX_SUSPENSION_S)
         self._suspended_until, self._first_round = self._get_time() + suspension_s, None
 
     def record_success(self) -> None:
-        self._failure_count, self._lost_s, self._suspended_until = 0, 0.0, float("-inf")
+        self._success_count += 1
+        self._suspended_until = float("-inf")
+        if self._success_count >= RESET_SUCCESS_COUNT:
+            self._failure_count, self._lost_s = 0, 0.0
 
     def observe_round(self, walk_round: int, policy: Policy, member_count: int) -> None:
         """End the suspension once its rounds have passed. Call it while `is_suspended`."""

@@ -13,6 +13,8 @@ if TYPE_CHECKING:
 
 # The limits of docs/walk.md. They are not imported, so that a change of the engine's is noticed.
 PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
+RESET_SUCCESS_COUNT = 16
+LAST_FAILURE_FACTOR = 4
 MAX_PENALTY_S = 600.0
 STABLE_RUN_S = 5.0
 MAX_EXCLUSION_S = 120.0
@@ -21,11 +23,14 @@ REACTION_S = 2.0
 
 
 class Failures(NamedTuple):
-    """A process's consecutive failed visits, with the round and the local time of the last."""
+    """A process's counted failed visits. `walk_round` and `success_count` refer to the last."""
 
     failure_count: int = 0
     walk_round: int = 0
-    failed_at: float = 0.0
+    total_duration_s: float = 0.0
+    # In local time.
+    penalty_ends_at: float = 0.0
+    success_count: int = 0
 
 
 class Eligibility:
@@ -33,6 +38,7 @@ class Eligibility:
         self._simulation = simulation
         # By boot id.
         self._failures: dict[int, Failures] = {}
+        self._turn_started_at: dict[int, float] = {}
         # By site, and by whether it was impaired.
         self._withheld_since: dict[tuple[int, bool], float] = {}
         self._resumed_at: dict[int, float] = {}
@@ -41,21 +47,29 @@ class Eligibility:
         self._resumed_at[site] = self._simulation.loop.now
 
     def observe_event(self, host: SimulatedHost, event: str, fields: Mapping[str, Any]) -> None:
-        if event == "visit_failed":
-            count = self._failures.get(host.boot_id, Failures()).failure_count + 1
-            now = host.engine.context.get_time()
-            self._failures[host.boot_id] = Failures(count, _get_round(host), now)
+        if event == "visit_started":
+            self._turn_started_at[host.boot_id] = host.engine.context.get_time() - fields["wait_s"]
+        elif event == "visit_failed":
+            old, now = self._failures.get(host.boot_id, Failures()), host.engine.context.get_time()
+            duration_s = now - self._turn_started_at.get(host.boot_id, -math.inf)
+            total_s = old.total_duration_s + duration_s
+            penalty_s = min(total_s + LAST_FAILURE_FACTOR * duration_s, MAX_PENALTY_S)
+            self._failures[host.boot_id] = Failures(
+                old.failure_count + 1, _get_round(host), total_s, now + penalty_s
+            )
         elif event == "proposed" and fields["kind"] == "update":
-            self._failures.pop(host.boot_id, None)
+            old = self._failures.pop(host.boot_id, Failures())
+            if old.success_count + 1 < RESET_SUCCESS_COUNT:
+                self._failures[host.boot_id] = old._replace(success_count=old.success_count + 1)
 
     def has_penalty(self, site: int) -> bool:
         """Return whether repeated failures entitle the walk to leave `site` out."""
         host = self._simulation.hosts[site]
-        count, walk_round, failed_at = self._failures.get(host.boot_id, Failures())
+        count, walk_round, _, penalty_ends_at, _ = self._failures.get(host.boot_id, Failures())
         return (
             count > 1
             and _get_round(host) <= walk_round + PENALTY_ROUND_COUNTS[:count][-1]
-            and host.engine.context.get_time() <= failed_at + MAX_PENALTY_S
+            and host.engine.context.get_time() <= penalty_ends_at
         )
 
     def list_waiting_sites(self, view: NetworkView) -> frozenset[int]:
