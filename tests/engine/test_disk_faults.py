@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.reporting import list_site_statuses
 from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.errors import StorageError
 from parallax_walk.node import backend
+from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import find_snapshot_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from tests.simulator.scripted import ScriptedSimulation
@@ -140,6 +142,24 @@ def test_slow_site_reports_its_disk_and_takes_no_more_tokens_than_it_can_save():
     assert len(engine.replica.state.pending_saves) <= 2
     assert engine.weights._files.queue_length <= 16
     assert count_events(simulation, 1, "saved") > save_count
+
+
+def test_walk_that_waits_for_slow_disks_at_all_sites_is_neither_paused_nor_over():
+    simulation = ScriptedSimulation(5, walk=WalkSettings(publish_interval_s=3000.0))
+    before = simulation.checker.chosen[-1]
+    for site in simulation.sites:
+        delay_writes(simulation, site, 2.5)
+    for _ in range(100):
+        simulation.loop.run_for(1)
+        assert simulation.get_pause(0) is None
+        assert all(item.is_trainable for item in list_site_statuses(simulation.hosts[0].engine))
+    after = simulation.checker.chosen[-1]
+    assert after.step > before.step + 10
+    assert after.staged == before.staged
+    for site in simulation.sites:
+        simulation.hosts[site].trainer.is_ready = lambda: False
+    simulation.loop.run_for(2)
+    assert simulation.get_pause(0).cause is PauseCause.NO_TRAINER
 
 
 def test_holder_that_lacks_the_staged_version_does_not_cancel_its_evaluation():

@@ -148,7 +148,7 @@ def _explain_notice(site: SiteEngine, notice: PauseNotice) -> Pause | None:
 
 def _find_idle_cause(site: SiteEngine) -> Pause | None:
     context, anchor = site.context, site.replica.anchor
-    settings, view = context.manifest.walk, context.topology.get_view()
+    settings, view = context.manifest.walk, context.topology.get_ready_view()
     rollback = site.publisher.get_pending_rollback(anchor)
     if rollback is not None and not site.publisher.archive.is_available(rollback.version):
         return Pause(PauseCause.AWAITS_IMPORT, IMPORT_PAUSE_REASON)

@@ -64,7 +64,7 @@ def get_node_status(site: SiteEngine) -> NodeStatus:
 
 
 def list_site_statuses(site: SiteEngine) -> list[SiteStatus]:
-    context, view = site.context, site.context.topology.get_view()
+    context, view = site.context, site.context.topology.get_ready_view()
     known = context.topology.advertisements
     return [
         SiteStatus(

@@ -230,13 +230,17 @@ class SiteEngine:
         is_durable = is_available and self.replica.environment.can_write and voter_id != 0
         has_slow_disk = self.weights.is_disk_slow
         self._update_visit_backoff()
-        self._link_state.advertise(
-            is_trainable=is_durable
-            # Each token brings weights to store, so the disk must have stored those of the last.
-            and not (has_slow_disk and self.replica.state.pending_saves)
+        is_ready = (
+            is_durable
             and self._host.trainer.is_ready()
             and not self.context.suspensions.is_excluded
-            and not self.context.visit_backoff.is_suspended,
+            and not self.context.visit_backoff.is_suspended
+        )
+        # Each token brings weights to store, so a slow disk must have stored those of the last.
+        is_saving = is_ready and has_slow_disk and bool(self.replica.state.pending_saves)
+        self._link_state.advertise(
+            is_trainable=is_ready and not is_saving,
+            is_saving=is_saving,
             is_unstable=self.context.suspensions.is_unstable,
             is_durable=is_durable,
             has_slow_disk=has_slow_disk,

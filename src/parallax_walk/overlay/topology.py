@@ -1,5 +1,7 @@
 """The link-state database, and the view of the network that follows from it."""
 
+import dataclasses
+
 import msgspec
 from blake3 import blake3
 
@@ -23,6 +25,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_slow_disk: bool = False
     # The process is suspended repeatedly.
     is_unstable: bool = False
+    # The site is trainable again once its slow disk has stored the weights of its last token.
+    is_saving: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
@@ -45,6 +49,7 @@ class Topology:
         # The sites whose advertisements say so, reachable or not.
         self._trainable: set[int] = set()
         self._durable: set[int] = set()
+        self._saving: set[int] = set()
         self.set_static_view(static_view)
 
     def set_static_view(self, static_view: NetworkView) -> None:
@@ -52,7 +57,7 @@ class Topology:
         self._edges = list(static_view.edges)
         self._stale_sites = set(range(len(self._edges)))
         self._connected = {self._site}
-        self._view = static_view
+        self._view = self._ready_view = static_view
         self._is_view_stale = True
 
     def merge(self, advertisement: Advertisement) -> bool:
@@ -70,6 +75,7 @@ class Topology:
         self._is_view_stale = True
         (self._trainable.add if advertisement.is_trainable else self._trainable.discard)(site)
         (self._durable.add if advertisement.is_durable else self._durable.discard)(site)
+        (self._saving.add if advertisement.is_saving else self._saving.discard)(site)
         if advertisement.is_unstable != (known is not None and known.is_unstable):
             self._stale_sites.update(advertisement.neighbors)
         old_neighbors = known.neighbors if known else ()
@@ -83,8 +89,15 @@ class Topology:
         """Return the current view. It is the same object until an advertisement changes."""
         if self._is_view_stale:
             self._is_view_stale = False
-            self._view = self._compute_view()
+            self._view = self._ready_view = view = self._compute_view()
+            if saving := view.reachable & self._saving & self.static_view.trainable:
+                self._ready_view = dataclasses.replace(view, trainable=view.trainable | saving)
         return self._view
+
+    def get_ready_view(self) -> NetworkView:
+        """Like `get_view`, but `trainable` includes the sites that only wait for their disks."""
+        self.get_view()
+        return self._ready_view
 
     def is_running(self, holder: Holder) -> bool:
         return holder.site in self.get_view().reachable and self.get_holder(holder.site) == holder

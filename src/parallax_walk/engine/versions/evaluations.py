@@ -158,7 +158,7 @@ class Evaluations:
         failure_count = sum(item.measurement is None for item in current.reports.values())
         abstention_count = len(current.reports) - len(current.arrival_times_s) - failure_count
         count += failure_count + min(abstention_count, (MAX_ANSWER_FACTOR - 1) * count)
-        view, inputs = context.topology.get_view(), current.ranked_inputs
+        view, inputs = context.topology.get_ready_view(), current.ranked_inputs
         if inputs is None or inputs[0] is not view or inputs[1] != count:
             current.ranked_inputs = (view, count)
             ranking = rank_evaluators(view, current.version.weights_hash)

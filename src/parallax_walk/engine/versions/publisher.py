@@ -93,6 +93,7 @@ class Publisher:
         manifest, fields = self._context.manifest, get_version_fields(parent)
         age_s = (current.walk_time_ms - parent.staged.walk_time_ms) / 1000
         interval_s, review = manifest.walk.publish_interval_s, get_review(manifest, parent)
+        trainable_count = len(self._context.topology.get_ready_view().trainable)
         if is_verdict_pending(parent):
             transfer_s = self._context.snapshot_size / self._context.network.slowest_bytes_per_s
             spread_s = SPREAD_BASE_S + SPREAD_TRANSFER_COUNT * transfer_s
@@ -101,7 +102,6 @@ class Publisher:
                 min_age_s = min(spread_s + self.archive.get_stagger_s(), interval_s / 2)
                 if reports is None or age_s < min_age_s:
                     return fields
-                trainable_count = len(self._context.topology.get_view().trainable)
                 review, published = judge_version(manifest, parent, reports, trainable_count)
                 return VersionFields(parent.staged, published or parent.published, review)
             # Every copy of the staged version may have been lost before it spread.
@@ -118,7 +118,7 @@ class Publisher:
             # The last version of an idle walk gets another verdict.
             return fields._replace(review=replace(review, held=review.held[:-1]))
         else:
-            is_idle = self.is_walk_idle(parent)
+            is_idle = is_walk_paused(manifest, parent) or not trainable_count
             due_count = get_update_count(review.next_measurement_step, parent.step_offset)
             if is_idle and current.update_count * IDLE_STEP_FACTOR >= due_count:
                 review = replace(review, next_measurement_step=0)
