@@ -8,6 +8,8 @@ recurring text.
 **Fix.** It leaves notes with other identifiers, and applies to later imports. By design, removing a
 patient's last copy of a text still keeps it out under new identifiers: systems reissue documents,
 and the removed text would return.
+If that would erase a stored note, after an amendment or a merge, the run asks for `--double-entries`.
+The property test of irregular exports found the merge.
 
 **Cost.** A file with wrong identifiers now exits 1. `--note-id-column ''` matches it by text.
 

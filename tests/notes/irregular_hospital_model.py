@@ -77,6 +77,7 @@ class IrregularHospitalModel(HospitalModel):
                 answers=(
                     "--same-text=other-patient",
                     "--deleted-notes=keep",
+                    "--double-entries=keep",
                     "--patient-system=urn:mrn",
                 ),
             )

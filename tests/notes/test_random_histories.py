@@ -24,6 +24,8 @@ REGRESSION_SEEDS = (59, 120, 121, 195, 261, 1319, 3148)
 CHANGES = ("add_notes", "amend_note", "retract_note", "merge_patients", "refile_note")
 EVENTS = (*CHANGES * 2, "remove_patient", "remove_note", "backup", "restore")
 IRREGULAR_SEED_COUNT = 10
+# A merge gives a note to a patient whose note with the same text was removed.
+IRREGULAR_REGRESSION_SEEDS = (764, 780)
 IRREGULAR_CHANGES = (
     "retract_without_version",
     "change_number_and_refile_note",
@@ -63,7 +65,7 @@ def test_store_agrees_with_the_model_after_every_event(tmp_path, seed):
     check_history(tmp_path, HospitalModel(seed), EVENTS)
 
 
-@pytest.mark.parametrize("seed", range(IRREGULAR_SEED_COUNT))
+@pytest.mark.parametrize("seed", [*range(IRREGULAR_SEED_COUNT), *IRREGULAR_REGRESSION_SEEDS])
 def test_store_agrees_with_a_model_of_irregular_exports(tmp_path, seed):
     check_history(tmp_path, IrregularHospitalModel(seed), (*EVENTS, *IRREGULAR_CHANGES * 2))
 

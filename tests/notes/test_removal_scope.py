@@ -260,3 +260,14 @@ def test_restoration_admits_a_later_version_of_a_retracted_note(tmp_path):
     prepare_versions("entered-in-error", 2, "--restore-withdrawn")
     prepare_versions("final", 3)
     assert read_all_notes(tmp_path) == ["a", "b"]
+
+
+@pytest.mark.parametrize("row", [(1, 2, "b"), (2, 2, "a")])
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["a"]), ("erase", [])])
+def test_removed_text_erases_no_other_stored_note_unasked(tmp_path, row, answer, expected_notes):
+    prepare_rows(tmp_path, (1, 1, "a"), row, options=NO_HELD_OUT)
+    run_remove(tmp_path, "--note-id=1")
+    assert "--double-entries" in prepare_rows(tmp_path, (1, 2, "a"))["error"]
+    for options in ([f"--double-entries={answer}"], []):
+        assert prepare_rows(tmp_path, (1, 2, "a"), options=options)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

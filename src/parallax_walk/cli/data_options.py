@@ -99,7 +99,7 @@ DeletedNotesOption = Annotated[
 ]
 DoubleEntries = Annotated[
     DeletedNotes | None,
-    _create_option("--double-entries", "Decides notes whose copy release 0.4.0 removed."),
+    _create_option("--double-entries", "Decides notes that have the text of a removed one."),
 ]
 BinaryIdsOption = Annotated[
     BinaryIds | None,

@@ -84,7 +84,7 @@ class WithdrawalFilter:
         if kinds == {Kind.TEXT_OF_PATIENT} and stored and self._is_restored(stored):
             # An earlier text of the note, which was skipped while its patient was withdrawn.
             return True
-        if kinds == {Kind.TEXT_OF_PATIENT} and self._is_original_kept(record, entries[0]):
+        if kinds == {Kind.TEXT_OF_PATIENT} and self._is_original_kept(record, entries[0], stored):
             withdrawals.clear_entries(entries)
             return False
         if kinds == {Kind.PATIENT} and record.note_id is not None:
@@ -145,11 +145,13 @@ class WithdrawalFilter:
     def _is_restored(self, note: StoredNote) -> bool:
         return self._withdrawals.read_state((Kind.PATIENT_NOTE_ID, note.id_digest or b"")) == 0
 
-    def _is_original_kept(self, record: NoteRecord, entry: Entry) -> bool:
-        """Format version 3 wrote `entry` for either copy of a double entry."""
+    def _is_original_kept(
+        self, record: NoteRecord, entry: Entry, stored: StoredNote | None
+    ) -> bool:
+        """Ask if `entry` would erase `stored`, or may be from a double entry of format 3."""
         withdrawals, writer = self._withdrawals, self._tables.writer
         query = "SELECT 1 FROM withdrawal_entries WHERE kind = ? AND changed_ms < ?"
-        if (
+        if stored is None and (
             record.note_id is None
             or writer.read_setting("last_version_3_unit_id")
             or not withdrawals.is_from_version_3(entry)
@@ -160,12 +162,12 @@ class WithdrawalFilter:
             record.answers,
             Question.DOUBLE_ENTRIES,
             record.format_location(),
-            "release 0.4.0 removed this patient's text under another identifier or none; name "
-            "its directory with --previous, or pass --double-entries keep if only double "
-            "entries of such notes were removed, or else --double-entries erase",
+            "this patient's text was removed under another note identifier or none; pass "
+            "--double-entries keep if the removal did not mean such notes, or else "
+            "--double-entries erase",
         )
         if answer == DeletedNotes.ERASE:
-            id_digest = self._tables.key.digest_note_id(record.note_id)
+            id_digest = self._tables.key.digest_note_id(record.note_id or "")
             withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
         return answer == DeletedNotes.KEEP
 
