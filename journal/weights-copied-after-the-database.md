@@ -16,6 +16,10 @@ label shows for it. A line contains every update that was saved on one of lower 
 counts only on the highest available line. The highest step then wins. The epoch cannot replace the rank, because two
 failed elections raise it above that of the winner. The estimates and the simulator's exemption are gone.
 
+Two later schedules failed because training is deterministic. In one, a holder repeated a superseded update, and only the first
+file survived. A proposal on the line of the chosen weights contains them, so it is now preferred. In the other, a recovery to step 0 repeated a
+rollback to step 0, which then outranked backups with 45 updates. A recovery now drops an order whose target it resumes from.
+
 Of two diffs for the same weights, a start now keeps one whose base is present. It used to keep the older file.
 
 **Files of earlier releases** have no label. One that no record names is chosen only if diffs lead to it from the newest

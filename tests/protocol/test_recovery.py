@@ -104,6 +104,14 @@ def test_update_after_an_election_outranks_a_superseded_proposal_with_a_higher_s
     assert select_weights(chain, [SUPERSEDED_LABEL, label]) == label
 
 
+@pytest.mark.parametrize("chain", [ELECTED, commit_entry(ELECTED)])
+def test_superseded_update_on_the_newest_weights_is_chosen_unless_it_is_a_rollback(chain):
+    label = get_tail_label(append_record(COMMITTED))
+    assert select_weights(chain, [label, SUPERSEDED_LABEL]) == SUPERSEDED_LABEL
+    target = WeightLabel(SUPERSEDED_LABEL.weights_hash, 1)
+    assert select_weights(chain, [label, SUPERSEDED_LABEL, target]).step == label.step
+
+
 def test_superseded_proposal_counts_only_the_steps_before_the_election():
     older, newer = create_label(COMMITTED.anchor), create_label(append_record(ELECTED).tail)
     chain = commit_entry(append_updates(ELECTED, 9))

@@ -300,6 +300,21 @@ def test_finished_rollback_to_an_abandoned_version_is_not_repeated():
     assert "manifest 2 is dropped" in simulation.checker.plans[-1].explanation
 
 
+def test_repeated_rollback_to_step_0_does_not_outrank_backups_that_are_found_later():
+    simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
+    manifest = simulation.manifest
+    simulation.authority._push_manifest(order_rollback(manifest, manifest.genesis.published))
+    simulation.wait_for_saves(40)
+    saved_step, backups = get_saved_step(simulation), simulation.create_backups()
+    wipe_all_sites(simulation, keeps_weights=False)
+    assert recover_walk(simulation).source_step == 0
+    restore_all_sites(simulation, simulation.create_backups())
+    recover_walk(simulation)
+    restore_all_sites(simulation, backups)
+    record = simulation.run_recover().entry.record
+    assert record.update_count >= saved_step
+
+
 def test_rollback_that_the_backups_lack_is_carried_out_once():
     simulation = ScriptedSimulation(3)
     backups, manifest = simulation.create_backups(), simulation.manifest

@@ -41,6 +41,10 @@ class Origin(NamedTuple):
         return self.recovered_at, self.generation
 
     @property
+    def branch(self) -> tuple[int, ...]:
+        return *self.recovery_id, self.election_id
+
+    @property
     def rank(self) -> tuple[int, ...]:
         return *self.recovery_id, self.term, self.ballot_number, self.ballot_site
 
@@ -143,7 +147,10 @@ def _combine_labels(old: WeightLabel, new: WeightLabel) -> WeightLabel:
         return new if (new.step < old.step) == is_renumbered else old
     origin = old.origin or new.origin
     if old.origin and new.origin and new.origin.has_same_step:
-        origin = max(old.origin, new.origin) if old.origin.has_same_step else new.origin
+        first, last = sorted((old.origin, new.origin))
+        # The weights stay on the branch that created them.
+        origin = last if first.branch == last.branch else first
+        origin = origin if old.origin.has_same_step else new.origin
     provenance = max(old.provenance, new.provenance)
     is_leftover = old.is_leftover and new.is_leftover
     return old._replace(provenance=provenance, origin=origin, is_leftover=is_leftover)

@@ -58,6 +58,15 @@ def select_recovery_point(
         restored = branches.select_newest([item for item in candidates if not item.is_leftover])
         if restored.update_count > weights.update_count:
             weights, unordered = restored, {weights.weights_hash}
+    # A superseded update on these weights loses nothing, and its author may have repeated it.
+    committed = {
+        item.weights_hash for item in all_labels if item.provenance is Provenance.COMMITTED
+    }
+    weights = max(
+        (x for x in candidates if x.weights_hash not in committed and _is_descendant(x, weights)),
+        key=lambda item: item.step,
+        default=weights,
+    )
     successors = {
         base: key for item in inventories for base, key in item.successors.items() if key in unknown
     }
@@ -86,9 +95,9 @@ class _Branches:
     """Orders weights. A branch contains every update that was saved on one of a lower rank."""
 
     def __init__(self, labels: Iterable[WeightLabel]) -> None:
-        # By recovery and election id, the origin with the highest rank.
+        # By branch, the origin with the highest rank.
         self._origins = {
-            (origin.recovery_id, origin.election_id): origin
+            origin.branch: origin
             for origin in sorted({label.origin for label in labels if label.origin})
         }
 
@@ -107,7 +116,7 @@ class _Branches:
         )
 
     def _get_rank(self, origin: Origin) -> tuple[int, ...]:
-        return self._origins[origin.recovery_id, origin.election_id].rank
+        return self._origins[origin.branch].rank
 
     def _get_sort_key(self, label: WeightLabel) -> tuple[int, ...]:
         """A proposal counts without the slots that a later election has replaced."""
@@ -119,6 +128,12 @@ class _Branches:
                     replaced_count = max(replaced_count, origin.slot + 1 - first_slot)
         slot = origin.slot if origin and origin.has_same_step else 0
         return label.step - replaced_count, -replaced_count, label.provenance, slot
+
+
+def _is_descendant(label: WeightLabel, ancestor: WeightLabel) -> bool:
+    if label.origin is None or ancestor.origin is None or not ancestor.origin.has_same_step:
+        return False
+    return label.origin.branch == ancestor.origin.branch and label.step > ancestor.step
 
 
 def _select_last_unknown_file(

@@ -206,7 +206,11 @@ class RecoveryPlanner:
         order, dropped_serial, order_notice = manifest.rollback, 0, ""
         if loss is not None and order is not None and order.serial > parent.rollback_serial:
             kept_hashes = sources.keys() & {item.weights_hash for item in versions}
-            if is_order_obsolete(
+            # It would only give these weights a step above those of backups that are found later.
+            is_redundant = order.version.weights_hash == weights.weights_hash and not (
+                order.is_import or parent.review.held
+            )
+            if is_redundant or is_order_obsolete(
                 point, order.is_import or order.version.weights_hash in kept_hashes
             ):
                 dropped_serial = order.serial
