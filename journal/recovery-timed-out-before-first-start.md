@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `test_recovery_before_the_first_start_succeeds_without_trainers` in `tests/admin/test_recover_command.py`.
+
+A later test of the operator's tools found that a started walk was reported as resumed with no word of the declarations that its
+sites awaited. `recover` now names them: `test_lossy_recovery_with_privacy_names_the_declaration`.

@@ -130,6 +130,10 @@ def test_repeated_command_reports_the_interrupted_recovery(node, options):
     assert json.loads(node.run_recover("--yes", "--force").stdout)["generation"] == 2
 
 
+def test_lossy_recovery_with_privacy_names_the_declaration(node):
+    assert "declare their privacy spending" in node.run_recover("--yes").stderr
+
+
 def test_recovery_before_the_first_start_succeeds_without_trainers(node):
     node.has_trainer, node.walk_state_hash = False, node.manifest.genesis.walk_state_hash
     for _ in range(2):

@@ -134,6 +134,16 @@ def recover_walk(
             "privacy, a restored or copied site must first declare its spending.",
             err=True,
         )
+    elif (
+        manifest.training.privacy.enabled
+        and request.plan
+        and request.plan.may_have_lost_saved_updates
+    ):
+        print_text(
+            "Restored sites neither train nor evaluate until they declare their privacy spending; "
+            "see the trainer line of `parallax status` at each site.",
+            err=True,
+        )
     outcome = "has resumed" if pause_reason is None else "is recovered, and waits for trainers"
     print_result(
         as_json,
