@@ -15,5 +15,7 @@
 - **Cost:** For 10 s after a queued key gives up, batches can be a quarter smaller. The wait of one round starts
   when a key's answer ends, so shares differ where that answer takes most of a round. In 10 simulated rounds the least
   served key had 6 answers among 33 keys at 1 a second, 7 among 50 at 8 a second, and otherwise at least 8.
+- **Capacity:** In three runs each of `benchmarks.serving.overload --keys 50 500 --duration-s 25` on an idle machine, 50 keys
+  got 103 to 149 answers before and 104 to 117 after, and 500 keys 92 to 123 and 94 to 106. None timed out.
 - **Test:** `test_over_32_retrying_keys_get_equal_shares` and `test_keys_that_stop_retrying_leave_no_capacity_unused`
   in `tests/serving/test_admission.py`.
