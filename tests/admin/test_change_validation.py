@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from parallax_walk.admin import authority as authority_module
 from parallax_walk.admin import changes
 from parallax_walk.admin.distribution import check_push_safety, push_manifest
-from parallax_walk.config.manifest import Site
+from parallax_walk.config.manifest import Link, Site
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError
 from tests.admin.consortia import create_consortium, run_command
@@ -85,6 +85,14 @@ def test_push_keeps_a_majority_of_members_connected(authority):
     for manifest in (second, changes.remove_site(changed, "s0")):
         with pytest.raises(ConfigurationError, match="the walk needs a majority"):
             check_push_safety(current, manifest, RUNNING, sites)
+
+
+def test_push_refuses_links_that_connect_the_majority_only_through_a_stopped_site(authority):
+    current = authority.load_manifest()
+    changed = replace(current, links=tuple(Link(index, index + 1) for index in range(11)))
+    check_push_safety(current, changed, RUNNING, list_sites("s11"))
+    with pytest.raises(ConfigurationError, match="only 6 of 12"):
+        check_push_safety(current, changed, RUNNING, list_sites("s6"))
 
 
 def test_revoked_site_counts_as_no_path_and_no_vote(authority):

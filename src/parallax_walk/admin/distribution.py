@@ -2,6 +2,7 @@
 
 import msgspec
 
+from parallax_walk.admin.topology import list_disconnected_sites
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
@@ -144,7 +145,13 @@ def check_push_safety(
             "--force, the walk may need `parallax recover`"
         )
     new_member_count = sum(not site.removed for site in manifest.sites)
+    running = [
+        msgspec.structs.replace(site, removed=site.removed or site.site_id not in reachable_ids)
+        for site in manifest.sites
+    ]
     remaining_count = len(reachable_ids - removed_ids)
+    if manifest.links != current.links or removed_ids:
+        remaining_count -= len(list_disconnected_sites(running, manifest.links))
     if 2 * len(reachable_ids) > member_count and 2 * remaining_count <= new_member_count:
         raise ConfigurationError(
             f"under manifest {manifest.serial}, only {remaining_count} of {new_member_count} "
