@@ -9,6 +9,7 @@ from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 from msgspec.structs import replace
@@ -22,7 +23,10 @@ from parallax_walk.errors import ConfigurationError
 from parallax_walk.model import files
 from parallax_walk.node.asyncio_host import open_store
 from parallax_walk.node.certificate_monitor import CertificateMonitor
-from tests.admin.consortia import create_consortium
+from parallax_walk.protocol.forks import Fork
+from parallax_walk.protocol.records import LedgerRow
+from parallax_walk.storage import layout
+from tests.admin.consortia import create_consortium, run_command
 
 
 @pytest.fixture
@@ -109,7 +113,7 @@ def test_manifest_file_that_conflicts_with_the_stored_one_fails(
     copy = Authority(shutil.copytree(authority.directory, tmp_path / "copy"))
     for item in (authority, copy):
         item.sign_successor(replace(item.load_manifest(), name=item.directory.name))
-    monkeypatch.setattr(doctor, "read_manifests", lambda _: [authority.read_signed_manifest()])
+    monkeypatch.setattr(doctor, "read_value", lambda *_: authority.read_signed_manifest())
     check = run_check(replace(config, manifest_file=str(copy.manifest_file)), "manifest")
     assert check.status == "failed" and "conflict" in check.detail
 
@@ -148,3 +152,18 @@ def test_file_of_another_user_fails(config, run_check, monkeypatch, pattern):
     monkeypatch.setattr(os, "access", lambda path, _: path != denied_path)
     check = run_check(config, "disk")
     assert (check.status, str(denied_path) in check.detail) == ("failed", True)
+
+
+@pytest.mark.parametrize(
+    ("key", "command"),
+    [(layout.CONFLICTING_MANIFESTS_KEY, "reconcile"), (layout.FORK_KEY, "recover")],
+)
+def test_site_that_has_stopped_for_two_histories_fails(authority, config, run_check, key, command):
+    run_command("consortium", "pause", "--authority", authority.directory)
+    row = LedgerRow(authority.load_manifest().genesis, None)
+    value = Fork(row, row) if key == layout.FORK_KEY else [authority.manifest_file.read_bytes()]
+    assert run_check(config, "manifest").status == "ok"
+    with open_site_store(config) as store:
+        store.write_batch({key: msgspec.msgpack.encode(value)}, ())
+    check = run_check(config, "manifest")
+    assert check.status == "failed" and command in check.fix

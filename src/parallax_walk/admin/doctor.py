@@ -29,9 +29,13 @@ from parallax_walk.config.keys import (
 )
 from parallax_walk.config.loading import load_node_config, read_text_file
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.manifest_lineage import select_start_manifest
+from parallax_walk.config.manifest_lineage import (
+    describe_conflict,
+    is_descendant,
+    select_start_manifest,
+)
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.config.signed_manifest import verify_manifest
+from parallax_walk.config.signed_manifest import decode_unverified_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
 from parallax_walk.node.asyncio_host import list_last_run_paths
 from parallax_walk.node.certificate_monitor import RENEWAL_FIX, CertificateMonitor
@@ -42,7 +46,8 @@ from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.overlay.tcp import is_slow_after_idle
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.storage.continuity import get_runtime_directory
-from parallax_walk.storage.ledger_reader import read_manifests
+from parallax_walk.storage.layout import CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
+from parallax_walk.storage.ledger_reader import read_fork, read_value
 from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
 from parallax_walk.training.supervised import Outcome
@@ -95,7 +100,7 @@ def run_checks(config_file: Path) -> Iterator[Check]:
         default_fix = "copy ca.crt and the newest manifest.json from the authority"
         yield Check("manifest", "failed", str(error), getattr(error, "fix", default_fix))
         return
-    yield Check("manifest", "ok", f"{manifest.name}, serial {manifest.serial}")
+    yield _run_check("manifest", "see docs/recovery.md", _check_conflicts, config, manifest)
     disk_fix = "give the node's user a writable state_directory"
     yield _run_check("disk", disk_fix, _check_disk, config, manifest)
     model_fix = "copy the consortium's base model, and set worker.model_directory to it"
@@ -134,7 +139,7 @@ def load_site_manifest(config: NodeConfig) -> Manifest:
     ca_pem = read_text_file(Path(config.ca_file)).encode()
     candidates = [read_text_file(Path(config.manifest_file)).encode()]
     if Path(config.state_directory, DATABASE_NAME).exists():
-        candidates += read_manifests(Path(config.state_directory))[-1:]
+        candidates += filter(None, [read_value(Path(config.state_directory), MANIFEST_KEY)])
     manifests = [verify_manifest(signed, ca_pem) for signed in candidates]
     if manifests[0].genesis != manifests[-1].genesis:
         raise _CheckError(
@@ -163,6 +168,21 @@ def _get_site_index(config: NodeConfig, manifest: Manifest) -> int:
         f"{config.site_id} is not a member in manifest {manifest.serial}",
         "correct site_id, or ask the authority to run `parallax consortium add`",
     )
+
+
+def _check_conflicts(config: NodeConfig, manifest: Manifest) -> str:
+    directory = Path(config.state_directory)
+    if (directory / DATABASE_NAME).exists():
+        stored = read_value(directory, CONFLICTING_MANIFESTS_KEY)
+        for signed in msgspec.msgpack.decode(stored) if stored else ():
+            if not is_descendant(manifest, other := decode_unverified_manifest(signed)):
+                fix = "ask the authority to run `parallax consortium reconcile`"
+                raise _CheckError(describe_conflict(manifest, other), fix)
+        fork = read_fork(directory)
+        if fork is not None and fork.own_row.record.generation >= manifest.started_generation:
+            fix = "ask the authority to run `parallax recover`"
+            raise _CheckError("the site has stopped because the ledger has two histories", fix)
+    return f"{manifest.name}, serial {manifest.serial}"
 
 
 def _check_api(config: NodeConfig) -> Check | str:

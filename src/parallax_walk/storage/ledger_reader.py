@@ -49,18 +49,20 @@ def read_manifests(state_directory: Path) -> list[bytes]:
     return [value for (value,) in rows]
 
 
+def read_value(state_directory: Path, key: str) -> bytes | None:
+    rows = _run_query(state_directory, "SELECT key, value FROM state WHERE key = ?", key)
+    return dict(rows).get(key)
+
+
 def read_fork(state_directory: Path) -> Fork | None:
     """Return the two conflicting rows that stopped the site, if it has seen any."""
-    query = "SELECT value FROM state WHERE key = ?"
-    values = [value for (value,) in _run_query(state_directory, query, layout.FORK_KEY)]
-    return msgspec.msgpack.decode(values[0], type=Fork | None) if values else None
+    value = read_value(state_directory, layout.FORK_KEY)
+    return msgspec.msgpack.decode(value, type=Fork | None) if value else None
 
 
 def read_version_weights(state_directory: Path) -> tuple[int, Weights]:
     """Return the step and weights of the newest published version on the disk."""
-    query = "SELECT value FROM state WHERE key = ?"
-    values = [value for (value,) in _run_query(state_directory, query, layout.VERSIONS_KEY)]
-    versions = layout.decode_versions(values[0] if values else None)
+    versions = layout.decode_versions(read_value(state_directory, layout.VERSIONS_KEY))
     directory = Path(state_directory) / BLOB_DIRECTORY_NAME
     names = [path.name for path in directory.glob("*")]
     paths = {
