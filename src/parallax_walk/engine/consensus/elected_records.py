@@ -50,7 +50,7 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
 
 
 def plan_repaired_committee(context: Context, parent: Record) -> Committee | None:
-    """Return a committee with more usable voters, if `parent` names no holder to choose one."""
+    """Return the next committee if one is due, and `parent` names no holder to choose it."""
     if parent.next_holder is not None:
         return None
     topology, durable = context.topology, context.topology.get_view().durable
@@ -61,6 +61,11 @@ def plan_repaired_committee(context: Context, parent: Record) -> Committee | Non
     successors = create_next_committee(context, _choose_sites(context, parent), parent)
     if successors and count_usable_voters(successors) > count_usable_voters(parent.child_acceptors):
         return successors
+    # No blackout can be resumed until a record has counted each removed site.
+    if parent.removed_site_count is not None and parent.removed_site_count < count_removed_sites(
+        context
+    ):
+        return successors or parent.child_acceptors
     return None
 
 
