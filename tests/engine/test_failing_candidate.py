@@ -33,3 +33,14 @@ def test_holder_without_weights_does_not_cause_regenerations_in_every_round():
     drop_weights(simulation, simulation.list_acceptors()[-1], shows_progress=False)
     simulation.wait_for_saves(150, timeout_s=120)
     assert simulation.event_counts["regenerated"] <= 4
+
+
+def test_acceptor_without_weights_does_not_delay_a_regeneration():
+    simulation = ScriptedSimulation(7)
+    site = simulation.list_acceptors()[0]
+    drop_weights(simulation, site, shows_progress=True)
+    simulation.hosts[site].trainer.is_ready = lambda: False
+    simulation.wait_for_saves(10)
+    assert simulation.list_acceptors()[0] == site
+    simulation.stop_sites([simulation.checker.chosen[-1].next_holder.site])
+    simulation.wait_for_saves(2, timeout_s=5)

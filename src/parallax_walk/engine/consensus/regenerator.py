@@ -127,7 +127,7 @@ class Regenerator:
         ranking = sorted(voters, key=lambda voter: voter.site not in durable)
         if context.voter not in ranking:
             return None
-        rank = ranking.index(context.voter) + len(ranking) * (now < self._demoted_until)
+        rank = ranking.index(context.voter) + len(ranking) * self._should_stand_last()
         if now - self._suspicious_since < timeouts.RANK_DELAY_S * rank:
             return None
         if self._watchdog.is_receiving_update():
@@ -144,6 +144,15 @@ class Regenerator:
             return None
         self._attempt = Attempt(context.create_id(), get_term_id(anchor), now)
         return self._attempt
+
+    def _should_stand_last(self) -> bool:
+        """An acceptor on a slow link gets no weights, and the others would wait for its fetch."""
+        if self._context.get_time() < self._demoted_until:
+            return True
+        if self._attempt_count or self._replica.anchor.next_holder is None:
+            return False
+        hashes = (entry.record.weights_hash for entry in self._replica.latest.chain.entries)
+        return not any(self._weights.get(item) or self._weights.has_file(item) for item in hashes)
 
     def _continue_pre_vote(self, attempt: Attempt) -> None:
         context, replica = self._context, self._replica
