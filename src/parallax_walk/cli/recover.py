@@ -140,8 +140,9 @@ def recover_walk(
         and request.plan.may_have_lost_saved_updates
     ):
         print_text(
-            "Restored sites neither train nor evaluate until they declare their privacy spending; "
-            "see the trainer line of `parallax status` at each site.",
+            "Restored sites neither train nor evaluate until they declare their privacy spending. "
+            "Sites that rebooted during the pause wait until every member has answered or has "
+            "been removed. See the trainer line of `parallax status` at each site.",
             err=True,
         )
     outcome = "has resumed" if pause_reason is None else "is recovered, and waits for trainers"
