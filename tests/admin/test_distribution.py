@@ -105,6 +105,13 @@ def test_manifest_signs_the_position_of_every_recovery(authority):
         assert merge_manifests(*pair).recovery_positions == expected
 
 
+def test_merge_keeps_the_file_hashes_that_either_copy_pinned(authority):
+    manifest = authority.load_manifest()
+    pinned = replace(manifest, model=replace(manifest.model, file_hashes={"shard.bin": "00"}))
+    for pair in permutations([manifest, pinned]):
+        assert merge_manifests(*pair).model == pinned.model
+
+
 def test_clock_skew_is_a_warning_in_both_directions():
     statuses = [describe_clock_skew([0.1, skew_s]).status for skew_s in (-90, 2, 90)]
     assert statuses == ["warning", "ok", "warning"]

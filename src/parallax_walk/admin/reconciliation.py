@@ -146,8 +146,8 @@ def _describe_moved_sites(merged: Manifest, parent: Manifest) -> Iterator[str]:
 def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = None) -> Manifest:
     """Return `kept` with the changes of `incoming` that no later manifest may undo.
 
-    Those are revocations, removals, keys, added sites and recoveries. Settings stay as in `kept`.
-    `base` is the newest manifest from which both descend.
+    Those are revocations, removals, keys, added sites, pinned files and recoveries. Settings stay
+    as in `kept`. `base` is the newest manifest from which both descend.
     """
     sites = merge_sites(kept, incoming, base)
     links = merge_links(kept, incoming, sites)
@@ -162,6 +162,7 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
         ),
+        model=replace(kept.model, file_hashes=incoming.model.file_hashes | kept.model.file_hashes),
         sites=sites,
         links=links,
         generation=generation,

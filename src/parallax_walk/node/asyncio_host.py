@@ -24,6 +24,8 @@ from parallax_walk.storage.last_run import get_last_run_name
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
 from parallax_walk.storage.store import Store
+from parallax_walk.workers.inference_client import InferenceClient
+from parallax_walk.workers.trainer_client import TrainerClient
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +94,7 @@ class AsyncioHost:
         self.clock = Scheduler()
         self.disk = ThreadedDisk(store, self.clock)
         self.signer = Ed25519Signer(config)
+        self.worker_clients: list[TrainerClient | InferenceClient] = []
         self._compute_executor = ThreadPoolExecutor(COMPUTE_THREAD_COUNT, "compute")
 
     def close(self) -> None:
@@ -112,5 +115,8 @@ class AsyncioHost:
         logger.log(LOG_LEVELS[event.severity], event.name, extra={"fields": event.get_fields()})
 
     def apply_manifest(self, manifest: Manifest) -> None:
+        # A worker that lacked the hash of a model file gets it at its next start.
+        for client in self.worker_clients:
+            client.model = manifest.model
         self.trainer.apply_manifest(manifest)
         self.clock.call_later(0, lambda: self.links.update_manifest(manifest))

@@ -90,6 +90,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         )
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
+        host.worker_clients += [trainer_client, api.inference]
         site.start()
         EnrolmentBackup(consent, site, partial(store_enrolment, config)).start()
         for service in (host.trainer, host.links, api.inference, api):

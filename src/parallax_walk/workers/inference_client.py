@@ -146,7 +146,7 @@ class InferenceClient:
         # Limits the CPU time that the node spends on the worker's replies.
         self.wait_for_slice: Callable[[], Awaitable[None]] | None = None
         self._config = config
-        self._model = model
+        self.model = model
         self._session: _Session | None = None
         self._request_ids = itertools.count(1)
         self._release_timer: asyncio.TimerHandle | None = None
@@ -157,7 +157,7 @@ class InferenceClient:
         if self._config.worker.fork_server_socket is None:
             # The first request starts the worker again, and reports the error.
             with contextlib.suppress(WorkerError):
-                self._session = _Session(self._config, self._model, self.wait_for_slice)
+                self._session = _Session(self._config, self.model, self.wait_for_slice)
 
     async def generate(
         self, weights: Weights, request: GenerationRequest
@@ -212,7 +212,7 @@ class InferenceClient:
         if self._is_closed:
             raise WorkerError("the inference client is closed")
         if self._session is None or self._session.error is not None:
-            self._session = _Session(self._config, self._model, self.wait_for_slice)
+            self._session = _Session(self._config, self.model, self.wait_for_slice)
         session, request_id = self._session, next(self._request_ids)
         stream = session.streams[request_id] = _Stream({item.weights_hash for item in versions})
         try:

@@ -52,7 +52,7 @@ class TrainerClient:
         self.error: str | None = None
         self.contribution: Contribution | None = None
         self._config = config
-        self._model = model
+        self.model = model
         self._on_change = on_change
         self._runner: VisitRunner | None = None
         self._prepared: Prepare | None = None
@@ -126,7 +126,7 @@ class TrainerClient:
     ) -> None:
         """Run the visit that follows `step`, for at most `deadline_s`, in place of any other."""
         self.cancel_visit()
-        loop, count = asyncio.get_running_loop(), self._model.parameter_count
+        loop, count = asyncio.get_running_loop(), self.model.parameter_count
         if weights.parameter_count != count:
             error = WorkerError(f"expected {count} weights, got {weights.parameter_count}")
             loop.call_soon(callback, error)
@@ -188,7 +188,7 @@ class TrainerClient:
         if self._runner is None and not self._is_closed:
             try:
                 connection = WorkerConnection(
-                    self._config, self._model, "trainer", self._handle_message, self._handle_failure
+                    self._config, self.model, "trainer", self._handle_message, self._handle_failure
                 )
                 self._runner = VisitRunner(connection)
             except WorkerError as error:
