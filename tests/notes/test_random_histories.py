@@ -24,8 +24,9 @@ REGRESSION_SEEDS = (59, 120, 121, 195, 261, 1319, 3148)
 CHANGES = ("add_notes", "amend_note", "retract_note", "merge_patients", "refile_note")
 EVENTS = (*CHANGES * 2, "remove_patient", "remove_note", "backup", "restore")
 IRREGULAR_SEED_COUNT = 10
-# A merge gives a note to a patient whose note with the same text was removed.
-IRREGULAR_REGRESSION_SEEDS = (764, 780)
+# A merge gives a note to a patient whose note with the same text was removed, or a restore
+# repeats a changed number beside a note that moves to a patient who has since been removed.
+IRREGULAR_REGRESSION_SEEDS = (764, 780, 957, 1049, 1051)
 IRREGULAR_CHANGES = (
     "retract_without_version",
     "change_number_and_refile_note",

@@ -281,7 +281,9 @@ class PatientTracker:
                 self._questions.require_merge(record)
             is_misfiled = self._withdrawals.is_misfiled(stored.id_digest, digest)
             total_count = 0 if is_misfiled else self._count_notes(owner.unit_id)
-            self.add_shared_note(record, owner, stored.id_digest, total_count)
+            # In a restored store, the site's list may already say that the owner is not involved.
+            if not self._withdrawals.is_misfiled(stored.id_digest, owner.digest):
+                self.add_shared_note(record, owner, stored.id_digest, total_count)
             self._withdrawals.withdraw_notes("note_id = ?", stored.note_id)
         else:
             self._add_withdrawn_conflict(record, owner)
@@ -489,8 +491,9 @@ class PatientTracker:
         if self._is_withdrawn(source_id) or self._is_withdrawn(target_id):
             for unit_id in (source_id, target_id):
                 self._withdrawals.withdraw_unit(tables.get_unit(unit_id))
+        source_digest = tables.get_unit(source_id).digest
         for note in tables.drain_notes("unit_id = ?", source_id):
-            if note.id_digest is not None:
+            if note.id_digest and not self._withdrawals.is_misfiled(note.id_digest, source_digest):
                 value = note.id_digest + tables.get_unit(target_id).digest
                 self._withdrawals.clear_entries([(Kind.MISFILED_NOTE, value)])
             copy = tables.find_note(
