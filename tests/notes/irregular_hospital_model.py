@@ -62,7 +62,7 @@ class IrregularHospitalModel(HospitalModel):
         if note.patient_id != other.patient_id:
             new_note.text = note.text
             self.templates.add(note.text)
-        return self._export_notes([new_note])
+        return self._export_notes([new_note], "other-patient")
 
     def _change_number(self, source):
         return self._merge_numbers(source, self._add_patient())
