@@ -44,3 +44,14 @@ def test_acceptor_without_weights_does_not_delay_a_regeneration():
     assert simulation.list_acceptors()[0] == site
     simulation.stop_sites([simulation.checker.chosen[-1].next_holder.site])
     simulation.wait_for_saves(2, timeout_s=5)
+
+
+def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another():
+    simulation = ScriptedSimulation(7)
+    simulation.wait_for_saves(10)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(30)
+    holder = simulation.checker.chosen[-1].next_holder.site
+    simulation.hosts[holder].engine.publisher.archive.require_weights = lambda _: None
+    assert simulation.authority.order_rollback(simulation.list_others([holder])[0])
+    assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].rollback_serial, 60)

@@ -99,7 +99,7 @@ class Turn:
         self._outcome: Outcome | None = None
         self._meter = AgreementMeter(context, self.parent, weights)
         self._job: UpdateJob | None = None
-        self._job_started_at = self.received_at
+        self._job_started_at = self._version_available_at = self.received_at
         self._is_poll_scheduled = False
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
@@ -330,9 +330,21 @@ class Turn:
 
     def _start_rollback(self, rollback: Rollback) -> None:
         target = self._publisher.archive.require_weights(rollback.version)
-        if target is None or (base := self._get_parent_weights()) is None:
+        if target is None:
+            self._wait_for_version(rollback)
+            return
+        if (base := self._get_parent_weights()) is None:
             return
         self._replace_weights(target.weights, base, Outcome(Kind.ROLLBACK, rollback=rollback))
+
+    def _wait_for_version(self, rollback: Rollback) -> None:
+        """Leave the order to the next holder if a neighbor's copy does not arrive."""
+        now = self._context.get_time()
+        if not self._publisher.archive.is_available(rollback.version):
+            self._version_available_at = now
+        timeout_s = timeouts.MAX_WAIT_TRANSFER_COUNT * self._weights.get_stall_timeout_s()
+        if now - self._version_available_at > timeout_s:
+            self._outcome = Outcome(Kind.SKIP)
 
     def _replace_weights(self, weights: Weights, base: CachedWeights, outcome: Outcome) -> None:
         """End with `outcome` once `weights` are encoded as its diff."""
