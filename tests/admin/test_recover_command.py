@@ -11,7 +11,7 @@ from typer.testing import CliRunner
 
 from parallax_walk.admin import changes
 from parallax_walk.admin.distribution import push_manifest
-from parallax_walk.admin.recovery import RecoveryError
+from parallax_walk.admin.recovery import RecoveryError, check_walk_stopped
 from parallax_walk.cli import recover
 from parallax_walk.cli.app import app
 from parallax_walk.config.manifest import Site
@@ -132,6 +132,18 @@ def test_repeated_command_reports_the_interrupted_recovery(node, options):
 
 def test_lossy_recovery_with_privacy_names_the_declaration(node):
     assert "declare their privacy spending" in node.run_recover("--yes").stderr
+
+
+def test_certificate_from_a_later_backup_is_no_progress(node):
+    first, later = node.get_status(), node.get_status()
+    later.slot += 1
+    statuses = [first]
+    node.get_status = lambda: statuses.pop() if statuses else later
+    check_walk_stopped(node, 0.1)
+    statuses.append(first)
+    later.pause_cause = PauseCause.NO_TRAINER
+    with pytest.raises(RecoveryError, match="can make progress"):
+        check_walk_stopped(node, 0.1)
 
 
 def test_recovery_before_the_first_start_succeeds_without_trainers(node):

@@ -38,6 +38,13 @@ IDLE_CAUSES = (
     PauseCause.AWAITS_IMPORT,
     PauseCause.NO_TRAINER,
 )
+# Nothing commits in these pauses, so a higher slot was learned from another site's disk.
+STOPPED_CAUSES = (
+    PauseCause.NEEDS_RECOVERY,
+    PauseCause.NO_EVIDENCE,
+    PauseCause.NO_QUORUM,
+    PauseCause.NO_WEIGHTS,
+)
 # The time that trainers get to load their model, before an unstarted walk is reported as idle.
 TRAINER_TIMEOUT_S = 60.0
 
@@ -64,11 +71,14 @@ def check_walk_stopped(client: Client, observation_s: float) -> None:
         raise RecoveryError(
             "the manifest pauses the walk; run `parallax consortium resume` and push it first"
         )
-    first = client.get_status()
+    slot = client.get_status().slot
 
     def is_progressing() -> bool:
+        nonlocal slot
         status = client.get_status()
-        return status.pause_reason is None or status.slot != first.slot
+        if status.pause_cause in STOPPED_CAUSES:
+            slot = status.slot
+        return status.pause_reason is None or status.slot != slot
 
     if poll_condition(is_progressing, observation_s, POLL_INTERVAL_S):
         message = (
