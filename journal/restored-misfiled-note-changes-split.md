@@ -8,6 +8,7 @@ it, and the repeated export added it as a new note of its right patient.
 
 **Fix.** That deletion keeps the split under the note's identifier. The first attempt used its text,
 which failed for an amended note at seed 3148.
+A note that is newer than the backup keeps the split of the patient of its first, skipped row.
 
 **Cost.** One lookup for each new note at a site with withdrawals.
 

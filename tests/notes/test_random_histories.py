@@ -20,7 +20,7 @@ from tests.notes.test_backups import copy_backup_files
 
 SEED_COUNT, EVENT_COUNT = 20, 30
 # A note leaves a patient whose number has changed, or who was removed, since the backup.
-REGRESSION_SEEDS = (59, 120, 121, 195, 261, 1319, 3148)
+REGRESSION_SEEDS = (59, 120, 121, 195, 261, 1319, 3148, 5137)
 CHANGES = ("add_notes", "amend_note", "retract_note", "merge_patients", "refile_note")
 EVENTS = (*CHANGES * 2, "remove_patient", "remove_note", "backup", "restore")
 IRREGULAR_SEED_COUNT = 10

@@ -278,9 +278,9 @@ class NoteImporter:
             self._patients.compare_text(record, patient, holder, text_hash)
             self._patients.compare_former_owner(record, patient, id_digest, text_digest)
         split = text_unit and text_unit.is_held_out
-        if id_digest and not self._withdrawals.is_empty:
+        if split is None and id_digest and not self._withdrawals.is_empty:
             id_unit = self._tables.find_unit("digest = ?", id_digest)
-            split = id_unit.is_held_out if id_unit else split
+            split = id_unit and id_unit.is_held_out
         self._tables.add_note(
             unit.unit_id, record.text, text_digest, id_digest, record.version, split
         )

@@ -93,6 +93,8 @@ class WithdrawalFilter:
             id_digest = key.digest_note_id(record.note_id)
             if all(withdrawals.is_misfiled(id_digest, digest) for digest in numbers):
                 # An old export. The note belongs to another patient, so it is not withdrawn.
+                if stored is None and (unit := self._patients.register_patient(record)):
+                    withdrawals.record_split(id_digest, unit.is_held_out)
                 return True
         if Kind.PATIENT in kinds:
             self._skip_patient_note(record, text_hash, stored)

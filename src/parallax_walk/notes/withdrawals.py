@@ -237,11 +237,14 @@ class Withdrawals:
         for note in self.tables.drain_notes("unit_id = ?", unit_id):
             if self.is_misfiled(note.id_digest, self.tables.get_unit(unit_id).digest):
                 self.delete_note(note)
-                # The note returns with its right patient. A unit of its identifier keeps its split.
-                query = "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out)"
-                self.tables.execute(f"{query} VALUES (?, 0, ?)", (note.id_digest, note.is_held_out))
+                self.record_split(note.id_digest, note.is_held_out)
             else:
                 self._withdraw_note(note, Kind.PATIENT_NOTE_ID if unit.is_patient else Kind.NOTE_ID)
+
+    def record_split(self, id_digest: bytes | None, is_held_out: int | None) -> None:
+        """A unit of a misfiled note's identifier keeps its split until its right patient has it."""
+        query = "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out) VALUES (?, 0, ?)"
+        self.tables.execute(query, (id_digest, is_held_out))
 
     def list_unit_entries(self, unit_id: int) -> list[Entry]:
         query = """SELECT digest FROM units WHERE (unit_id = ?1 OR successor_id = ?1)
