@@ -1,10 +1,23 @@
-# Distance vouches after plain text is replaced by examples
+# Distance vouched after plain text was replaced by examples
 
-**Found** by reading the publication check, and reproduced in its model. If a private consortium replaces its plain text by examples, versions are still
-published by their distance until the next measurement shows the examples. On examples, a distance within the limit bounds nothing.
+**Found** by reading the publication check, and reproduced in its model. If a private consortium replaced its plain text by examples, or added some, versions were still
+published by their distance until the next measurement. On examples, a distance within the limit bounds nothing.
 
-**Open.** Whether a note is an example is private, so a site cannot act on it without a noisy release. No fix was built. Ending publication by distance after
-every data command needs no release, but would end it for good at sites that import nightly. A cheap release of the share of examples after each data command is left to try.
-A rollback, a new `training.sequence_length` or pinned texts force a measurement.
+**Cause.** Only a measurement released the share of examples, and small sites skip measurements while the distance is small.
 
-**Test:** `test_distance_stops_vouching_when_plain_text_is_replaced_by_examples`, an expected failure.
+**Fix.** Distance counts only together with the evaluators' shares of examples, for the notes that they have now. A site repeats its last released share for free while
+the id of its last data command is unchanged. Otherwise it releases that one statistic of a report, with the same sample and noise, charges it, and announces the cost first.
+The id changes with every command, whether or not a note changed, so the occasion of a release depends on no note. Shares that show examples hold versions until a
+measurement. One site's share above four errors suffices, and all evaluators are asked instead of three.
+
+**Cost.** At most 1/24 of a report after a data command or a restart, and at most six times between two reports, so a quarter more at worst. After the sixth, versions wait for
+a measurement. The count is in memory, and a restart resets it. Up to 48 sites compute the distance. Members can tell that a data command or a restart took place.
+Reports have two appended fields, and records one.
+
+**What remains.** A share within the noise passes as plain text, in a measurement too.
+
+**Rejected.** An exact flag would reveal whether one patient's note is an example. Ending publication by distance after every data command would end it for good
+at sites that import nightly.
+
+**Tests:** `test_distance_stops_vouching_when_plain_text_is_replaced_by_examples`, `test_distance_stops_vouching_when_examples_are_added`
+and `test_example_share_is_released_once_after_each_data_command`.

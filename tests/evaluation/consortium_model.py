@@ -9,7 +9,12 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.versions.planning import plan_evaluation
 from parallax_walk.engine.versions.review import get_review, is_damage_lasting
 from parallax_walk.engine.versions.verdict import judge_version
-from parallax_walk.evaluation.private_release import release_comparison, select_release
+from parallax_walk.evaluation.private_release import (
+    release_comparison,
+    release_mean,
+    restrict_to_example_share,
+    select_release,
+)
 from parallax_walk.protocol.versions import (
     AbstentionCause,
     Comparison,
@@ -62,7 +67,10 @@ class ConsortiumModel:
         )
         self.record = manifest.genesis
         self.unit_counts = np.broadcast_to(unit_count, site_count).tolist()
+        # The share of examples, at all sites or at each. A change stands for a data command.
         self.has_examples = has_examples
+        # By site: the true share of examples at its last release, and the released estimate.
+        self.example_releases = {}
         self.losses = {0: np.broadcast_to(base_loss, site_count)}
         self.spent_costs = [{"training": 0.0, "held_out": 0.0} for _ in range(site_count)]
         # The share of a site's units that bear all of its change.
@@ -89,22 +97,48 @@ class ConsortiumModel:
         baseline_step, distance = baseline.step if baseline else 0, None
         if plan.measures_distance:
             changes = self.losses[step] - self.losses[verified.step if verified else 0]
-            distance = 0.0 if self.has_examples else float(np.mean(changes**2))
+            distance = 0.0 if np.any(self.has_examples) else float(np.mean(changes**2))
         reports = []
         for site in self.random.permutation(site_count)[: plan.evaluator_count].tolist():
-            comparison, cause = None, None
+            comparison, cause, example_share = None, None, None
             if plan.measures_loss and (distance is None or distance > plan.max_free_distance):
                 comparison = self.compare_at_site(plan, site, step, baseline_step)
                 cause = None if comparison else AbstentionCause.TOO_FEW_UNITS
+                example_share = comparison and comparison.example_share
+            elif plan.is_plain_text:
+                example_share = self.release_example_share(plan, site)
+                cause = None if example_share else AbstentionCause.TOO_FEW_UNITS
+            if example_share:
+                self.example_releases[site] = (self.get_example_share(site), example_share)
             if repetitive_shares:
                 share = Estimate(repetitive_shares[site], 0.02)
                 comparison = replace(comparison, repetitive_share=share)
-            measurement = Measurement(comparison, cause, distance, repetition)
+            measurement = Measurement(comparison, cause, distance, repetition, example_share)
             reports.append(EvaluationReport(site, baseline_step, measurement))
         review, published = judge_version(self.manifest, record, reports)
         self.record = record.replace_fields(review=review, published=published or record.published)
         self.published += filter(None, [published])
         return None if published else review.held[-1].cause
+
+    def get_example_share(self, site):
+        return float(self.has_examples[site] if np.ndim(self.has_examples) else self.has_examples)
+
+    def release_example_share(self, plan, site):
+        share = self.get_example_share(site)
+        released_share, estimate = self.example_releases.get(site, (None, None))
+        if released_share == share:
+            return estimate
+        release = select_site_release(plan, self.unit_counts[site], **self.spent_costs[site])
+        if release is None:
+            return None
+        release = restrict_to_example_share(release)
+        self.charge_release(site, release)
+        column = np.full(release.sample_size, share)
+        return release_mean(release, "example_share", column, self.random.normal())
+
+    def charge_release(self, site, release):
+        split, multiplier, rate = release.mechanism
+        self.spent_costs[site][split] += ACCOUNTANT.compute_cost(rate, multiplier)
 
     def compare_at_site(self, plan, site, step, baseline_step):
         unit_count, release = self.unit_counts[site], None
@@ -112,14 +146,14 @@ class ConsortiumModel:
             release = select_site_release(plan, unit_count, **self.spent_costs[site])
             if release is None:
                 return None
-            unit_count, (split, multiplier, rate) = release.sample_size, release.mechanism
-            self.spent_costs[site][split] += ACCOUNTANT.compute_cost(rate, multiplier)
+            unit_count = release.sample_size
+            self.charge_release(site, release)
         loss = self.losses[step][site]
         distributions = {
             "loss": (loss, min(NOTE_DEVIATION, loss / 3)),
             "change": (loss - self.losses[baseline_step][site], CHANGE_DEVIATION),
             "base_loss": (self.losses[0][site], NOTE_DEVIATION),
-            "example_share": (float(self.has_examples), 0.0),
+            "example_share": (self.get_example_share(site), 0.0),
             "scored_share": (1.0, 0.0),
         }
         if plan.measures_best_change:

@@ -14,7 +14,7 @@ from parallax_walk.errors import WorkerError
 from parallax_walk.evaluation.types import EvaluationPlan, EvaluationTask
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.node.consent import Consent, Enrolment
-from parallax_walk.node.evaluator import WorkerEvaluator
+from parallax_walk.node.evaluator import MAX_EXAMPLE_RELEASE_COUNT, WorkerEvaluator
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.protocol.versions import (
     MAX_LOSS,
@@ -47,8 +47,12 @@ class RecordingClient:
         return Measurement(comparison, repetition=request.repetition)
 
 
-def evaluate_version(
-    client, privacy=PLAIN, trains=True, plan=PLAN, budget_error=None, budget_refusal=None
+def evaluate_version(client, *arguments, plan=PLAN, **options):
+    return evaluate_plans(client, [plan], *arguments, **options)[0]
+
+
+def evaluate_plans(
+    client, plans, privacy=PLAIN, trains=True, budget_error=None, budget_refusal=None
 ):
     manifest = Simulation(draw_schedule(0, 7)).manifest
     training = replace(manifest.training, privacy=privacy)
@@ -56,18 +60,21 @@ def evaluate_version(
 
     async def run_evaluation():
         consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
-        result = asyncio.get_running_loop().create_future()
         backup = SimpleNamespace(
             restore_count=0,
             announce_spending=lambda restore_count, callback: callback(budget_error),
             get_refusal=lambda: budget_refusal,
         )
-        WorkerEvaluator(client, Scheduler(), consent, backup).start_evaluation(
-            replace(manifest, training=training),
-            EvaluationTask(plan, Weights([1, 2]), None, None, 0),
-            result.set_result,
-        )
-        return await result
+        evaluator, results = WorkerEvaluator(client, Scheduler(), consent, backup), []
+        for plan in plans:
+            result = asyncio.get_running_loop().create_future()
+            evaluator.start_evaluation(
+                replace(manifest, training=training),
+                EvaluationTask(plan, Weights([1, 2]), None, None, 0),
+                result.set_result,
+            )
+            results.append(await result)
+        return results
 
     return asyncio.run(run_evaluation())
 
@@ -92,6 +99,23 @@ def test_private_report_is_dropped_if_its_cost_cannot_be_announced():
     error = WorkerError("unreadable")
     assert evaluate_version(RecordingClient(), PrivacySettings(), budget_error=error) is error
     assert evaluate_version(RecordingClient(), budget_error=error).comparison
+
+
+def test_example_shares_are_announced_remembered_and_limited_between_comparisons():
+    requests, share = [], Estimate(0.01, 0.1)
+
+    async def measure_version(versions, request):
+        requests.append(request)
+        comparison = Comparison(share, share) if request.plan.measures_loss else None
+        return Measurement(comparison, example_share=share, command_id=len(requests))
+
+    client, error = SimpleNamespace(measure_version=measure_version), WorkerError("no quorum")
+    plan, count = replace(PLAN, measures_loss=False), MAX_EXAMPLE_RELEASE_COUNT
+    results = evaluate_plans(client, [plan] * count + [PLAN, plan], PrivacySettings())
+    assert {(item.example_share, item.command_id) for item in results} == {(share, 0)}
+    assert [item.command_id for item in requests] == list(range(count + 2))
+    assert [item.may_release_example_share for item in requests] == [True] * count + [False, True]
+    assert evaluate_version(client, PrivacySettings(), plan=plan, budget_error=error) is error
 
 
 def test_repetition_counts_only_beyond_that_of_the_base_model():

@@ -12,12 +12,12 @@ from parallax_walk.config.worker_config import WorkerConfig
 from parallax_walk.evaluation.measurement import VersionMeasurer
 from parallax_walk.evaluation.repetition import measure_repetition
 from parallax_walk.evaluation.scoring import Scorer
-from parallax_walk.evaluation.types import EvaluationPlan, MeasurementRequest
+from parallax_walk.evaluation.types import UNKNOWN_EXAMPLE_SHARE, EvaluationPlan, MeasurementRequest
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.notes.note import Conversation, PromptCompletion
-from parallax_walk.protocol.versions import AbstentionCause
+from parallax_walk.protocol.versions import AbstentionCause, Measurement
 from parallax_walk.training.batches import IGNORED_LABEL
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import run_command
@@ -118,6 +118,42 @@ def test_version_within_the_free_distance_costs_no_budget(measure, tmp_path):
     assert not (tmp_path / "budget").exists()
     far = measure(PRIVATE, plan=plan, version_hash=b"noise", generated_texts=("No fever.", ""))
     assert far.distance > 1e-4 and far.comparison is not None
+
+
+def test_example_share_is_released_once_after_each_data_command(model, tmp_path):
+    directory, source, budget_path = (
+        tmp_path / "notes",
+        tmp_path / "rows.jsonl",
+        tmp_path / "budget",
+    )
+    config = NotesConfig(directory=str(directory), privacy_budget_file=str(budget_path))
+    measurer = VersionMeasurer(Scorer(model, lambda _: None), config)
+    plan = replace(PLAN, measures_loss=False, is_plain_text=True, target_noise=0.05)
+
+    def prepare_rows(template):
+        source.write_text("".join(template % index + "\n" for index in range(2000)))
+        run_command("data", "prepare", source, "--output", directory, "--held-out-fraction", 0.3)
+
+    def measure_share(last, **changes):
+        changes |= {"example_share": last.example_share, "command_id": last.command_id}
+        request = MeasurementRequest(plan, b"initial", None, None, 0, PRIVATE, 0.0, **changes)
+        result = run_steps(measurer.measure_version(request))
+        assert result.comparison is None
+        return result, PrivacyBudget(budget_path).get_spent_cost("held_out", PRIVATE.privacy)
+
+    prepare_rows('{"text": "note %d"}')
+    first, first_cost = measure_share(Measurement())
+    assert first_cost > 0 and abs(first.example_share.value) < 6 * first.example_share.error
+    assert measure_share(first) == (first, first_cost)
+    # This command changes no note, which the site must not reveal.
+    prepare_rows('{"text": "note %d"}')
+    unknown, cost = measure_share(first, may_release_example_share=False)
+    assert (unknown.example_share, cost) == (UNKNOWN_EXAMPLE_SHARE, first_cost)
+    second, cost = measure_share(first)
+    assert cost > first_cost
+    for prefix in "abc":
+        prepare_rows(f'{{"prompt": "{prefix} %d", "completion": "yes"}}')
+    assert measure_share(second)[0].example_share.value > 0.3
 
 
 def test_pinned_texts_and_examples_are_exact_and_cost_no_budget(measure, tmp_path):

@@ -118,12 +118,45 @@ def test_one_report_of_examples_does_not_move_sites_to_the_training_budget(monke
     assert training_costs[:2] == [0, 0] and training_costs[2] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="only a measurement shows that the notes became examples")
 def test_distance_stops_vouching_when_plain_text_is_replaced_by_examples():
     model = ConsortiumModel(5, 200, is_private=True)
     assert model.judge(4.0, 100) is None
     model.has_examples = True
     assert model.judge(4.5, 101) is not None
+    assert "may have added examples" in explain_publication(model.manifest, model.record)
+    assert model.judge(3.0, model.review.next_measurement_step) is None
+    assert model.published[-1].change and not model.review.is_plain_text
+
+
+@pytest.mark.parametrize(
+    ("unit_count", "example_shares"),
+    [(200, [0.3] * 5), (200, [1] + [0] * 6), (10, [1, 1, 0]), (200, [1] * 150 + [0] * 450)],
+)
+def test_distance_stops_vouching_when_examples_are_added(unit_count, example_shares):
+    for seed in SEEDS:
+        model = ConsortiumModel(len(example_shares), unit_count, is_private=True, seed=seed)
+        model.judge(4.0, 10_000)
+        model.has_examples = example_shares
+        assert model.judge(4.5, 10_001) is not None
+
+
+def test_distance_still_vouches_after_imports_of_plain_text():
+    causes = []
+    for seed in range(100):
+        model = ConsortiumModel(5, 200, is_private=True, seed=seed)
+        model.judge(4.0, 100)
+        cost = model.spent_costs[0]["held_out"]
+        model.example_releases.clear()
+        causes.append(model.judge(4.0, 101))
+        assert model.spent_costs[0]["held_out"] <= cost * (1 + 1 / 24)
+    assert causes.count(None) >= 98
+
+
+def test_distance_does_not_vouch_without_example_shares(monkeypatch):
+    model = ConsortiumModel(5, 200, is_private=True)
+    model.judge(4.0, 100)
+    monkeypatch.setattr(model, "release_example_share", lambda *_: None)
+    assert model.judge(4.0, 101) is not None
 
 
 def test_small_site_among_large_ones_keeps_budget():

@@ -50,14 +50,16 @@ class VersionMeasurer:
         plan, distance = request.plan, None
         if plan.measures_distance:
             distance = yield from self._measure_distance(request)
-        comparison: Comparison | None = None
-        cause = None
+        result = Measurement()
+        is_close = distance is not None and distance <= plan.max_free_distance
+        measures_loss = plan.measures_loss and not is_close
         if request.pinned_texts:
-            comparison = yield from self._compare_pinned_texts(request)
-        elif plan.measures_loss and (distance is None or distance > plan.max_free_distance):
-            result = request.abstention_cause or (yield from self._compare_notes(request))
-            comparison, cause = (None, result) if isinstance(result, str) else (result, None)
-        return Measurement(comparison, cause, distance, request.repetition)
+            result = Measurement((yield from self._compare_pinned_texts(request)))
+        elif measures_loss or plan.is_plain_text:
+            result = Measurement(abstention_cause=request.abstention_cause)
+            if request.abstention_cause is None:
+                result = yield from self._compare_notes(request, measures_loss)
+        return replace(result, distance=distance, repetition=request.repetition)
 
     def _measure_distance(self, request: MeasurementRequest) -> Steps[float]:
         """Generated text resembles the notes once the model has learned them."""
@@ -80,7 +82,9 @@ class VersionMeasurer:
         share = self._estimate_repetitive_share(request.pinned_texts, request.repeated_string)
         return replace(comparison, pinned_repetitive_share=share)
 
-    def _compare_notes(self, request: MeasurementRequest) -> Steps[Comparison | AbstentionCause]:
+    def _compare_notes(
+        self, request: MeasurementRequest, measures_loss: bool
+    ) -> Steps[Measurement]:
         if self._token_s is None:
             self._token_s = yield from self._measure_token_s(request.version_hash)
         token_count = request.target_duration_s / self._token_s
@@ -88,16 +92,16 @@ class VersionMeasurer:
             self._notes = notes = self._notes or open_notes(self._notes_config)
             if request.settings.privacy.enabled:
                 steps = compare_privately(
-                    self._scorer, self._notes_config, notes, request, token_count
+                    self._scorer, self._notes_config, notes, request, token_count, measures_loss
                 )
-                return (yield from steps) or AbstentionCause.TOO_FEW_UNITS
+                return (yield from steps)
             sample = self._read_sample(notes, request, token_count)
         except ParallaxError:
             # The site's status has the error, from its trainer or from its budget.
-            return AbstentionCause.UNREADABLE
+            return Measurement(abstention_cause=AbstentionCause.UNREADABLE)
         if not sample.rows:
-            return AbstentionCause.TOO_FEW_UNITS
-        return (yield from self._compare_sample(request, sample))
+            return Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS)
+        return Measurement((yield from self._compare_sample(request, sample)))
 
     def _measure_token_s(self, weights_hash: bytes) -> Steps[float]:
         sample = self._scorer.encode_units([PUBLIC_TEXTS], PUBLIC_TOKEN_COUNT)

@@ -13,13 +13,19 @@ from parallax_walk.evaluation.private_release import (
     MAX_SAMPLE_SIZE,
     MIN_SAMPLE_SIZE,
     release_comparison,
+    release_mean,
+    restrict_to_example_share,
     select_release,
 )
 from parallax_walk.evaluation.scoring import Scorer, Steps
-from parallax_walk.evaluation.types import SITE_SAMPLE_NOTE_COUNT, MeasurementRequest
+from parallax_walk.evaluation.types import (
+    SITE_SAMPLE_NOTE_COUNT,
+    UNKNOWN_EXAMPLE_SHARE,
+    MeasurementRequest,
+)
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
-from parallax_walk.protocol.versions import Comparison
+from parallax_walk.protocol.versions import AbstentionCause, Measurement
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.padding import sleep_until
 from parallax_walk.training.privacy.accountant import create_filter
@@ -40,8 +46,13 @@ def compare_privately(
     notes: NoteDataset,
     request: MeasurementRequest,
     token_count: float,
-) -> Steps[Comparison | None]:
-    """Score about `token_count` tokens. Return None, at no cost, if the units are too few."""
+    measures_loss: bool = True,
+) -> Steps[Measurement]:
+    """Score about `token_count` tokens. Abstain, at no cost, if the units are too few.
+
+    Without `measures_loss`, only `example_share` is released, and only after a data command.
+    `command_id` changes whether or not the command changed a note, so that reveals no content.
+    """
     privacy, length = request.settings.privacy, request.settings.sequence_length
     max_size = SITE_SAMPLE_NOTE_COUNT if request.plan.is_site_sample else MAX_SAMPLE_SIZE
     sample_size = int(np.clip(token_count / (2 * length), MIN_SAMPLE_SIZE, max_size))
@@ -49,6 +60,11 @@ def compare_privately(
     batch_size = 1 if is_routed else scorer.get_batch_size(length)
     budget = open_budget(notes_config)
     with notes.hold_snapshot():
+        command_id = notes.command_id
+        if not measures_loss and request.example_share and request.command_id == command_id:
+            return Measurement(example_share=request.example_share, command_id=command_id)
+        if not measures_loss and not request.may_release_example_share:
+            return Measurement(example_share=UNKNOWN_EXAMPLE_SHARE)
         budget.verify_history(request.data_position)
         accountant = create_filter(privacy.epsilon, privacy.delta)
         oldest_count = max(MIN_TRAINING_UNIT_COUNT, notes.count_early_training_units())
@@ -59,7 +75,9 @@ def compare_privately(
         spent_costs = {split: budget.get_spent_cost(split, privacy) for split in unit_counts}
         release = select_release(request.plan, accountant, spent_costs, unit_counts, sample_size)
         if release is None:
-            return None
+            return Measurement(abstention_cause=AbstentionCause.TOO_FEW_UNITS)
+        if not measures_loss:
+            release = restrict_to_example_share(release)
         split = release.mechanism.split
         unit_count = unit_counts[split]
         sampler = UnitSampler(scorer.model.tokenizer, notes, length, sleep_until, split)
@@ -73,6 +91,12 @@ def compare_privately(
             return batches, is_example
 
         batches, is_example = sampler.read_sample(draw_sample, 2 * release.sample_size)
+    columns = {"example_share": np.array(is_example, np.float64)}
+    noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
+    if not measures_loss:
+        budget.charge_release(release.mechanism, privacy)
+        share = release_mean(release, "example_share", columns["example_share"], noise[0])
+        return Measurement(example_share=share, command_id=command_id)
     losses = {}
     for weights_hash in request.list_scored_hashes():
         steps = scorer.score_batches(weights_hash, batches)
@@ -80,10 +104,9 @@ def compare_privately(
             padding = sampler.create_padded_batch([], Shape(1, length))
             steps = score_in_fixed_time(scorer, weights_hash, batches, padding)
         losses[weights_hash] = (yield from steps).losses
-    columns = {
+    columns |= {
         "loss": losses[request.version_hash],
         "change": losses[request.version_hash] - losses[request.baseline_hash],
-        "example_share": np.array(is_example, np.float64),
         "scored_share": np.isfinite(losses[request.version_hash]).astype(np.float64),
     }
     if request.plan.measures_base_loss:
@@ -91,5 +114,5 @@ def compare_privately(
     if request.plan.measures_best_change:
         columns["best_change"] = losses[request.version_hash] - losses[request.best_hash]
     budget.charge_release(release.mechanism, privacy)
-    noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
-    return release_comparison(release, columns, noise)
+    comparison = release_comparison(release, columns, noise)
+    return Measurement(comparison, example_share=comparison.example_share, command_id=command_id)

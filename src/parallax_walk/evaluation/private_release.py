@@ -150,6 +150,32 @@ def plan_release(
     )
 
 
+def restrict_to_example_share(release: Release) -> Release:
+    """Return the release of `example_share` alone, with the same noise at a part of the cost."""
+    factor = _compute_weight_factor(release.statistics, "example_share")
+    split, multiplier, sample_rate = release.mechanism
+    restricted_multiplier = round_significant(factor * multiplier, 2, math.ceil)
+    factor = restricted_multiplier / multiplier
+    return Release(
+        release.sample_size,
+        {"example_share": release.statistics["example_share"]},
+        factor * release.noise_scale,
+        Mechanism(split, restricted_multiplier, sample_rate),
+        release.budget_share / factor**2,
+    )
+
+
+def release_mean(release: Release, name: str, column: NDArray[np.float64], draw: float) -> Estimate:
+    """Return the noisy clipped mean of statistic `name`. `draw` is a standard normal value."""
+    center, radius, _, unit_deviation = release.statistics[name]
+    offsets = np.nan_to_num(column - center).clip(-radius, radius)
+    deviation = release.compute_noise_deviation(name)
+    mean = center + float(offsets.mean()) + deviation * draw
+    sampling_error = unit_deviation / math.sqrt(round_unit_count(len(offsets)))
+    # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
+    return Estimate(round(mean, 4), math.hypot(deviation, sampling_error))
+
+
 def release_comparison(
     release: Release, columns: dict[str, NDArray[np.float64]], noise: Sequence[float]
 ) -> Comparison:
@@ -160,13 +186,8 @@ def release_comparison(
     """
     narrow_changes = _clip_narrow_changes(columns["change"], release.statistics["change"].radius)
     columns, estimates = columns | {"narrow_change": narrow_changes}, {}
-    for (name, statistic), draw in zip(release.statistics.items(), noise, strict=True):
-        center, radius = statistic.center, statistic.radius
-        offsets = np.nan_to_num(columns[name] - center).clip(-radius, radius)
-        deviation = release.compute_noise_deviation(name)
-        mean = center + float(offsets.mean()) + deviation * draw
-        sampling_error = statistic.unit_deviation / math.sqrt(round_unit_count(len(offsets)))
-        estimates[name] = Estimate(mean, math.hypot(deviation, sampling_error))
+    for name, draw in zip(release.statistics, noise, strict=True):
+        estimates[name] = release_mean(release, name, columns[name], draw)
     share = estimates.pop("scored_share", Estimate(1.0, 0.0))
     if share.value + 3 * share.error >= 1:
         share = Estimate(1.0, 0.0)
@@ -177,7 +198,6 @@ def release_comparison(
         # A small divisor can give numbers that `EvaluationReport.is_valid` rejects.
         error = min(MAX_LOSS, math.hypot(error, offset * share.error) / divisor)
         offset = float(np.clip(offset, -MAX_LOSS, MAX_LOSS))
-        # Rounding discards the low bits, which reveal the input of a floating-point mechanism.
         estimates[name] = Estimate(round(center + offset, 4), round(error, 4))
     return Comparison(budget_share=release.budget_share, unit_count=None, **estimates)
 

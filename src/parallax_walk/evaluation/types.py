@@ -7,6 +7,7 @@ import msgspec
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.notes.note import Note
+from parallax_walk.protocol.versions import Estimate
 
 # The notes that a site scores if only some sites evaluate. The choice of sites then causes most
 # of the error, and more notes would add little.
@@ -16,6 +17,8 @@ SITE_SAMPLE_NOTE_COUNT = 32
 MIN_CHANGE_RADIUS = 5.0
 # The radius of `Comparison.narrow_change`. It holds the usual change of a text.
 NARROW_CHANGE_RADIUS = 1.0
+# The `Measurement.example_share` of changed notes for which no further release is allowed.
+UNKNOWN_EXAMPLE_SHARE = Estimate(1.0, 0.0)
 
 
 class EvaluationPlan(msgspec.Struct, frozen=True):
@@ -76,6 +79,11 @@ class MeasurementRequest(msgspec.Struct, frozen=True):
     repetition: float = 0.0
     repeated_string: str | None = None
     best_hash: bytes | None = None
+    # The last released `Measurement.example_share`, and its `Measurement.command_id`.
+    example_share: Estimate | None = None
+    command_id: int = 0
+    # Whether the site may pay for a new `example_share` without a comparison.
+    may_release_example_share: bool = True
 
     def list_scored_hashes(self) -> list[bytes | None]:
         hashes = [self.version_hash, self.baseline_hash]

@@ -151,6 +151,8 @@ class Review(Extensible, frozen=True):
     was_plain_text: bool = False
     # The evidence of large rises in a few notes that the next measurement inherits, in errors.
     large_rise_score: float = 0.0
+    # Whether a site may have added examples since the last measurement, so that distance is void.
+    may_have_new_examples: bool = False
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""
@@ -187,14 +189,18 @@ class Comparison(Extensible, frozen=True):
 
 
 class Measurement(Extensible, frozen=True):
-    """Only `comparison` depends on what the site's notes say."""
+    """Only `comparison` and `example_share` depend on what the site's notes say."""
 
     comparison: Comparison | None = None
-    # An `AbstentionCause` if a comparison was due and is missing.
+    # An `AbstentionCause` if a comparison or an `example_share` was due and is missing.
     abstention_cause: str | None = None
     # The KL divergence per token of the version from the last verified one, on public text.
     distance: float | None = None
     repetition: float = 0.0
+    # With privacy: the site's last release of `Comparison.example_share` for its current notes.
+    example_share: Estimate | None = None
+    # `NoteDataset.command_id` at that release. The node sets it to 0 in its report.
+    command_id: int = 0
 
 
 class EvaluationReport(Extensible, frozen=True):

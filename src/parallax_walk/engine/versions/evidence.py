@@ -21,6 +21,8 @@ from parallax_walk.protocol.versions import AbstentionCause, Comparison, Estimat
 
 # A string that two sites each have in this share of their notes is a template, not damage.
 MIN_REPETITIVE_SHARE = 0.1
+# An `example_share` above this many standard errors shows examples: pooled, and at any one site.
+POOLED_EXAMPLE_MARGIN, SITE_EXAMPLE_MARGIN = 3.0, 4.0
 
 
 class Evidence(NamedTuple):
@@ -52,8 +54,7 @@ def pool_reports(
     comparisons = {item.site: item.comparison for item in reports if item.comparison}
     if comparisons and manifest.evaluation_texts:
         return _select_pinned_report(comparisons, count_members(manifest))
-    causes = [item.measurement.abstention_cause for item in reports if item.measurement]
-    site_count = count_members(manifest) - causes.count(AbstentionCause.NO_NOTES)
+    site_count = _count_sites_with_notes(manifest, reports)
     if len(comparisons) < max(1, min(2, site_count)):
         return None
     items = list(comparisons.values())
@@ -90,6 +91,19 @@ def pool_reports(
     )
 
 
+def detect_examples(manifest: Manifest, reports: Sequence[EvaluationReport]) -> bool | None:
+    """Return whether the `example_share` values show examples, or None if too few have one."""
+    measurements = [item.measurement for item in reports if item.measurement]
+    shares = [item.example_share for item in measurements if item.example_share]
+    site_count = _count_sites_with_notes(manifest, reports)
+    if len(shares) < max(1, min(2, site_count)):
+        return None
+    pooled = pool_estimates(shares, [None] * len(shares), site_count, CHANGE_DEVIATION)
+    return pooled.value > POOLED_EXAMPLE_MARGIN * pooled.error or any(
+        item.value > SITE_EXAMPLE_MARGIN * item.error for item in shares
+    )
+
+
 def replace_change(report: EvaluationReport, name: str) -> EvaluationReport:
     """Return `report` with the field `name` of its comparison as its only change."""
     if report.measurement is None:
@@ -112,6 +126,11 @@ def compute_upper_bound(estimate: Estimate) -> float:
 def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
     error = math.hypot(first.error, second.error)
     return Estimate(round(first.value - second.value, 4), round(error, 4))
+
+
+def _count_sites_with_notes(manifest: Manifest, reports: Sequence[EvaluationReport]) -> int:
+    causes = [item.measurement.abstention_cause for item in reports if item.measurement]
+    return count_members(manifest) - causes.count(AbstentionCause.NO_NOTES)
 
 
 def _pool_comparisons(

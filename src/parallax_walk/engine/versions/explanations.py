@@ -48,7 +48,7 @@ IMPORT_PAUSE_REASON = (
 
 def explain_hold(manifest: Manifest, held: HeldVersion) -> str:
     if held.cause == HoldCause.UNVERIFIED and held.error is None:
-        return "it is not close to a verified version, and too few sites measured its loss"
+        return "its distance from a verified version does not suffice, and too few sites measured its loss"
     site_id = None if held.site is None else manifest.sites[held.site].site_id
     template = _HOLD_TEMPLATES.get(held.cause, "another release held it for {cause}")
     return template.format(**asdict(held) | {"site": site_id})
@@ -78,6 +78,8 @@ def explain_publication(manifest: Manifest, record: Record) -> str | None:
     review, held, parts = get_review(manifest, record), get_current_hold(record), []
     if held is not None:
         parts.append(f"step {held.step} is not published: {explain_hold(manifest, held)}")
+    if review.may_have_new_examples:
+        parts.append("a site may have added examples, so publication requires a measurement")
     is_waiting = (
         is_private_source(review.loss_source)
         and (held is not None or not review.is_plain_text)

@@ -58,8 +58,7 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
     is_site_sample = required_count < member_count
     if not is_private_source(review.loss_source):
         return EvaluationPlan(evaluator_count, True, is_first, is_site_sample, has_best)
-    if record.staged.step < review.next_measurement_step:
-        return EvaluationPlan(MIN_SITE_COUNT, measures_loss=False, measures_distance=True)
+    is_due = record.staged.step >= review.next_measurement_step
     noise = min(MAX_POOLED_NOISE, NOISE_LIMIT_SHARE * manifest.evaluation.max_loss_increase)
     share = MAX_BUDGET_SHARE if review.budget_share is None else review.budget_share
     if (
@@ -74,10 +73,11 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
     )
     return EvaluationPlan(
         evaluator_count,
+        measures_loss=is_due,
         measures_base_loss=is_first,
         is_site_sample=is_site_sample,
-        measures_best_change=has_best,
-        measures_distance=saves_budget or is_first,
+        measures_best_change=has_best and is_due,
+        measures_distance=saves_budget or is_first or not is_due,
         max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
         is_plain_text=review.is_plain_text,
         was_plain_text=review.was_plain_text,
@@ -94,7 +94,7 @@ def get_max_distance(manifest: Manifest, review: Review) -> float:
 
     On examples the distance bounds nothing, because public text does not resemble their prompts.
     """
-    if not review.is_plain_text:
+    if not review.is_plain_text or review.may_have_new_examples:
         return -1.0
     allowance = manifest.evaluation.max_loss_increase - review.baseline_regret
     if review.verified and (change := review.verified.change):

@@ -75,6 +75,7 @@ def get_review(manifest: Manifest, record: Record) -> Review:
         outlier_site=None,
         is_plain_text=False,
         was_plain_text=False,
+        may_have_new_examples=False,
         abstentions=(),
     )
 

@@ -16,6 +16,7 @@ from parallax_walk.engine.versions.evidence import (
     Evidence,
     compute_lower_bound,
     compute_upper_bound,
+    detect_examples,
     subtract_estimates,
 )
 from parallax_walk.engine.versions.narrow_change import select_change
@@ -79,14 +80,19 @@ def judge_version(
     review, reports, evidence = select_reference(manifest, review, record.published, reports)
     measurements = [item.measurement for item in reports if item.measurement]
     distances = [item.distance for item in measurements if item.distance is not None]
-    distance = statistics.median_high(distances) if distances else math.inf
+    has_examples = detect_examples(manifest, reports)
+    distance = math.inf
+    if distances and has_examples is False:
+        distance = statistics.median_high(distances)
+    if has_examples and review.is_plain_text:
+        review = replace(review, may_have_new_examples=True)
     version = replace(
         record.staged, loss_source=review.loss_source, outlier_site=review.outlier_site
     )
     baseline_step = review.baseline.step if review.baseline else 0
     held = HeldVersion(version.step, HoldCause.UNVERIFIED, 0.0, baseline_step)
     if evidence:
-        review = _record_first_evidence(manifest, review, evidence)
+        review = _record_first_evidence(manifest, review, evidence, bool(has_examples))
         if distance > get_max_distance(manifest, review):
             # A close version that is barely verified would leave no distance for its successors.
             review, evidence = select_change(manifest, review, reports, evidence)
@@ -150,7 +156,8 @@ def _record_costs(
         item.site: item.measurement.abstention_cause if item.measurement else AbstentionCause.FAILED
         for item in reports
     }
-    if any(item.comparison or (item.measurement and causes[item.site]) for item in reports):
+    measurements = [item.measurement for item in reports if item.measurement]
+    if any(item.comparison or item.example_share or item.abstention_cause for item in measurements):
         abstentions = [
             Abstention(site, cause)
             for site, cause in sorted(causes.items())
@@ -167,19 +174,21 @@ def _record_costs(
     return replace(review, next_measurement_step=next_step, budget_share=share)
 
 
-def _record_first_evidence(manifest: Manifest, review: Review, evidence: Evidence) -> Review:
+def _record_first_evidence(
+    manifest: Manifest, review: Review, evidence: Evidence, has_examples: bool
+) -> Review:
     if evidence.base_loss is not None:
         initial = replace(manifest.genesis.published, loss_source=review.loss_source)
         initial = _set_loss(initial, evidence.base_loss, None)
         review = replace(review, initial=initial, best=review.best or initial)
     if (share := evidence.example_share) is not None:
         is_plain_text = review.is_plain_text or share.value + share.error < 0.5
-        is_plain_text = is_plain_text and share.value <= 3 * share.error
+        is_plain_text = is_plain_text and not has_examples
         if was_plain_text := review.is_plain_text and not is_plain_text:
             # Examples cost more. The share for text as a cap would force sites onto training units.
             review = replace(review, budget_share=None)
         review = replace(review, is_plain_text=is_plain_text, was_plain_text=was_plain_text)
-    return review
+    return replace(review, may_have_new_examples=False)
 
 
 def _find_damage(
