@@ -118,6 +118,17 @@ def test_example_shares_are_announced_remembered_and_limited_between_comparisons
     assert evaluate_version(client, PrivacySettings(), plan=plan, budget_error=error) is error
 
 
+def test_retry_repeats_the_report_that_the_site_has_paid_for():
+    losses = iter([1.0, 2.0, 3.0])
+
+    async def measure_version(versions, request):
+        return Measurement(Comparison(Estimate(next(losses), 0.1), Estimate(0.0, 0.1)))
+
+    client, retry = SimpleNamespace(measure_version=measure_version), replace(PLAN, is_retry=True)
+    results = evaluate_plans(client, [retry, retry, PLAN], PrivacySettings())
+    assert [item.comparison.loss.value for item in results] == [1.0, 1.0, 2.0]
+
+
 def test_repetition_counts_only_beyond_that_of_the_base_model():
     assert evaluate_version(RecordingClient("No complaints.")).repetition == 1
     assert evaluate_version(RecordingClient("No complaints.", "No complaints.")).repetition == 0

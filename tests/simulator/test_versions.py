@@ -10,7 +10,13 @@ from parallax_walk.config.manifest import Rollback
 from parallax_walk.engine.reporting import list_version_statuses
 from parallax_walk.errors import WorkerError
 from parallax_walk.protocol.records import Kind
-from parallax_walk.protocol.versions import AbstentionCause, Measurement, Version
+from parallax_walk.protocol.versions import (
+    AbstentionCause,
+    Comparison,
+    Estimate,
+    Measurement,
+    Version,
+)
 from parallax_walk.storage.layout import VERSIONS_KEY, find_snapshot_name
 from parallax_walk.testbed.simulator import evaluator
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
@@ -266,6 +272,52 @@ def test_last_version_of_an_idle_walk_is_published_once_the_budgets_are_usable(m
         assert simulation.head.slot <= slot + 6
     simulation.wait_until(lambda: simulation.head.published.step == simulation.head.step)
     simulation.wait_until(lambda: simulation.get_status(0).publication_notice is None)
+
+
+def test_idle_version_is_measured_again_after_one_site_has_paid(monkeypatch):
+    simulation, usable_sites = VersionSimulation(monkeypatch, site_count=5), set()
+    comparison = Comparison(Estimate(4.0, 0.01), Estimate(-1.0, 0.01), budget_share=1 / 6)
+
+    def measure_version(self, task):
+        if not task.plan.measures_loss:
+            return Measurement(distance=1.0)
+        if self._host.site in usable_sites:
+            return Measurement(comparison)
+        return Measurement(abstention_cause=AbstentionCause.UNREADABLE)
+
+    monkeypatch.setattr(evaluator.SimulatedEvaluator, "measure_version", measure_version)
+    simulation.wait_until(lambda: simulation.head.review.held)
+    simulation.authority.pause_walk()
+    simulation.loop.run_for(20)
+    usable_sites.add(0)
+    simulation.wait_until(
+        lambda: simulation.head.review.next_measurement_step > simulation.head.step
+    )
+    assert simulation.head.published.step < simulation.head.step
+    usable_sites.update(simulation.sites)
+    simulation.loop.run_for(90)
+    assert simulation.head.published.step == simulation.head.step
+
+
+def test_window_length_of_release_0_4_0_is_recorded_before_a_version_is_staged(monkeypatch):
+    def list_losses():
+        statuses = list_version_statuses(simulation.hosts[0].engine)
+        return [item.held_out_loss for item in statuses if item.held_out_loss is not None]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            "parallax_walk.engine.versions.review.get_loss_source", lambda _: "private notes"
+        )
+        simulation = VersionSimulation(monkeypatch, site_count=5)
+        simulation.wait_for_publication()
+        simulation.authority.pause_walk()
+        simulation.loop.run_for(20)
+    simulation.loop.run_for(5)
+    assert list_losses()
+    training = replace(simulation.manifest.training, sequence_length=17)
+    simulation.authority._push_manifest(replace(simulation.manifest, training=training))
+    simulation.loop.run_for(5)
+    assert not list_losses()
 
 
 def test_recovery_without_the_best_version_compares_with_the_published_one(monkeypatch):

@@ -45,6 +45,8 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     max_budget_share: float = 0.0
     # As `Review.was_plain_text`.
     was_plain_text: bool = False
+    # Whether a site that has paid for a report on this version sends that report again.
+    is_retry: bool = False
 
 
 class EvaluationTask(NamedTuple):

@@ -41,6 +41,7 @@ class WorkerEvaluator:
         self._prompt = ""
         # The last private release whose cost the acceptors have stored.
         self._last_release = Measurement()
+        self._last_release_key: object = None
         self._example_release_count = 0
 
     def start_evaluation(
@@ -66,6 +67,9 @@ class WorkerEvaluator:
 
     async def _measure_version(self, manifest: Manifest, task: EvaluationTask) -> Measurement:
         request, sampling_error = self._create_request(manifest, task), None
+        key = (request.list_scored_hashes(), request.settings, request.pinned_texts)
+        if task.plan.is_retry and self._last_release.comparison and key == self._last_release_key:
+            return replace(self._last_release, command_id=0)
         if task.plan.measures_distance:
             texts = await self._draw_reference_samples(task, task.verified)
             request = replace(request, generated_texts=tuple(texts))
@@ -92,7 +96,7 @@ class WorkerEvaluator:
             self._example_release_count = 0 if comparison else self._example_release_count + 1
             if budget_error := await self._announce_spending(restore_count):
                 raise budget_error
-            self._last_release = measurement
+            self._last_release, self._last_release_key = measurement, key
         if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error
         return replace(measurement, command_id=0)

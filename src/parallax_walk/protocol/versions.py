@@ -153,6 +153,8 @@ class Review(Extensible, frozen=True):
     large_rise_score: float = 0.0
     # Whether a site may have added examples since the last measurement, so that distance is void.
     may_have_new_examples: bool = False
+    # The step whose measurement set `next_measurement_step`. It may be measured again.
+    charged_step: int | None = None
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""

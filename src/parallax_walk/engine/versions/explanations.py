@@ -48,7 +48,7 @@ IMPORT_PAUSE_REASON = (
 
 def explain_hold(manifest: Manifest, held: HeldVersion) -> str:
     if held.cause == HoldCause.UNVERIFIED and held.error is None:
-        return "its distance from a verified version does not suffice, and too few sites measured its loss"
+        return "it is not verified by its distance, and too few sites measured its loss"
     site_id = None if held.site is None else manifest.sites[held.site].site_id
     template = _HOLD_TEMPLATES.get(held.cause, "another release held it for {cause}")
     return template.format(**asdict(held) | {"site": site_id})

@@ -58,7 +58,8 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
     is_site_sample = required_count < member_count
     if not is_private_source(review.loss_source):
         return EvaluationPlan(evaluator_count, True, is_first, is_site_sample, has_best)
-    is_due = record.staged.step >= review.next_measurement_step
+    is_retry = record.staged.step == review.charged_step
+    is_due = is_retry or record.staged.step >= review.next_measurement_step
     noise = min(MAX_POOLED_NOISE, NOISE_LIMIT_SHARE * manifest.evaluation.max_loss_increase)
     share = MAX_BUDGET_SHARE if review.budget_share is None else review.budget_share
     if (
@@ -81,6 +82,7 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
         max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
         is_plain_text=review.is_plain_text,
         was_plain_text=review.was_plain_text,
+        is_retry=is_retry,
         loss_cap=_get_loss_cap(review),
         target_noise=noise * math.sqrt(site_count),
         max_budget_share=min(

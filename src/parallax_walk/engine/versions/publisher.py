@@ -21,6 +21,7 @@ from parallax_walk.engine.versions.review import (
     get_review,
     is_damage_lasting,
     is_evidence_missing,
+    is_same_source,
     is_verdict_pending,
     is_walk_paused,
     record_rollback,
@@ -93,6 +94,10 @@ class Publisher:
         manifest, fields = self._context.manifest, get_version_fields(parent)
         age_s = (current.walk_time_ms - parent.staged.walk_time_ms) / 1000
         interval_s, review = manifest.walk.publish_interval_s, get_review(manifest, parent)
+        source = parent.review.loss_source
+        if source != review.loss_source and is_same_source(source, review.loss_source or ""):
+            # Record the window length of release 0.4.0's losses before a manifest can change it.
+            fields = fields._replace(review=review)
         trainable_count = len(self._context.topology.get_ready_view().trainable)
         if is_verdict_pending(parent):
             transfer_s = self._context.snapshot_size / self._context.network.slowest_bytes_per_s
@@ -112,8 +117,7 @@ class Publisher:
         elif is_damage_lasting(manifest, parent):
             is_due = False
         elif current.step == parent.staged.step and is_evidence_missing(parent):
-            is_same_source = review.loss_source == parent.review.loss_source
-            if is_same_source and not _is_retry_due(parent, age_s, interval_s):
+            if source == review.loss_source and not _is_retry_due(parent, age_s, interval_s):
                 return fields
             # The last version of an idle walk gets another verdict.
             return fields._replace(review=replace(review, held=review.held[:-1]))
@@ -182,11 +186,9 @@ class Publisher:
 
 
 def _is_retry_due(parent: Record, age_s: float, interval_s: float) -> bool:
-    """If a site has spent budget on the last attempt, the pacing by steps still applies."""
     review, held_age_s = parent.review, (parent.walk_time_ms - parent.staged.walk_time_ms) / 1000
     return (
         review.held[-1].error is None
-        and review.next_measurement_step <= parent.staged.step
         and any(item.cause in RETRIED_CAUSES for item in review.abstentions)
         and age_s - held_age_s >= max(interval_s, min(held_age_s, MAX_RETRY_DELAY_S))
     )

@@ -171,7 +171,9 @@ def _record_costs(
     # A site pays whenever it is drawn, however many of the others abstain.
     consortium_share = share * min(1.0, len(reports) / candidate_count)
     next_step = compute_next_measurement_step(record.staged, consortium_share)
-    return replace(review, next_measurement_step=next_step, budget_share=share)
+    return replace(
+        review, next_measurement_step=next_step, budget_share=share, charged_step=record.staged.step
+    )
 
 
 def _record_first_evidence(
