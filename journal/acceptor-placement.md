@@ -7,7 +7,7 @@ diff anyway, for prefetching. But the route is local, so one regional outage can
 
 ## Options
 
-Both run in the simulator on the 600 sites of `consortium.json`, with `benchmarks/simulate_outages.py`.
+Both run in the simulator on the 600 sites of `consortium.json`, with `benchmarks/faults/simulate_outages.py`.
 The figures and commands are [below](#figures-for-release-020).
 
 - `spread`: well-connected sites in different regions, the oldest replaced every 64 slots. It resumed
@@ -49,10 +49,10 @@ or loss hits the 100 sites of the holder's region.
 | The same on `consortium-tiny.json`, 14 kB diffs | 77%, 1.3 MB | 77%, 1.1 MB |
 
 ```sh
-python benchmarks/simulate_outages.py cut scenarios/consortium.json --runs 2 --cuts 20
-python benchmarks/simulate_outages.py loss scenarios/consortium.json --runs 6
-python benchmarks/simulate_outages.py throughput scenarios/consortium.json --runs 1 --parameters 2200000
-python benchmarks/simulate_outages.py throughput scenarios/consortium-tiny.json --runs 1 --parameters 68000
+python -m benchmarks.faults.simulate_outages cut scenarios/consortium.json --runs 2 --cuts 20
+python -m benchmarks.faults.simulate_outages loss scenarios/consortium.json --runs 6
+python -m benchmarks.faults.simulate_outages throughput scenarios/consortium.json --runs 1 --parameters 2200000
+python -m benchmarks.faults.simulate_outages throughput scenarios/consortium-tiny.json --runs 1 --parameters 68000
 ```
 
 Add `--placement route` for the second column, whose cuts used `--runs 1 --cuts 10`.

@@ -24,7 +24,7 @@ walk for cores.
 
 All on 32 vCPU AMD EPYC that other jobs kept 75 to 100% busy. No run had an idle machine.
 
-`benchmarks/analysts.py`, every run at 40 sites.
+`benchmarks/serving/analysts.py`, every run at 40 sites.
 
 | Run | Host | 50 analysts: p99, slowdown | 500 analysts: p99, slowdown | Failures across crashes |
 |---|---|---|---|---|
@@ -68,7 +68,7 @@ archive in a thread brought the longest stall to 9 to 12 ms.
 
 ## On a saturated host
 
-Two runs of `benchmarks/analysts.py` at 90% to 100% host CPU missed the latency and slowdown targets.
+Two runs of `benchmarks/serving/analysts.py` at 90% to 100% host CPU missed the latency and slowdown targets.
 The same benchmark met them at 50% to 60%, with no change to the read path: p99 302 ms for 50
 analysts and 169 ms for 500, slowdowns under 1%, and 1 failed read of 1,354 across six crashes.
 

@@ -19,7 +19,7 @@ and did not cover refusals, accepts or reads.
 
 ## Results
 
-`benchmarks/api_load.py --duration-s 1.5` on an 8-core VM: 8 sites on loopback, 10 ms visits, privacy
+`benchmarks/serving/api_load.py --duration-s 1.5` on an 8-core VM: 8 sites on loopback, 10 ms visits, privacy
 off, 128 connections to one node. Old and new alternated three times. Idle rates vary by about 8%.
 
 | Load | Slowdown, old | Slowdown, new | Requests/s, old | Requests/s, new |
@@ -75,7 +75,7 @@ long batch jobs. It was not built.
 
 ## The first read after a restart
 
-`benchmarks/restart_read.py --model HuggingFaceTB/SmolLM2-135M-Instruct`, three alternating pairs.
+`benchmarks/serving/restart_read.py --model HuggingFaceTB/SmolLM2-135M-Instruct`, three alternating pairs.
 
 | The read is sent | Worker starts at the first read | Worker starts with the node |
 |---|---|---|

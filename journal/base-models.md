@@ -68,7 +68,7 @@ bitsandbytes was chosen because transformers and PEFT load it without conversion
   turned off, since no manifest pins that code.
 
 Three nodes fine-tuned pythia-14m in 4 bits on the CPU without privacy; held-out loss on synthetic
-notes fell by round from 5.60 to 4.16 and 3.52. No GPU was available, so `benchmarks/gpu_memory.py`
+notes fell by round from 5.60 to 4.16 and 3.52. No GPU was available, so `benchmarks/learning/gpu_memory.py`
 has not run; only its training and inference functions have, on the CPU with a small model. The
 5.7 GB are 6.98 billion weights at 4.13 bits, and 1.05 billion in the embeddings and the head at 16.
 

@@ -9,7 +9,7 @@ Independent tests of versions and of clients found four faults after `pin-texts`
 | A held-out loss of 1.10 was published for a pinned one of 6.24 | A record was built between the manifest's arrival and the next poll | Reports are checked against the manifest when they are used |
 | `curve` joined two sources | No filter | It has the current source only |
 | A version above the base model's limit could pass | That limit was tested only in a source's first verdict | It is tested until the baseline is from this source |
-| Losses of two sequence lengths were compared | The source had no length | It has. A source of notes from 0.4.0 counts as having the current length |
+| Losses of two sequence lengths were compared | The source had no length | It has. Losses of 0.4.0 have none, and are [hidden after a change](losses-of-another-window-length.md) |
 | Noise chose `best` between two private imports | Both gains over the base model were clipped | Their losses decide |
 | A site stayed an outlier after a rollback, so damage to it passed | The outlier belonged to the review | Each version records its own |
 | A tiny site's private report was rejected as invalid | Division by a noisy share | Its numbers are bounded after the noise |

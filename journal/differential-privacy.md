@@ -103,7 +103,7 @@ The old settings stop improving after 256 visits, less than one round of 600 sit
 weights keep growing: their RMS went from 0.026 to 0.11. With the decay it stays at 0.047. The gain
 on distilgpt2 is small as far as it was run, which is before most of the decay.
 
-The check without the proxy was `benchmarks/privacy_extraction.py` with pythia-14m and one site of
+The check without the proxy was `benchmarks/learning/privacy_extraction.py` with pythia-14m and one site of
 2,000 notes, whose batch is 20. With that much noise the old settings degrade:
 
 | Settings | 230 visits | 460 | 690 |
@@ -130,7 +130,7 @@ not adopted:
 
 ## The cost of a step
 
-`benchmarks/privacy_step.py`, seconds for 64 notes on one thread, before and after:
+`benchmarks/learning/privacy_step.py`, seconds for 64 notes on one thread, before and after:
 
 | Model | Before | After |
 |---|---|---|

@@ -14,6 +14,6 @@ the site's node has it. The API's certificate gets the same check of its period 
 backend must be available. The expiry is read only from files that load as the links' credentials. The node
 and `doctor` select the manifest with one function.
 
-**Cost.** None. A privileged port, and a port whose owner `doctor` may not see, still pass.
+**Cost.** None. A privileged port still passes. Ports of other users needed [another fix](doctor-passed-files-of-another-user.md).
 
 **Test.** `tests/admin/test_doctor.py`.

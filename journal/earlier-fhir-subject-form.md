@@ -1,6 +1,6 @@
 # A change of the FHIR subject form at the upgrade splits a patient
 
-**Found.** The developer of the first notes fixes, who left it open.
+**Found.** A reading of the code during the first fixes to note imports.
 
 **Cause.** Release 0.4.0 stored only the digest of a subject's value, and not whether it was an `id`
 or an `identifier`.

@@ -1,6 +1,6 @@
 # A removal took both patients whom 0.4.0 had merged because of one note
 
-**Found.** The developer of the first notes fixes, who left it open.
+**Found.** A reading of the code during the first fixes to note imports.
 
 **Cause.** Release 0.4.0 did not store the cause of a merge, and conversion took each as confirmed.
 

@@ -1,6 +1,6 @@
 # Repeating an unmatched `--note-id` request of 0.4.0 exited 0
 
-**Found.** The developer of the first notes fixes, who left it open.
+**Found.** A reading of the code during the first fixes to note imports.
 
 **Cause.** Release 0.4.0 wrote the same entry whether or not the request matched.
 

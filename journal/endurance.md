@@ -62,7 +62,7 @@ Measured on a shared 32 vCPU AMD EPYC machine.
 
 ### No regeneration without a fault
 
-    python benchmarks/false_suspicion.py results CASE
+    python -m benchmarks.faults.false_suspicion results CASE
 
 Each case runs 16 sites for 300 s, with 500 ms visits, 40 ms round trips, readers, a version every
 30 s and default timeouts. Adapters are 4 MB and links 100 Mb/s unless stated. The script exits 1 on
@@ -78,7 +78,7 @@ Inference workers run at a low priority, so many reads on the two busy cores fai
 
 ### 100,000 handoffs
 
-    python benchmarks/soak.py results
+    python -m benchmarks.faults.soak results
 
 Eight nodes train a 0.02 MB adapter without padding, answer two reads a second and publish every
 2 s. `ledger_retention_slots` is 20,000. At commit `8db12ef` one run took 30 minutes with host CPU

@@ -12,4 +12,5 @@ others.
 **Cost.** One more row for each such identifier. A system that release 0.4.0 saw is not known until
 its identifier is imported again.
 
-**Test.** The last two tests of `tests/notes/test_identifier_forms.py`.
+**Test.** `test_equal_values_of_two_fhir_systems_ask` and
+`test_old_identifier_of_a_contained_patient_carries_a_withdrawal` in `tests/notes/test_identifier_forms.py`.

@@ -8,7 +8,7 @@ no congestion window, so no scenario could show the cost.
 
 ## Measurements
 
-`benchmarks/idle_link.py` between two virtual machines, with 1,448-byte segments, a round trip of
+`benchmarks/handoff/idle_link.py` between two virtual machines, with 1,448-byte segments, a round trip of
 16.6 ms and no rate cap. The link is idle for 12 s, with a heartbeat every 0.7 s. Times are in ms
 and include one round trip.
 

@@ -18,7 +18,7 @@ for all of them.
 
 ## Results
 
-`benchmarks/fair_inference.py`: one worker thread, the walk paused, a shared host at load 15 to 22.
+`benchmarks/serving/fair_inference.py`: one worker thread, the walk paused, a shared host at load 15 to 22.
 Each figure is the range of three runs, and latencies are each run's median. Old (0.2.0) and new
 alternated; for SmolLM2 the three pairs ran at the same time, with `--duration-s 10`.
 

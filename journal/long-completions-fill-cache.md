@@ -10,6 +10,6 @@
   as long as its cache took to compute. A seeded sample repeats its original steps, so its answer is
   bit-identical. Overcommitting was rejected: the cache is bounded by GPU memory.
 - **Cost:** While the cache is oversubscribed, up to half of the time goes to recomputation, and
-  streams pause. A batch that is still reading its prompts is not suspended.
+  streams pause. Batches that are still reading their prompts needed [another fix](long-prompts-fill-cache.md).
 - **Test:** `test_full_cache_does_not_exclude_another_client` and the two after it in
   `tests/inference/test_scheduler.py`.

@@ -14,5 +14,5 @@ exits 3, so that 1 still means that nothing was stored.
 
 **Test.** `tests/notes/test_backups.py`, the first three tests.
 
-**Open.** A command that is killed while the node stops can still leave a log. SQLite does not tie a log to
-its database, so a restore must go into an empty directory.
+A command that is killed can still leave a log. A backup that is restored beside it
+[is refused](notes-restored-beside-a-later-log.md).

@@ -1,6 +1,6 @@
 # Notes restored beside an interrupted command's log were corrupted
 
-**Found.** The developer of the first notes fixes, who left it open. A test restored a backup beside
+**Found.** A reading of the code during the first fixes to note imports. A test restored a backup beside
 such a log.
 
 **Cause.** SQLite does not check that a write-ahead log belongs to its database file.

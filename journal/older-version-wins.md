@@ -12,6 +12,6 @@ asks. So does a differing row without a version, unless its text is known to be 
 takes its own time or the Bundle's, and otherwise the stored version.
 
 **Cost.** A deletion without any time cannot be ordered against a version that the store never saw;
-that version is taken as the later one.
+the run [now asks](fhir-deletion-without-a-time.md) in doubt.
 
 **Test.** `tests/notes/test_note_versions.py` and `test_only_a_later_version_follows_a_deletion`.

@@ -7,7 +7,7 @@ walk needs an optimizer that carries nothing, and whose held-out loss stays with
 single-process AdamW on the same visits in shuffled order, for the mean and the worst decile of
 sites.
 
-All runs use `benchmarks/quality.py` or a variant of it, with topics that follow six regions and a
+All runs use `benchmarks/learning/quality.py` or a variant of it, with topics that follow six regions and a
 constant learning rate. AdamW keeps its moments and float32 weights, clips the gradient norm at 1
 and has a weight decay of 0.01. Each figure is the mean of the last two or three checkpoints.
 

@@ -91,7 +91,7 @@ Fuzzing (60 seeds) shows three effects of a member that lies, which the fault mo
 
 - A ballot number of 2^64 - 1 blocks regeneration in its term. Any fixed limit has the same edge.
 - A forged advertisement with its owner's current sequence is not corrected, so the owner can miss
-  its turns until it advertises again.
+  its turns until it advertises again. This was [fixed later](advertisements-of-equal-sequence.md).
 - The last row of a ledger batch is not verified, so a forged one is stored until an audit reports
   it. Verifying needs a certified descendant, which scattered rows may lack. For this reason the
   fuzz test requires of forged rows only that the walk continues and the ledger's end stays valid.
@@ -242,7 +242,7 @@ of five, and a hash over the re-encoded record.
 | No operator after a blackout, three lost acceptors, or restores among running sites | recovery.md | Advice to run `recover` is a violation there |
 | Three acceptors or two regions cost at most 10 s | recovery.md | They are frozen; three saves and a quorum read must follow |
 | `recover` reports a possible loss | recovery.md | Only after that warning may the older generation's saves and versions be missing |
-| Two histories stop every site, and `recover` keeps the chosen one | recovery.md | `benchmarks/fork_check.py` |
+| Two histories stop every site, and `recover` keeps the chosen one | recovery.md | `benchmarks/faults/fork_check.py` |
 | No budget is exceeded or reset | privacy.md | Opacus's epsilon for the file and for the log; charges cover all released steps; the spent share never falls; a wipe refills no spent budget |
 | No manifest weakens privacy | site-options.md | No update under a manifest with a higher epsilon or without privacy |
 | A held or damaged version is not served | versions.md | No answer has a held step, also when pinned; exports are scored, and none is 0.6 above the best |
@@ -277,7 +277,7 @@ Five reports were errors of the check, which was corrected:
 - A failover of 12.6 s was two reads at a survivor with no neighbor left. The walk resumed after
   3.0 s (seed 17).
 - A version was "unpublished" after a recovery that had warned of a loss. No disk had those 11 slots
-  (seed 11). The first exemption for this was too wide, and a reviewer narrowed it.
+  (seed 11). The first exemption for this was too wide, and an independent review narrowed it.
 - Three private runs of seed 4 waited in vain for a pause. Even at a rate of 10 the tiny model stays
   near a loss of 4.6, against 6.6 for its base, so nothing was damaged. The fault now gives up after
   25 s, and the scored exports decide.

@@ -1,6 +1,6 @@
 # A removal took the patient to whom an only note was refiled
 
-**Found.** The developer of the first notes fixes, who left it open. Removing either number erased
+**Found.** A reading of the code during the first fixes to note imports. Removing either number erased
 both patients.
 
 **Cause.** No export tells a refiled only note from a resolved duplicate registration.

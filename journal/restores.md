@@ -87,7 +87,7 @@ certificates exposed 7 of 10.
 overhead of 12.6, 14.1 and 14.4 ms against 13.3, 14.8 and 13.9 ms, and 93.9 to 94.8% of the ceiling
 against 93.7 to 94.1%. The author's extra write is the likely cost; the difference is near the noise.
 
-`benchmarks/simulate_losses.py` at 600 sites, in simulated seconds until a stock read and a new save:
+`benchmarks/faults/simulate_losses.py` at 600 sites, in simulated seconds until a stock read and a new save:
 
 | Loss | Runs | Read | Save |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Short binary identifiers of 0.4.0 collided with other numbers
 
-**Found.** The developer of the first notes fixes, who left it open. After the upgrade, the binary
+**Found.** A reading of the code during the first fixes to note imports. After the upgrade, the binary
 identifier 31 named the stored patient 1.
 
 **Cause.** Release 0.4.0 digested the hexadecimal bytes, and did not store the column's type.

@@ -16,7 +16,8 @@
 **Rejected.** Advertising a slow site as not durable. If all disks are slow, or one after a blackout,
 the walk would never resume.
 
-**Cost.** A slow site misses turns when a round is shorter than its save, and is not ready in `/readyz`.
+**Cost.** A slow site misses turns when a round is shorter than its save. At first it also
+[failed `/readyz`](slow-disk-fails-readiness.md).
 Advertisements have one more field.
 
 **Tests.** `tests/engine/test_disk_faults.py`.

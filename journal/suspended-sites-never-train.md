@@ -8,7 +8,7 @@ any other could train. The simulator's check of the wait trusted the site's own 
 
 **Fix.** Such a site still leaves the relay paths. It leaves the route only if its suspensions are long enough to cause a
 regeneration or five times as long as its runs, and only while stable trainers outnumber the unstable sites. After 120 s it has one turn.
-Suspensions now count from 0.5 s instead of 1.5 s. The simulator excuses only a site that it has just resumed.
+Suspensions now count from 0.5 s instead of 1.5 s. The simulator excuses only a site that it has just resumed, for at most 120 s.
 
 **Cost.** A site that stays starved can cost one visit deadline or one regeneration every 120 s.
 

@@ -12,7 +12,7 @@ The limit on runs in a region has since become adaptive: see [region-mixing.md](
 
 ## Options
 
-`python benchmarks/walk_routes.py --rounds 10`, one change at a time. Each cell is the mean handoff
+`python -m benchmarks.handoff.walk_routes --rounds 10`, one change at a time. Each cell is the mean handoff
 in ms / links per update. Diffs are 450 kB (14 kB for tiny). The last three topologies are generated,
 have degree about 4, and were not used for tuning. Every sweep variant visits every site 10 times.
 

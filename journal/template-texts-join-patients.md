@@ -11,4 +11,5 @@ withdrawn patient. A text whose patient remains is no evidence.
 
 **Cost.** More questions.
 
-**Test.** The last two tests of `tests/notes/test_misfiled_notes.py`.
+**Test.** `test_templates_under_other_identifiers_merge_no_patients_unasked` and
+`test_texts_of_removed_notes_withdraw_no_other_patient` in `tests/notes/test_misfiled_notes.py`.
