@@ -193,3 +193,7 @@ These runs predate [the staggered spread](version-spread.md) and the longer firs
   handoff grew from 21.3 to 23.6 ms. The adaptive route starts with runs of 2, which probably explains
   most of it; a run with `region_mixing=local` would tell, and was not made.
 - **`consortium` lost nothing,** and needs 25.6 MB per update instead of 31.4 MB, and 27 GB of memory instead of 36 GB.
+
+Release 0.3.0 also alternated with the manual's runs of `3220270`. It had 67.4%, 67.9% and 68.7% of the ceiling on
+`consortium-tiny`, and a median overhead of 31, 31 and 32 ms on `loopback-16mb`, against 35, 34 and 42 ms. In an earlier
+series it had 150, 170 and 145 ms on `loopback-168mb`.

@@ -119,3 +119,29 @@ At 120 visits, against 3.736 for pythia-14m and 3.28 to 3.33 for distilgpt2:
   base's (4.47 against 4.32), and labelled examples from skewed sites overshoot at the default rate. A
   short warmup, or a clamp on the step's norm in function space, is the next thing to try.
 - No GPU could be had, so the default batch was not run at 600 sites.
+
+## Seven real nodes
+
+These runs have the defaults of release 0.3.0 (a761831). A cell gives the loss on unseen texts, as the mean over
+topics and for the worst topic.
+
+`benchmarks/learning/default_consortium.py` makes one site per topic with the production commands, gives no
+training setting, and scores the exports with stock PEFT. The runs were limited by time. They publish
+every 30 or 90 s, and † marks `walk.visit_deadline_s=600`, under which the CPU computes full batches.
+
+| Model, corpus | Base | Runs | Visits | Notes read | Walk | Pooled Opacus |
+|---|---|---|---|---|---|---|
+| pythia-14m, `ontologies` | 4.48, 4.79 | 3 | 106 to 121 | 26,000 to 31,000 | 3.82, 4.34 | 3.71, 4.27 |
+| pythia-14m, `kernel` | 4.53, 4.66 | 3 | 77 to 94 | 5,400 to 9,400 | 4.44, 4.57 | 4.40, 4.55 |
+| distilgpt2†, `ontologies` | 4.17, 4.32 | 2 | 50 | 12,800 | 3.39, 3.85 | 3.29, 3.86 |
+| distilgpt2, `ontologies` | 4.17, 4.32 | 1 | 113 | 7,400 | 3.50, 3.91 | |
+| distilgpt2†, `kernel` | 3.83, 3.92 | 2 | 12 to 14 | 2,800 | 3.75, 3.84 | 3.74, 3.84 |
+| distilgpt2†, `kernel` | 3.83, 3.92 | 1 | 4 | 1,000 | 3.79, 3.87 | |
+| SmolLM2-135M-Instruct†, `ontologies` | 3.94, 4.28 | 1 | 7 | 1,800 | 3.17, 3.55 | |
+
+No scored version had a mean loss above the base's.
+
+**The walk is up to 3% behind one process that holds all notes.** `benchmarks/learning/opacus_baseline.py` runs
+stock Opacus and AdamW on about as many notes, once, at the better of two rates (one for distilgpt2
+on `kernel`). It spends the epsilon that the walk's sites reported, 4.9 to 5.4, on the pooled notes,
+so it needs less noise than a site, and every batch mixes the topics.

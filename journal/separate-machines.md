@@ -90,3 +90,23 @@ its rate caps, delays and 50 readers.
 | median node: share of a core, PSS, RSS | 0.73%, 40 MB, 86 MB |
 | memory of all machines, workers included | 40 GB |
 | held-out loss | 6.55 to 0.99 |
+
+## 600 and 2,000 sites with release 0.3.0
+
+One run each without lookahead, by the method of [the manual](../docs/scale.md).
+
+| | 600 sites | 2,000 sites |
+|---|---|---|
+| commit | `d6d9179` | `d6d9179` |
+| machines, sites on each | 5, 120 | 11, 182 |
+| measured time, complete rounds | 461 s, 1 | 1,369 s, 1 |
+| **share of the ceiling** | **91.8%** | **89%** |
+| overhead per handoff: median, mean | 46, 51 ms | 51, 67 ms |
+| bound from the links per handoff | 27 ms | 29 ms |
+| bytes on all links per update | 18.8 MB | about 52 MB |
+| publication to all sites, worst | 4.5 s | 14 s |
+| reads: answered, p99 | all, 686 ms | 96.9%, 1.4 s |
+| host CPU: mean, busiest machine | 27%, 36% | 37%, 45% |
+
+One machine of the larger run failed after about 850 s, and the walk went on without a regeneration. Its column
+covers the 1,869 handoffs between the other machines, and counts the reads that were sent to the failed sites.
