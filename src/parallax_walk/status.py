@@ -136,3 +136,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     walk_time_ms: int = 0
     # None without privacy, and at a site that never trains.
     privacy_budget: BudgetStatus | None = None
+    # Set while the inference worker does not respond.
+    inference_error: str | None = None

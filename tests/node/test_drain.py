@@ -1,6 +1,8 @@
 """How long a node waits after SIGTERM."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 from unittest.mock import Mock
 
@@ -40,3 +42,17 @@ def test_node_exits_if_its_disk_hangs_during_the_stop(monkeypatch):
     main._close_host(host)
     exit_process.assert_called_once_with(1)
     assert host.log_event.call_args.args[0].name == "storage_failed"
+
+
+def test_stopped_node_exits_while_an_executor_thread_hangs():
+    code = """
+import asyncio, time
+from parallax_walk.node import main
+
+async def start_hung_job(config):
+    asyncio.get_running_loop().run_in_executor(None, time.sleep, 600)
+
+main._serve_until_stopped, main.EXIT_TIMEOUT_S = start_hung_job, 0.1
+main.run_node(main.NodeConfig("a"))
+"""
+    subprocess.run([sys.executable, "-c", code], check=True, timeout=60)

@@ -7,7 +7,7 @@ import tempfile
 import threading
 from contextlib import ExitStack
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -100,6 +100,20 @@ def test_download_from_a_hung_temporary_directory_fails(start_server, monkeypatc
                 response.read()
     is_responsive.set()
     assert server.send_request("GET", ROUTE).status == 200
+
+
+def test_hung_archive_write_bounds_the_loaded_weights(monkeypatch):
+    monkeypatch.setattr(version_routes, "ARCHIVE_TIMEOUT_S", 0.01)
+    reader, throttle = AsyncMock(), SimpleNamespace(run_job=lambda _: asyncio.Event().wait())
+
+    async def request_archives():
+        routes = version_routes.VersionRoutes(Mock(), reader, throttle)
+        for step in range(20):
+            with pytest.raises(ParallaxError, match="not written"):
+                await routes._get_archive(Mock(step=step))
+
+    asyncio.run(request_archives())
+    assert reader.load_weights.await_count == download_slots.MAX_DOWNLOAD_COUNT
 
 
 @pytest.mark.parametrize("method", ["load_weights", "read_ledger", "store_weights"])

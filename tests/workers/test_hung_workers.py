@@ -47,6 +47,21 @@ def test_hung_inference_worker_is_replaced(fork_server, monkeypatch, has_request
     run_with_client(fork_server, suspend_worker)
 
 
+def test_hung_inference_worker_is_reported_before_it_is_replaced(fork_server, monkeypatch):
+    async def suspend_worker(client):
+        await generate_text(client, INITIAL_WEIGHTS, prompt="a")
+        (worker,) = fork_server.list_workers()
+        worker.suspend()
+        await wait_until(lambda: "has sent nothing" in (client.get_error() or ""), 30)
+        worker.resume()
+        await wait_until(lambda: client.get_error() is None, 30)
+        assert worker.is_running()
+
+    monkeypatch.setattr(inference_client, "PROGRESS_CHECK_COUNT", 3000)
+    monkeypatch.setattr(inference_client, "IDLE_TIMEOUT_S", 600)
+    run_with_client(fork_server, suspend_worker)
+
+
 def test_requests_to_a_hung_worker_do_not_accumulate(fork_server, monkeypatch):
     async def suspend_worker(client):
         await generate_text(client, INITIAL_WEIGHTS, prompt="a")

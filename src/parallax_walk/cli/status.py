@@ -63,6 +63,7 @@ def format_status(status: NodeStatus) -> str:
         "neighbors down": format_sites(status.down_neighbors),
         "hint": "" if status.live_neighbors else ISOLATION_HINT,
         "trainer": status.trainer_error or status.training_idle_reason or trainer_state,
+        "inference": status.inference_error,
         "last visit": status.contribution and status.contribution.describe_steps(),
         "privacy": status.privacy_budget and status.privacy_budget.describe_spending(),
         "storage": status.storage_error or "ok",

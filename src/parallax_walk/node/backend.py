@@ -59,6 +59,7 @@ class SiteBackend:
             is_trainer_ready=status.is_trainer_ready and self._host.trainer.get_error() is None,
             training_idle_reason=self._host.trainer.consent.get_idle_reason(),
             privacy_budget=self._host.trainer.get_budget_status(),
+            inference_error=self._host.evaluator.get_worker_error(),
             certificate_expiry=self._certificates.get_expiry()[0],
             certificate_error=self._certificates.get_error(),
         )

@@ -61,6 +61,9 @@ class WorkerEvaluator:
         self.cancel_evaluation()
         self._task = asyncio.create_task(run_evaluation())
 
+    def get_worker_error(self) -> str | None:
+        return self._client.get_error()
+
     def cancel_evaluation(self) -> None:
         if self._task is not None:
             self._task.cancel()

@@ -42,6 +42,8 @@ HANDOFF_TIMEOUT_S = 100.0
 FLUSH_TIMEOUT_S = 2.0
 # For the disk operations that are still queued after the drain.
 CLOSE_TIMEOUT_S = timeouts.WRITE_TIMEOUT_S
+# For threads that remain after the store is closed, such as a write to a hung temporary directory.
+EXIT_TIMEOUT_S = 5.0
 MAX_FREE_BYTES = 256 << 20
 # Worker threads release the interpreter lock to the event loop within this time.
 THREAD_SWITCH_INTERVAL_S = 0.0005
@@ -53,7 +55,11 @@ def run_node(config: NodeConfig) -> None:
     os.umask(0o077)
     configure_allocator(MAX_FREE_BYTES, max_arena_count=1)
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
-    uvloop.run(_serve_until_stopped(config))
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        runner.run(_serve_until_stopped(config))
+        timer = threading.Timer(EXIT_TIMEOUT_S, os._exit, [0])
+        timer.daemon = True
+        timer.start()
 
 
 async def _serve_until_stopped(config: NodeConfig) -> None:

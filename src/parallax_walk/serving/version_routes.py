@@ -70,6 +70,8 @@ class VersionRoutes:
         # Reads that hang must not occupy the threads of the loop's default executor.
         self._read_executor = ThreadPoolExecutor(MAX_DOWNLOAD_COUNT, "download")
         self._throttle = throttle
+        # Bounds the weights that are held in memory behind a write that hangs.
+        self._archive_semaphore = asyncio.Semaphore(MAX_DOWNLOAD_COUNT)
         self._archives = SharedLoads(self._create_archive, ARCHIVE_CACHE_S)
 
     async def list_versions(self, request: web.Request) -> web.Response:
@@ -155,13 +157,17 @@ class VersionRoutes:
 
     async def _create_archive(self, version: Version) -> Archive:
         name, model = format_adapter_name(version.step), self._backend.get_manifest().model
-        weights = await self._reader.load_weights(version)
+        async with asyncio.timeout(ARCHIVE_TIMEOUT_S):
+            await self._archive_semaphore.acquire()
         try:
+            weights = await self._reader.load_weights(version)
             return Archive(
                 await self._throttle.run_job(partial(write_archive, name, weights, model))
             )
         except OSError as error:
             raise StorageError(f"cannot write the temporary archive: {error.strerror}") from None
+        finally:
+            self._archive_semaphore.release()
 
 
 def write_archive(name: str, weights: Weights, model: ModelSpec) -> IO[bytes]:

@@ -120,6 +120,10 @@ class _Session:
                 error_type = ContextLengthError
             self.streams[message.request_id].queue.put_nowait(error_type(message.error))
 
+    def get_silence_s(self) -> float:
+        """Return a lower bound on the time for which a request or a ping has had no reply."""
+        return max(0, self._silent_check_count - 1) * PROGRESS_TIMEOUT_S / PROGRESS_CHECK_COUNT
+
     def _check_progress(self) -> None:
         loop = asyncio.get_running_loop()
         interval_s = PROGRESS_TIMEOUT_S / PROGRESS_CHECK_COUNT
@@ -158,6 +162,15 @@ class InferenceClient:
             # The first request starts the worker again, and reports the error.
             with contextlib.suppress(WorkerError):
                 self._session = _Session(self._config, self.model, self.wait_for_slice)
+
+    def get_error(self) -> str | None:
+        session = self._session
+        if session is None or session.error is not None or not session.get_silence_s():
+            return None
+        return (
+            f"the inference worker has sent nothing for {session.get_silence_s():g} s, and is "
+            f"replaced after {PROGRESS_TIMEOUT_S:g} s"
+        )
 
     async def generate(
         self, weights: Weights, request: GenerationRequest
