@@ -438,7 +438,8 @@ what is [not checked](#not-checked) stands, and no run began on an earlier relea
 without privacy, so never under `auto`. An episode that affects every site does not test P5.
 
 On 24 machines, ae5f140 passed the four [cases](../docs/verification.md#restores-on-separate-machines), and
-37f5a83 passed the blackout again with a lookahead of 4 and 930 saves. Mutation of `protocol/` at ae5f140 left 69
+37f5a83 passed the blackout again with a lookahead of 4 and 930 saves. The walk then resumed with two sites off,
+which it [no longer does](blackout-resumed-past-absent-member.md). Mutation of `protocol/` at ae5f140 left 69
 of 3,148 mutants, of which 25 are in code that `tests/protocol` does not enter. Read independently, none changes
 a safety rule.
 

@@ -286,3 +286,30 @@ A clock jumped during a visit that then failed, so the visit seemed to have take
 for the maximum of 600 s while the others made 24,000 updates. A machine that is suspended during a visit would do the
 same. Limiting the counted duration by the visit's deadline would mend that. It breaks no promise, and was left alone so
 that the sweep stays one of the shipped engine.
+
+## Counts of the later sweeps
+
+The second sweep lacked the final restores of all sites and the check of
+surviving weights, and an exempt conflict ended its other checks.
+Its 62,000 schedules took 20 CPU-hours on virtual machines, with Python 3.14. They had 520,000 faults,
+3.1 million updates, 95,000 regenerations and 5.5 million reads. Each fixed lookahead depth was in 570 or more of them,
+`auto` in 7,637, a large manifest in 17,443, and a link too slow for the diffs in 1,056.
+
+| Outcome | Count |
+|---|---|
+| Failed schedules | 0 |
+| Exempt schedules | 274 |
+| Schedules with a true pause | 24,559 |
+| Of those, with every published version destroyed, so that `recover` was impossible | 1 |
+| Recoveries that reported no loss, and lost nothing | 6,169 |
+| Recoveries that warned of a loss, and how many of them lost a saved update | 23,582 and 1,693 |
+
+The next sweeps ran on commits that lead to 0.5.0. About 500 of the first row's seeds had also served to develop its fixes.
+
+| Commit | Schedules | Failed | Exempt | With missed weights |
+|---|---|---|---|---|
+| `0f83be8` | 1,213 | 0 | 4 | 3 |
+| `ed32df8` | 1,009 | 2: seeds 46042409 and 46042228, both since fixed | 3 | 2 |
+| `d18595a` | 1,172 | 0 | 4 | 1 |
+
+The last column counts [recoveries from older weights](weights-copied-after-the-database.md), which the checker then allowed.
