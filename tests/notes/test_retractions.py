@@ -230,7 +230,13 @@ def test_repeated_replacement_keeps_a_reinstated_document(tmp_path):
 
 @pytest.mark.parametrize(
     ("host", "patient_id", "is_replaced"),
-    [(None, 1, True), (None, 2, False), ("a.example", 2, True), ("b.example", 1, False)],
+    [
+        (None, 1, True),
+        (None, 2, False),
+        ("a.example", 2, True),
+        ("a.example:443", 2, True),
+        ("b.example", 1, False),
+    ],
 )
 def test_replacement_of_a_url_erases_only_a_local_document(tmp_path, host, patient_id, is_replaced):
     prepare_resources(tmp_path, build_version("a", 3))

@@ -42,11 +42,15 @@ class FormerNotes:
         owner = tables.get_survivor(tables.get_unit(row[1]))
         # A note without an identifier does not move, so its owner keeps it.
         if id_digest or owner.unit_id == patient.unit_id:
-            tables.execute("DELETE FROM former_notes WHERE digest = ?", (digest,))
+            self.delete_row(digest)
         if owner.unit_id == patient.unit_id or row[0] != text_digest:
             return None
         self._source_ids.add(owner.unit_id)
         return owner
+
+    def delete_row(self, digest: bytes) -> None:
+        if self._has_table:
+            self._tables.execute("DELETE FROM former_notes WHERE digest = ?", (digest,))
 
     def count_notes(self, unit_id: int) -> int:
         """Return 0 unless `find_other_owner` has returned the unit: exports may omit old notes."""

@@ -157,7 +157,8 @@ class NoteImporter:
         elif record.status == NoteStatus.DELETED and id_digest:
             self._deletions.add_deletion(record, id_digest)
         elif record.status in RETRACTED_STATUSES:
-            self._retract_note(record, stored, id_digest, text_digest)
+            if stored is None or self._deletions.confirm_retraction(record, stored):
+                self._retract_note(record, stored, id_digest, text_digest)
         elif self._withdrawal_filter.exclude_record(record, text_hash, stored):
             counts.withdrawn_count += 1
         elif self._is_outdated(record, stored, id_digest, text_digest):

@@ -120,6 +120,8 @@ class PatientTracker:
 
     def record_skipped_row(self, record: NoteRecord) -> None:
         """A row that stores no note still shows that its record number is in use."""
+        if record.note_id:
+            self._former_notes.delete_row(self._tables.key.digest_note_id(record.note_id))
         if self.find_patient(record.patient_id):
             self._get_unit(record.patient_id, record.file_index)
 
@@ -240,6 +242,12 @@ class PatientTracker:
                 owner = self._tables.find_unit("digest = ?", digest)
                 if owner and (patient := self.register_patient(record)):
                     self._add_evidence("restoration", owner.unit_id, patient.unit_id, record)
+                    # Only a request that names this number records `folded_entry`.
+                    _, folded_entry = self._withdrawals.list_patient_entries(
+                        record.patient_id or ""
+                    )
+                    if self._withdrawals.read_state(folded_entry) is not None:
+                        self._doubtful_pairs.add((owner.unit_id, patient.unit_id))
 
     def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:
         """Call it for a withdrawn patient's text that the patient did not have before."""
@@ -375,7 +383,8 @@ class PatientTracker:
         total_count = withdrawals.count_owner_texts(self._tables.get_unit(source).digest)
         # The texts may be templates, above all if `target` was known before.
         evidence = (is_certain_merge(note_count, total_count), target > self._last_old_unit_id)
-        if not (all(evidence) or (any(evidence) and self._questions.is_move_a_merge(location))):
+        is_certain = all(evidence) and (source, target) not in self._doubtful_pairs
+        if not (is_certain or (any(evidence) and self._questions.is_move_a_merge(location))):
             return False
         withdrawals.clear_entries(withdrawals.list_unit_entries(self._get_survivor_id(source)))
         return self._merge_units(source, target)
@@ -457,7 +466,10 @@ class PatientTracker:
         ask_question = (
             self._questions.is_move_a_merge if shared_count else self._questions.is_same_patient
         )
-        if is_merge or ask_question(location):
+        # Without `total_count`, a restored patient's note is one that the restoration omitted.
+        states = map(withdrawals.read_state, withdrawals.list_unit_entries(survivor_id))
+        is_own_note = total_count == 0 and 0 in states
+        if is_merge or (not is_own_note and ask_question(location)):
             withdrawals.withdraw_unit(self._tables.get_unit(survivor_id))
             return
         self._tables.release_notes(survivor_id)

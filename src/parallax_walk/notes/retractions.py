@@ -62,7 +62,7 @@ class Retractions:
                 return False
         for digest, _ in rows:
             self.delete_row(digest)
-            if digest == digests[0] and record.note_id:
+            if digest == digests[0] and record.note_id and not is_forced:
                 self.write_version(digest + _REINSTATED_SUFFIX, None)
         return True
 

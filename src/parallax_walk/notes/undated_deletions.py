@@ -74,6 +74,14 @@ class UndatedDeletions:
         retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
         return False
 
+    def confirm_retraction(self, record: NoteRecord, stored: StoredNote) -> bool:
+        """Return False if the table row `record` repeats a retraction that `stored` followed."""
+        digest = (stored.id_digest or b"") + _RECREATED_SUFFIX
+        is_undated_row = record.version is None and record.answers.stored.key.names
+        return not (
+            is_undated_row and self._retractions.read_versions(digest) and _is_document_kept(record)
+        )
+
     def record_preceding_version(self, record: NoteRecord, stored: StoredNote) -> None:
         """Call it when `record` retracts `stored`."""
         if record.version is None and stored.version is not None and stored.id_digest:
@@ -92,6 +100,7 @@ class UndatedDeletions:
             return
         if id_digest not in self._unordered_digests and _is_document_kept(record):
             retractions.delete_row(id_digest)
+            retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
         else:
             retractions.write_version(digest, record.version)
 

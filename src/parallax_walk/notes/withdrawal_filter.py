@@ -82,8 +82,10 @@ class WithdrawalFilter:
             withdrawals.clear_entries(entries if patient else ())
             return False
         if kinds == {Kind.TEXT_OF_PATIENT} and stored and self._is_restored(stored):
-            # An earlier text of the note, which was skipped while its patient was withdrawn.
-            return True
+            # Another text of the note, which was skipped while its patient was withdrawn.
+            is_later = compare_record(record, stored.version) > 0
+            withdrawals.clear_entries(entries if is_later else ())
+            return not is_later
         if kinds == {Kind.TEXT_OF_PATIENT} and self._is_original_kept(record, entries[0], stored):
             withdrawals.clear_entries(entries)
             return False

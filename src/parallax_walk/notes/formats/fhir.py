@@ -31,7 +31,7 @@ _MISSING_SUBJECT_REASON = (
 _OTHER_SERVER_REASON = (
     "links or replaces a URL that may be another server's; if it is not, make it relative"
 )
-_URL_HOST = re.compile(r"https?://([^/]+)")
+_URL_HOST = re.compile(r"https?://([^/]+?)(?::80|:443)?/")
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")

@@ -1,0 +1,63 @@
+"""Restoring a patient or a note affects no other, and holds in later exports."""
+
+from tests.notes.note_files import read_all_notes, run_remove
+from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
+from tests.notes.test_retractions import REPLACEMENT, build_version
+
+RESTORE, VOID = "--restore-withdrawn", "entered-in-error"
+
+
+def prepare_versions(directory, rows, *options):
+    options = [
+        "--status-column=state",
+        "--version-column=changed",
+        "--held-out-fraction=0",
+        *options,
+    ]
+    return prepare_rows(directory, *rows, header=(*HEADER, "state", "changed"), options=options)
+
+
+def test_templates_of_a_restored_patient_readmit_nobody_unasked(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"))
+    run_remove(tmp_path, "--patient=1", "--patient=2")
+    report = prepare_rows(tmp_path, (2, 3, "a"), (2, 4, "a"))
+    assert report["withdrawn_count"] == 2
+    assert (
+        "--moved-notes"
+        in prepare_rows(tmp_path, (2, 3, "a"), (2, 4, "a"), options=[RESTORE])["error"]
+    )
+
+
+def test_restored_patient_takes_a_skipped_amendment_and_a_new_number(tmp_path):
+    rows = [(1, 1, "a", "final", 1), (1, 2, "b", "final", 1)]
+    changes = [(1, "new", "final", 2), (2, "", VOID, 2)]
+    prepare_versions(tmp_path, rows)
+    run_remove(tmp_path, "--patient=1")
+    prepare_versions(tmp_path, [(1, *change) for change in changes])
+    prepare_versions(tmp_path, rows[:1], RESTORE)
+    for number in (1, 9):
+        assert not prepare_versions(tmp_path, [(number, *change) for change in changes])["error"]
+        assert read_all_notes(tmp_path) == ["new"]
+
+
+def test_restoration_revives_no_replaced_document(tmp_path):
+    resources = [build_version("a", 3), build_version("b", 2, id="2", **REPLACEMENT)]
+    for options in ([], [RESTORE]):
+        prepare_resources(tmp_path, *resources, options=options)
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_repeated_retraction_without_a_version_asks_about_a_kept_note(tmp_path):
+    rows = [(1, 1, "a", "final", 1), (1, 1, "", VOID, ""), (1, 1, "b", "final", 3)]
+    for _ in range(2):
+        assert "--deleted-notes" in prepare_versions(tmp_path, rows)["error"]
+        prepare_versions(tmp_path, rows, "--deleted-notes=keep")
+        assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_retracted_note_hides_no_merge_in_a_new_directory(tmp_path):
+    rows = [(1, 1, "a", "final", 1), (1, 2, "b", "final", 1), (2, 3, "c", "final", 1)]
+    prepare_versions(tmp_path, [*rows, (1, 4, "d", "final", 1)])
+    (tmp_path / "out").rename(tmp_path / "old")
+    prepare_versions(tmp_path, [*((2, *row[1:]) for row in rows), (2, 4, "", VOID, 2)])
+    assert run_remove(tmp_path, "--patient=1")["removed_count"] == 3
