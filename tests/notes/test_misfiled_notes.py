@@ -330,3 +330,22 @@ def test_removed_note_under_another_patients_new_number_erases_nobody_unasked(tm
     assert (
         prepare_rows(tmp_path, *rows, options=["--moved-notes=same-patient"])["removed_count"] == 2
     )
+
+
+def test_former_note_of_a_removed_patient_erases_nobody_unasked(tmp_path):
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    (tmp_path / "out").rename(tmp_path / "old")
+    prepare_rows(tmp_path, *TWO_PATIENTS[1:])
+    run_remove(tmp_path, "--patient=1")
+    assert "--moved-notes" in prepare_rows(tmp_path, (2, 1, "a"))["error"]
+
+
+def test_later_number_does_not_cancel_a_merge_into_a_removed_one(tmp_path):
+    (tmp_path / "exports").mkdir()
+    prepare_rows(tmp_path, *TWO_PATIENTS)
+    run_remove(tmp_path, "--patient=8")
+    for number in (8, 9):
+        content = encode_rows(HEADER, (number, 1, "a"), (number, 2, "b"))
+        (tmp_path / f"exports/{number}.csv").write_bytes(content)
+    assert run_unanswered(tmp_path, "exports", None)["error"] is None
+    assert read_all_notes(tmp_path) == ["c", "d"]

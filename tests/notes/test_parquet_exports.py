@@ -59,3 +59,9 @@ def test_uncommitted_output_of_spark_is_ignored(tmp_path):
         pyarrow.parquet.write_table(table, tmp_path / directory / "a.parquet")
     run_unanswered(tmp_path, "export", None)
     assert read_all_notes(tmp_path) == ["export"]
+
+
+def test_option_corrects_the_remembered_type_of_a_column(tmp_path):
+    prepare_columns(tmp_path, mrn=[b"21\0\0"], text=["a"])
+    assert prepare_columns(tmp_path, mrn=[b" \0\0\0"], text=["b"])["error"]
+    assert run_unanswered(tmp_path, "a.parquet", None, "--binary-ids=integer")["added_count"] == 1

@@ -229,7 +229,9 @@ class PatientTracker:
     ) -> None:
         """Call it before adding a note, which the previous directory may have had."""
         owner = self._former_notes.find_other_owner(patient, id_digest, text_digest)
-        if owner and id_digest:
+        if owner and id_digest and self._is_withdrawn(owner.unit_id):
+            self.add_shared_note(record, patient, id_digest, total_count=0)
+        elif owner and id_digest:
             self.record_move(record, owner, patient, is_amended=False)
         elif owner and not self._tables.find_note("text_digest = ?", text_digest):
             self._add_evidence("text", owner.unit_id, patient.unit_id, record)
@@ -242,11 +244,9 @@ class PatientTracker:
                 owner = self._tables.find_unit("digest = ?", digest)
                 if owner and (patient := self.register_patient(record)):
                     self._add_evidence("restoration", owner.unit_id, patient.unit_id, record)
-                    # Only a request that names this number records `folded_entry`.
-                    _, folded_entry = self._withdrawals.list_patient_entries(
-                        record.patient_id or ""
-                    )
-                    if self._withdrawals.read_state(folded_entry) is not None:
+                    # This entry shows that a removal named the number before it had notes.
+                    entry = (Kind.UNMATCHED, patient.digest)
+                    if self._withdrawals.read_state(entry) is not None:
                         self._doubtful_pairs.add((owner.unit_id, patient.unit_id))
 
     def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:

@@ -33,7 +33,10 @@ class WithdrawalFilter:
             # A later export of this run may move the note back.
             self._deferred_records.setdefault(stored.id_digest, []).append(record)
             return True
-        if records := self._deferred_records.get(stored.id_digest):
+        records = self._deferred_records.get(stored.id_digest)
+        if records and self._patients.find_patient(record.patient_id) == self._tables.get_unit(
+            stored.unit_id
+        ):
             records[:] = [
                 other
                 for other in records

@@ -15,7 +15,8 @@ from parallax_walk.notes.source_answers import BinaryIds, Question, SourceAnswer
 def has_padded_text(values: Iterable[bytes | None], role: str, answers: SourceAnswers) -> bool:
     """The source keeps the result for `role`, because one night may have too few `values`."""
     key = f"{Question.BINARY_IDS} {role}"
-    if stored_answer := answers.get_answer(key):
+    stored_answer = answers.get_answer(key)
+    if stored_answer and answers.get_answer(Question.BINARY_IDS) is None:
         return stored_answer == BinaryIds.TEXT
     has_text, has_ambiguous_value, has_only_digits = False, False, True
     for value in values:
