@@ -4,6 +4,7 @@ import itertools
 import math
 import sys
 import threading
+import time
 from contextlib import nullcontext
 
 import numpy as np
@@ -25,7 +26,7 @@ from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import decode_note_start, get_note_text
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.training.batches import create_batch
-from parallax_walk.training.privacy import sampling, step, survey
+from parallax_walk.training.privacy import sampling, step, survey, unit_reader
 from parallax_walk.training.privacy.clipping import RowClipper
 from parallax_walk.training.privacy.layout import (
     Layout,
@@ -400,6 +401,20 @@ def test_sample_whose_reading_overran_is_not_used(clock):
     assert sampler.read_sample(draw_sample, 1) == 0.001
 
 
+def test_reserve_only_doubles_after_one_long_stall(clock):
+    notes, durations = NoteDataset(ListCorpus(["cough"], clock)), iter([0, 150, 0, 0, 5, 5, 5])
+    sampler = sampling.UnitSampler(ByteTokenizer(), notes, 32, clock.wait_until)
+
+    def measure_read_s():
+        start = clock.time
+        sampler.read_sample(lambda: clock.wait_until(clock.time + next(durations)), 1)
+        return clock.time - start
+
+    before_s, _, after_s, slow_disk_s = [measure_read_s() for _ in range(4)]
+    assert after_s == pytest.approx(2 * before_s)
+    assert 15 <= slow_disk_s < 30
+
+
 @pytest.mark.parametrize("stalled_index", [0, 2, 4])
 def test_disk_that_stalls_on_one_note_does_not_show_in_the_duration(
     clock, tmp_path, monkeypatch, stalled_index
@@ -443,17 +458,45 @@ def test_disk_that_stalls_on_one_note_does_not_show_in_the_duration(
     assert durations == pytest.approx([measure_step(5)] * 2)
 
 
-@pytest.mark.xfail(strict=True, reason="the reserve covers the timeouts of only three units")
-def test_disk_that_stalls_on_many_notes_of_a_sample_does_not_overrun(tmp_path, monkeypatch):
-    records = [{"text": f"cough {index}"} for index in range(20)]
+def sample_lengths_during_stall(tmp_path, monkeypatch, note_count):
+    """Return the unit sizes, the number of draws and the number of threads that were blocked."""
+    records = [{"text": f"cough {index}"} for index in range(note_count)]
     run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
     monkeypatch.setattr(sampling.UnitSampler, "_measure_note_s", lambda *_: 0.0)
     deadlines, is_repaired = [], threading.Event()
     sampler = sampling.UnitSampler(ByteTokenizer(), open_prepared(tmp_path), 32, deadlines.append)
-    monkeypatch.setattr(NoteStore, "read_note_start", lambda *_: is_repaired.wait())
-    sampler.sample_lengths(1.0)
-    is_repaired.set()
-    assert len(deadlines) == 1
+    # Only a blocked read advances this clock, so no other read can time out.
+    read_clock, stalled_threads, read_note_start = VirtualClock(), [], NoteStore.read_note_start
+    monkeypatch.setattr(unit_reader, "time", read_clock)
+
+    def read_or_stall(*arguments):
+        if not is_repaired.is_set():
+            stalled_threads.append(threading.current_thread())
+            read_clock.time += 1
+            if threading.current_thread() is not threading.main_thread():
+                is_repaired.wait(60)
+            else:
+                time.sleep(2 * NoteStore.max_read_s)
+                is_repaired.set()
+                for thread in stalled_threads[:-1]:
+                    thread.join()
+        return read_note_start(*arguments)
+
+    monkeypatch.setattr(NoteStore, "read_note_start", read_or_stall)
+    return sampler.sample_lengths(1.0), len(deadlines), len(stalled_threads)
+
+
+@pytest.mark.parametrize("note_count", [1, 2, 20])
+def test_sample_is_complete_after_a_stall_of_all_reads(tmp_path, monkeypatch, note_count):
+    sizes, _, thread_count = sample_lengths_during_stall(tmp_path, monkeypatch, note_count)
+    assert len(sizes) == note_count and UnitSize(0, 0) not in sizes
+    assert thread_count == min(note_count, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="a sample omits one stalled unit, and waits for others")
+def test_disk_that_stalls_on_many_notes_of_a_sample_does_not_overrun(tmp_path, monkeypatch):
+    _, draw_count, _ = sample_lengths_during_stall(tmp_path, monkeypatch, 20)
+    assert draw_count == 1
 
 
 def test_sample_is_read_from_the_held_snapshot_during_an_import(clock, tmp_path):

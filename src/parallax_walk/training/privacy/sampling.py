@@ -140,14 +140,18 @@ class UnitSampler:
     ) -> T:
         """Return the first result of `draw_sample` that is ready within its reserved time.
 
-        An overrun shows in the visit's duration, so its sample is never used.
+        An overrun shows in the visit's duration, so its sample is never used. A single overrun can
+        be a stall that has ended, so it only doubles the time that later draws reserve.
         """
+        initial_factor = self._time_factor
         while True:
             time_factor = self._time_factor
             with self.reserve_time(unit_count, packed_shapes):
                 sample = draw_sample()
             if self._time_factor == time_factor:
                 return sample
+            if time_factor == initial_factor:
+                self._time_factor = 2 * initial_factor
 
     def compute_read_s(self, sample_rate: float, layout: Layout | None = None) -> float:
         """Return the time that is reserved for a step with `layout`, or else for a survey."""

@@ -1,4 +1,7 @@
-"""Reads privacy units in a thread, and leaves out each unit on which the disk stalls."""
+"""Reads privacy units in a thread, and omits at most one unit on which the disk stalls.
+
+The noise hides the absence of one unit, but not of several, so every other read is awaited.
+"""
 
 import contextlib
 import threading
@@ -15,7 +18,7 @@ from parallax_walk.training.privacy.randomness import SECRET_RANDOM
 T = TypeVar("T")
 
 _POLLS_PER_TIMEOUT = 8
-# The command id, split and index of each unit on which a thread of this process is still blocked.
+# The command id, split and index of the one unit, if any, on which an abandoned thread is blocked.
 _stalled_units: set[tuple[int, Split, int]] = set()
 
 
@@ -60,7 +63,8 @@ class UnitReader:
         """Append a result for each of `indices` that `results` does not have yet."""
         for unit_index in indices[len(results) :]:
             self._unit_index, self._read_s = unit_index, 0.0
-            results.append(None if self._get_unit_key() in _stalled_units else read_unit(self))
+            is_omitted = len(indices) > 1 and self._get_unit_key() in _stalled_units
+            results.append(None if is_omitted else read_unit(self))
 
     def start_thread(
         self,
@@ -121,12 +125,11 @@ def map_units(
 ) -> list[T | None]:
     """Call `read_unit` for one unit at a time. None is a unit whose reads exceeded `timeout_s`.
 
-    A `timeout_s` of 0 is for notes that are on no disk, and means no limit.
+    At most one unit is omitted, and never the only one. A `timeout_s` of 0 is for notes that are
+    on no disk, and means no limit.
     """
     results: list[T | None] = []
-    if not timeout_s:
-        UnitReader(notes, split).read_units(read_unit, unit_indices, results)
-    while len(results) < len(unit_indices):
+    if timeout_s and len(unit_indices) > 1 and not _stalled_units:
         reader = UnitReader(notes, split)
         future = reader.start_thread(read_unit, unit_indices, results)
         while not wait([future], timeout_s / _POLLS_PER_TIMEOUT).done:
@@ -135,4 +138,5 @@ def map_units(
                 break
         else:
             future.result()
+    UnitReader(notes, split).read_units(read_unit, unit_indices, results)
     return results
