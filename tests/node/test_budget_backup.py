@@ -225,6 +225,30 @@ def start_and_recover(consortium):
     consortium.loop.run_for(3)
 
 
+@pytest.mark.parametrize("is_declared_before_start", [False, True])
+def test_disk_image_that_a_certificate_reveals_needs_a_declaration_after_a_recovery(
+    consortium, is_declared_before_start
+):
+    disk_image = consortium.back_up_machine()
+    consortium.wait_for_saves(3)
+    replicas = [consortium.hosts[site].engine.replica for site in consortium.sites[1:]]
+
+    def has_vote_in_newest_certificate():
+        replica = max(replicas, key=lambda replica: replica.anchor.slot)
+        return any(vote.site == 0 for vote in replica.committed.certificate.votes)
+
+    assert consortium.loop.run_until(has_vote_in_newest_certificate, 60)
+    later_backups = consortium.create_backups()
+    assert consortium.release_result(LARGE_STEP)
+    consortium.restore_sites(consortium.sites[1:], later_backups, "file_copy_and_reboot")
+    consortium.restore_machine(disk_image, "block_and_reboot")
+    if is_declared_before_start:
+        consortium.budget.declare_spending({"training": 0.3}, consortium.settings)
+    start_and_recover(consortium)
+    assert consortium.release_result(STEP) == is_declared_before_start
+    assert is_declared_before_start or "was recovered" in consortium.backup.get_status().error
+
+
 def repeat_declaration(consortium):
     assert not consortium.release_result(STEP)
     assert consortium.backup.get_status().error.endswith("declare-budget` again")

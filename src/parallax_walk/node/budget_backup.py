@@ -63,6 +63,8 @@ class BudgetBackup:
         self._queued_callbacks: list[Callable[[], None]] = []
         self._is_exchange_requested = False
         self._was_confirmed_at_exchange = False
+        self._has_lost_state = self._replica.state.identity.has_lost_state
+        self._replica.add_commit_listener(lambda records: self._record_lost_state())
         self._table.own_change_listeners.append(self.request_exchange)
         self._quorum.on_progress = self.request_exchange
         self._quorum.request_confirmation()
@@ -147,6 +149,10 @@ class BudgetBackup:
         if self._result is None or not self._result.has_missing_steps:
             self._table.announce_spending(Spending(end_position))
 
+    def _record_lost_state(self) -> None:
+        """The replica clears its flag when it rejoins, which can precede the next exchange."""
+        self._has_lost_state |= self._replica.state.identity.has_lost_state
+
     def _describe_wait(self) -> str:
         if not (sites := self._quorum.list_unanswered()):
             return "it waits for a quorum of the acceptors"
@@ -188,6 +194,7 @@ class BudgetBackup:
             and self._context.manifest.serial >= self._replica.anchor.manifest_serial,
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
+            has_lost_state=self._has_lost_state,
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

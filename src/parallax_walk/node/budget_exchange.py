@@ -25,6 +25,8 @@ class ExchangeRequest(NamedTuple):
     is_confirmed: bool
     # Whether every member has answered since the node started.
     has_all_replies: bool
+    # Whether the replica has lacked its own state, which a certificate can reveal after the start.
+    has_lost_state: bool = False
 
 
 class ExchangeResult(NamedTuple):
@@ -105,6 +107,8 @@ class BudgetExchange:
 
 
 def _verify_history(history: History, request: ExchangeRequest) -> None:
+    if request.has_lost_state:
+        history.lost_state_run_id = history.run_id
     if not request.is_caught_up:
         return
     # Files that `site init` has just created look like those of a site that never released.
