@@ -3,6 +3,7 @@
 from itertools import combinations
 
 import pytest
+from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
@@ -65,3 +66,22 @@ def test_saves_of_a_slow_site_do_not_pile_up_under_lookahead(seed):
     published = simulation.checker.chosen[-1].published
     assert not simulation.loop.run_until(lambda: len(engine.replica.state.pending_saves) > 3, 10)
     assert engine.publisher.list_published()[-1].step >= published.step > 100
+
+
+def test_site_whose_downloads_outlast_many_publications_keeps_storing_versions():
+    simulation = ScriptedSimulation(
+        6,
+        link_mbit_s=100,
+        uplinks={5: 0.1},
+        parameter_count=100_000,
+        walk=WalkSettings(publish_interval_s=1.0, visit_deadline_s=0.6),
+    )
+    publisher = simulation.hosts[5].engine.publisher
+    simulation.authority._push_manifest(replace(simulation.manifest, evaluation_texts=("Text.",)))
+    simulation.loop.run_for(20)
+    for _ in range(2):
+        published = simulation.checker.chosen[-1].published
+        simulation.loop.run_for(40)
+        assert publisher.list_published()[-1].step >= published.step > 10
+        queues = [end.peer.bulk_queue for end in simulation.links.endpoints[5].values()]
+        assert sum(len(frame) for queue in queues for _, _, frame in queue) < 3 * 100_000

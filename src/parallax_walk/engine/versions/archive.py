@@ -29,6 +29,7 @@ from parallax_walk.protocol.versions import Version
 from parallax_walk.storage.layout import VERSIONS_KEY, decode_versions
 
 UPDATE_INTERVAL_S = 2.0
+MAX_DOWNLOAD_COUNT = 2
 # The files are read back one at a time, to find deleted and corrupt ones before they are needed.
 MIN_SCRUB_INTERVAL_S, SCRUB_BYTES_PER_S = 5.0, 50e3
 # The sites of a large network start to download a staged version at random times within a window,
@@ -59,6 +60,10 @@ class Archive:
         self._generation = replica.anchor.generation
         self._neighbor_lists: dict[int, VersionList] = {}
         self._missing: list[Version] = []
+        # A reply cannot be cancelled, so these finish before a newer version is requested.
+        self._downloads: list[Version] = []
+        # The one download that also stays retained while it waits for the disk.
+        self._incoming: Version | None = None
         self._update_at = float("-inf")
         self._anchor_versions: object = None
         # The anchor at the last change of those. Each new value causes a message to the neighbors.
@@ -104,17 +109,11 @@ class Archive:
     def poll(self) -> None:
         if not self._replica.is_caught_up:
             return
-        now, weights = self._context.get_time(), self._weights
+        now = self._context.get_time()
         if now >= self._update_at:
             self._update_at = now + UPDATE_INTERVAL_S
             self._update_versions()
-        # The newest two are the staged and the published version, unless those are stored.
-        for version in self._missing[:2]:
-            if self._should_defer(version):
-                continue
-            find_sources = partial(self._find_sources, version)
-            if weights.store_snapshot(_get_purpose(version), version.weights_hash, find_sources):
-                self._request_update()
+        self._download_versions()
         self.broadcast.poll()
         if now >= self._scrub_at:
             self._scrub_at = now + self._get_scrub_interval_s()
@@ -128,6 +127,23 @@ class Archive:
             STAGGER_S_PER_SITE * max(0, site_count - MIN_STAGGERED_SITE_COUNT),
             MAX_STAGGER_INTERVAL_SHARE * context.manifest.walk.publish_interval_s,
         )
+
+    def _download_versions(self) -> None:
+        weights = self._weights
+        # The first missing ones are the published and the staged version, unless those are stored.
+        versions = list(dict.fromkeys(self._downloads + self._missing))[:MAX_DOWNLOAD_COUNT]
+        self._downloads = []
+        for version in versions:
+            if self._should_defer(version):
+                continue
+            purpose, find_sources = _get_purpose(version), partial(self._find_sources, version)
+            if weights.store_snapshot(purpose, version.weights_hash, find_sources):
+                self._request_update()
+            elif weights.is_transferring(purpose):
+                self._downloads.append(version)
+        is_queued = self._incoming is not None and weights.is_queued(self._incoming.weights_hash)
+        if not is_queued and self._incoming not in self._downloads:
+            self._incoming = next(iter(self._downloads), None)
 
     def _should_defer(self, version: Version) -> bool:
         context, anchor = self._context, self._replica.anchor
@@ -189,6 +205,7 @@ class Archive:
         by_step = {item.step: item for item in known if item.step <= anchor.published.step}
         # Readers keep the newest stored version until a later one is stored.
         pinned_steps = {item.step for item in (*reviewed, *self.list_published()[-1:])}
+        pinned_steps.update(item.step for item in (*self._downloads, self._incoming) if item)
         # The version that release 0.2.0 kept as its best.
         if earlier := [v for v in by_step.values() if v.held_out_loss and not v.loss_source]:
             pinned_steps.add(min(earlier, key=lambda item: item.held_out_loss or 0.0).step)

@@ -144,6 +144,11 @@ class Fetcher:
     def has_fetch(self, purpose: str) -> bool:
         return purpose in self._fetches
 
+    def is_transferring(self, purpose: str) -> bool:
+        """Return whether a request for `purpose` is unanswered, or its reply is being decoded."""
+        fetch = self._fetches.get(purpose)
+        return fetch is not None and (fetch.is_busy or fetch.request is not None)
+
     def has_failed_source(self, purpose: str) -> bool:
         return purpose in self._fetches and bool(self._fetches[purpose].failed_sources)
 

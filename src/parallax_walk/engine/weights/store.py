@@ -99,6 +99,12 @@ class WeightStore:
                 files.save(entry, as_snapshot=True)
         return False
 
+    def is_transferring(self, purpose: str) -> bool:
+        return self._fetcher.is_transferring(purpose)
+
+    def is_queued(self, weights_hash: bytes) -> bool:
+        return self._files.is_queued(weights_hash)
+
     def should_defer_version(self, purpose: str) -> bool:
         """Return whether a download for `purpose` should start after this site's visit."""
         return self._follower.defers_versions and not self._fetcher.has_fetch(purpose)
