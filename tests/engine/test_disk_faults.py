@@ -193,6 +193,40 @@ def test_walk_advances_at_the_pace_of_a_slow_disk_that_every_quorum_needs(delay_
     assert simulation.checker.chosen[-1].epoch == before.epoch
 
 
+def test_vote_of_a_slow_disk_that_becomes_required_overtakes_its_backlog():
+    simulation = ScriptedSimulation(5, walk=WalkSettings(publish_interval_s=15.0))
+    delay_writes(simulation, 1, 12)
+    simulation.loop.run_for(40)
+    simulation.stop_sites([3])
+    save_count, replica = count_events(simulation, 1, "saved"), simulation.hosts[0].engine.replica
+    for _ in range(4):
+        slot = replica.anchor.slot
+        simulation.loop.run_for(120)
+        assert replica.anchor.slot > slot
+    assert count_events(simulation, 1, "saved") > save_count
+
+
+def test_stall_names_the_slow_disk_that_every_quorum_needs():
+    simulation = ScriptedSimulation(3)
+    delay_writes(simulation, 2, 5)
+    simulation.loop.run_for(30)
+    simulation.hosts[0].engine.replica.committed_at -= 1000
+    assert "check the disks of s002" in simulation.get_pause(0).reason
+
+
+@pytest.mark.parametrize(
+    ("site_count", "delay_s", "min_count"), [(5, 0.7, 24), (5, 4, 20), (4, 1.4, 3)]
+)
+def test_slow_disk_does_not_hold_up_verdicts(site_count, delay_s, min_count):
+    """Of four sites, every commit needs the slow one."""
+    simulation = ScriptedSimulation(site_count, walk=WalkSettings(publish_interval_s=2.0))
+    delay_writes(simulation, 1, delay_s)
+    simulation.loop.run_for(20)
+    count = simulation.event_counts["version_published"]
+    simulation.loop.run_for(60)
+    assert simulation.event_counts["version_published"] >= count + min_count
+
+
 def test_election_waits_for_a_slow_disk_that_every_quorum_needs():
     simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
     delay_writes(simulation, 2, 12)

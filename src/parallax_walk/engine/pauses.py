@@ -5,6 +5,7 @@ from collections.abc import Iterable, Set
 from typing import NamedTuple
 
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PauseNotice
 from parallax_walk.engine.site import SiteEngine
@@ -186,6 +187,9 @@ def _find_idle_cause(site: SiteEngine) -> Pause | None:
             f"no record was committed for {idle_s:.0f} s although a quorum is reachable; see the "
             "logs of the holder and the acceptors"
         )
+        if slow_sites := list_slow_required_sites(context.topology, anchor):
+            site_ids = ", ".join(map(context.get_site_id, slow_sites))
+            reason += f"; every quorum needs a slow disk, so check the disks of {site_ids}"
         return Pause(PauseCause.UNKNOWN, reason)
     return None
 

@@ -18,6 +18,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.resumer import Resumer
 from parallax_walk.engine.consensus.spending_quorum import SpendingQuorum
 from parallax_walk.engine.consensus.surveys import Surveys
+from parallax_walk.engine.consensus.vote_delay import list_slow_required_sites
 from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import SLOW_MESSAGE
@@ -30,7 +31,7 @@ from parallax_walk.engine.messages import Propose
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.spending_table import SpendingTable
-from parallax_walk.engine.suspensions import MIN_TICK_DELAY_S
+from parallax_walk.engine.suspensions import MAX_EXCLUSION_S, MIN_TICK_DELAY_S
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.versions.reads import Reads
 from parallax_walk.engine.visits.handoff_sender import HandoffSender
@@ -55,7 +56,8 @@ class SiteEngine:
         self._host = host
         self._is_poll_requested = False
         self._tick_at = float("inf")
-        self._polled_at = host.clock.get_time()
+        self._polled_at = self._save_started_at = host.clock.get_time()
+        self._save_hashes: set[bytes] = set()
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.weights = weights = WeightStore(context)
         self.replica = replica = Replica(context, weights)
@@ -169,6 +171,7 @@ class SiteEngine:
         # The order puts the handoff's critical path first.
         self._holder.poll()
         self.weights.follow_chain(self.replica.latest.chain, self.replica.is_caught_up)
+        self._prioritize_vote()
         self._lookahead.poll()
         self._receiver.poll()
         if self.replica.latest.chain.uncommitted_count:
@@ -191,6 +194,13 @@ class SiteEngine:
         if now + interval_s < self._tick_at:
             self._tick_at = tick_at = now + interval_s
             self._host.clock.call_later(interval_s, lambda: self._tick(tick_at))
+
+    def _prioritize_vote(self) -> None:
+        context, replica = self.context, self.replica
+        if self.weights.is_disk_slow and context.site in list_slow_required_sites(
+            context.topology, replica.anchor
+        ):
+            self.weights.store_urgently(replica.latest.chain)
 
     def _tick(self, tick_at: float) -> None:
         if tick_at == self._tick_at:
@@ -236,8 +246,8 @@ class SiteEngine:
             and not self.context.suspensions.is_excluded
             and not self.context.visit_backoff.is_suspended
         )
-        # Each token brings weights to store, so a slow disk must have stored those of the last.
-        is_saving = is_ready and has_slow_disk and bool(self.replica.state.pending_saves)
+        # Each token brings weights to store, so a slow disk first gets time for those of the last.
+        is_saving = self._update_save_age_s() < MAX_EXCLUSION_S and has_slow_disk and is_ready
         self._link_state.advertise(
             is_trainable=is_ready and not is_saving,
             is_saving=is_saving,
@@ -247,6 +257,14 @@ class SiteEngine:
             voter_id=voter_id,
             manifest_serial=self.manifests.get_stored_serial(),
         )
+
+    def _update_save_age_s(self) -> float:
+        """Return the time since the last save began, or infinity if none is pending."""
+        now, hashes = self.context.get_time(), set(self.replica.state.pending_saves)
+        if not hashes <= self._save_hashes:
+            self._save_started_at = now
+        self._save_hashes = hashes
+        return now - self._save_started_at if hashes else float("inf")
 
     def _update_visit_backoff(self) -> None:
         context = self.context

@@ -148,7 +148,7 @@ class Evaluations:
     def _should_evaluate(self, current: Evaluation) -> bool:
         context, now, timeout_s = self._context, self._context.get_time(), self._get_timeout_s()
         own_report = current.reports.get(context.site)
-        if current.is_running or not self._weights.has_snapshot(current.version.weights_hash):
+        if current.is_running or not self._weights.has_version(current.version.weights_hash):
             return False
         if own_report is not None:
             return own_report.measurement is None and now - current.failed_at >= timeout_s
@@ -210,7 +210,7 @@ class Evaluations:
 
     def _has_weights(self, version: Version | None) -> bool:
         """Step 0 needs none."""
-        return not version or not version.step or self._weights.has_snapshot(version.weights_hash)
+        return not version or not version.step or self._weights.has_version(version.weights_hash)
 
     def _load_versions(
         self,
@@ -231,8 +231,8 @@ class Evaluations:
             callback(loaded)
         elif versions[0] is None or not versions[0].step:
             self._load_versions(current, versions[1:], [*loaded, None], callback)
-        elif self._weights.has_snapshot(versions[0].weights_hash):
-            self._weights.load(versions[0].weights_hash, finish_load)
+        elif self._weights.has_version(versions[0].weights_hash):
+            self._weights.load_version(versions[0].weights_hash, finish_load)
         else:
             current.is_running = False
 

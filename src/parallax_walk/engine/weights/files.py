@@ -52,6 +52,9 @@ class WeightFiles:
         self._garbage: list[str] = []
         self._queue: dict[bytes, QueuedWrite] = {}
         self._pins_of_write: tuple[bytes | None, ...] = ()
+        # The queued weights that a commit waits for. They get every second write.
+        self._urgent_hash: bytes | None = None
+        self._was_write_urgent = False
         self._collected_at = context.get_time()
         self._failed_at = -WRITE_RETRY_INTERVAL_S + context.get_time()
         self._write_error: str | None = None
@@ -100,6 +103,12 @@ class WeightFiles:
     def save(self, entry: CachedWeights, as_snapshot: bool = False) -> None:
         """Queue `entry` for writing, unless it is stored and verified. Callers repeat the call."""
         self._enqueue_write(entry.weights.weights_hash, entry, as_snapshot)
+
+    def save_urgently(self, entry: CachedWeights) -> None:
+        """Like `save`, but ahead of the queue. Does nothing while another such write is queued."""
+        if self._urgent_hash not in self._queue:
+            self._urgent_hash = entry.weights.weights_hash
+            self.save(entry)
 
     def save_snapshot(self, weights_hash: bytes, blob: bytes) -> None:
         """Queue a verified snapshot for writing."""
@@ -157,6 +166,16 @@ class WeightFiles:
             callback(result)
 
         self._context.disk.run_read(read_blobs, finish_read)
+
+    def load_queued(
+        self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
+    ) -> None:
+        """Pass weights for which `is_queued` is true to `callback`, without using the disk."""
+        entry = self._queue[weights_hash].entry
+        if isinstance(entry, bytes):
+            self._host.run_compute(lambda: decode_and_verify(entry, None, weights_hash), callback)
+        else:
+            callback(entry)
 
     def read_snapshot(
         self, weights_hash: bytes, callback: Callable[[bytes | ParallaxError], None]
@@ -270,7 +289,11 @@ class WeightFiles:
     def _write_next(self) -> None:
         if self._pins_of_write or not self._queue:
             return
-        weights_hash, (entry, as_snapshot, _, label) = next(iter(self._queue.items()))
+        weights_hash = next(iter(self._queue))
+        if self._urgent_hash in self._queue and not self._was_write_urgent:
+            weights_hash = self._urgent_hash
+        self._was_write_urgent = weights_hash == self._urgent_hash
+        entry, as_snapshot, _, label = self._queue[weights_hash]
         base_hash, diff = (
             (None, None) if isinstance(entry, bytes) else (entry.base_hash, entry.diff)
         )

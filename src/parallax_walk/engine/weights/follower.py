@@ -179,6 +179,15 @@ class Follower:
 
         return self._fetcher.require(purpose, chain.tail.weights_hash, find_sources, priority)
 
+    def store_urgently(self, chain: Chain) -> None:
+        """Store the weights for this acceptor's next vote ahead of its saves and versions."""
+        records = [entry.record for entry in chain.entries[1:]]
+        # The newest weights stand in for all others, except for those that end a term.
+        for record in [item for item in records if item.closes_term] + records[-1:]:
+            entry = self._cache.get(record.weights_hash)
+            if entry is not None and not self._files.is_verified(record.weights_hash):
+                self._files.save_urgently(entry)
+
     def _store_weights(self, chain: Chain) -> None:
         cache, files = self._cache, self._files
         unstored = []

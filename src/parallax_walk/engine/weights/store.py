@@ -79,6 +79,17 @@ class WeightStore:
         """Read weights for which `has_file` is true, without keeping them in memory."""
         self._files.load(weights_hash, callback)
 
+    def has_version(self, weights_hash: bytes) -> bool:
+        """Return whether the weights are in a snapshot, or in memory and waiting for the disk."""
+        return self._files.has_snapshot(weights_hash) or self._files.is_queued(weights_hash)
+
+    def load_version(
+        self, weights_hash: bytes, callback: Callable[[CachedWeights | ParallaxError], None]
+    ) -> None:
+        """Like `load`, for weights for which `has_version` is true."""
+        files = self._files
+        (files.load_queued if files.is_queued(weights_hash) else files.load)(weights_hash, callback)
+
     def store(self, weights_hash: bytes) -> None:
         """Write the weights to the disk if they are in memory."""
         if entry := self._cache.get(weights_hash):
@@ -149,6 +160,9 @@ class WeightStore:
     def follow_chain(self, latest: Chain, is_caught_up: bool) -> None:
         """Keep up with the weights of `latest`, as an acceptor or as an upcoming site."""
         self._follower.follow_chain(latest, is_caught_up)
+
+    def store_urgently(self, latest: Chain) -> None:
+        self._follower.store_urgently(latest)
 
     def poll(self) -> None:
         self._server.poll()
