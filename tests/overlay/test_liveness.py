@@ -4,6 +4,7 @@ from parallax_walk.overlay.liveness import (
     BASE_TIMEOUT_S,
     TICK_INTERVAL_S,
     FailureDetector,
+    OutageDetector,
     limit_outliers,
 )
 
@@ -57,3 +58,14 @@ def test_timeout_grows_far_only_if_other_links_are_silent_too(silent_count, max_
             detector.record_tick(TICK_INTERVAL_S, has_received)
     limit_outliers(detectors)
     assert detectors[0].timeout_s == max_timeout_s
+
+
+def test_outage_needs_a_first_link_and_five_silent_ticks():
+    detector = OutageDetector()
+    assert not any(detector.record_tick(TICK_INTERVAL_S, False) for _ in range(20))
+    assert not detector.record_tick(TICK_INTERVAL_S, True)
+    changes = [detector.record_tick(elapsed_s, False) for elapsed_s in (60, *[TICK_INTERVAL_S] * 5)]
+    assert changes == [False] * 4 + [True, False]
+    assert detector.has_outage
+    assert detector.record_tick(TICK_INTERVAL_S, True)
+    assert not detector.has_outage

@@ -86,6 +86,30 @@ def test_walk_avoids_the_site_until_it_runs_steadily():
     assert checker.last_update_positions[1] > start.position
 
 
+def stall_links(simulation, site, count, stall_s, up_s):
+    for _ in range(count):
+        for is_isolated, duration_s in ((True, stall_s), (False, up_s)):
+            simulation.set_isolated([site], is_isolated)
+            simulation.loop.run_for(duration_s)
+
+
+@pytest.mark.parametrize(("stall_s", "up_s"), [(1.85, 0.1), (4.5, 1.0)])
+def test_walk_avoids_a_site_whose_links_stall_repeatedly(stall_s, up_s):
+    simulation = ScriptedSimulation(8, walk=WalkSettings())
+    checker = simulation.checker
+    stall_links(simulation, 1, 5, stall_s, up_s)
+    start = checker.chosen[-1]
+    stall_links(simulation, 1, 8, stall_s, up_s)
+    # A visit takes 0.4 s.
+    assert checker.chosen[-1].step - start.step >= 0.9 * 8 * (stall_s + up_s) / 0.4
+    assert "links stall repeatedly" in simulation.get_status(1).trainer_error
+    simulation.loop.run_for(15)
+    assert simulation.get_status(1).is_trainer_ready
+    assert checker.last_update_positions[1] > start.position
+    stall_links(simulation, 1, 1, stall_s, 1.5)
+    assert simulation.get_status(1).is_trainer_ready
+
+
 def test_one_late_holder_does_not_lengthen_the_timeout_for_others():
     silence_timeouts = SilenceTimeouts()
     for _ in range(3):

@@ -154,6 +154,11 @@ class SiteEngine:
             self._gossip.send_status([neighbor])
             self.publisher.send_state_to_neighbor(neighbor)
 
+    def set_link_outage(self, has_outage: bool) -> None:
+        """Report that all links have been silent for MIN_OUTAGE_S, or that one no longer is."""
+        self.context.suspensions.set_link_outage(has_outage)
+        self.request_poll()
+
     def install_manifest(self, signed_manifest: bytes) -> None:
         self.manifests.install_manifest(signed_manifest)
 

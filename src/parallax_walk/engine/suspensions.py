@@ -1,8 +1,12 @@
-"""Noticing that this process runs only in short bursts, which its links' timeouts cannot tell."""
+"""Noticing that this site works only in short bursts, which its links' timeouts cannot tell.
+
+To the other sites, an outage of all its links is the same as a suspension, so it counts as one.
+"""
 
 from collections.abc import Callable
 
 from parallax_walk.engine import timeouts
+from parallax_walk.overlay.liveness import MIN_OUTAGE_S
 from parallax_walk.overlay.topology import Topology
 
 MIN_SUSPENSION_COUNT = 3
@@ -17,8 +21,8 @@ STABLE_RUN_S = 5.0
 MAX_EXCLUSION_S = 120.0
 UNSTABLE_MESSAGE = (
     f"the site is off the route for up to {MAX_EXCLUSION_S:.0f} s after each turn, because its "
-    f"process is suspended repeatedly; it returns after {STABLE_RUN_S:.0f} s without a "
-    "suspension. Check the machine's load, swap and hypervisor"
+    "process is suspended repeatedly, or all its links stall repeatedly; it returns after "
+    f"{STABLE_RUN_S:.0f} s without either. Check the machine's load, swap, hypervisor and network"
 )
 
 
@@ -27,6 +31,7 @@ class SuspensionMonitor:
         self._get_time = get_time
         self._suspension_count = self._severe_suspension_count = 0
         self._resumed_at = float("-inf")
+        self._outage_started_at: float | None = None
         # The start of the first exclusion since this site's last turn.
         self._excluded_at: float | None = None
         # The epoch in which that exclusion expired.
@@ -36,7 +41,8 @@ class SuspensionMonitor:
     @property
     def is_unstable(self) -> bool:
         """Whether paths should avoid this site."""
-        return self._suspension_count >= MIN_SUSPENSION_COUNT and self.is_measuring
+        is_recent = self.is_measuring or self._outage_started_at is not None
+        return self._suspension_count >= MIN_SUSPENSION_COUNT and is_recent
 
     @property
     def is_measuring(self) -> bool:
@@ -55,11 +61,23 @@ class SuspensionMonitor:
         self._severe_suspension_count += 1
         self._resumed_at = now
 
+    def set_link_outage(self, has_outage: bool) -> None:
+        if has_outage:
+            self._outage_started_at = self._get_time() - MIN_OUTAGE_S
+            if self._outage_started_at - self._resumed_at >= STABLE_RUN_S:
+                self._suspension_count = self._severe_suspension_count = 0
+        elif self._outage_started_at is not None:
+            self.record_suspension(max(self._outage_started_at, self._resumed_at))
+            self._outage_started_at = None
+
     def record_turn(self) -> None:
         self._excluded_at = self._expiry_epoch = None
 
     def update_exclusion(self, topology: Topology, site: int, epoch: int) -> None:
         """Set `is_excluded`, which keeps `site` off the route."""
+        if self._outage_started_at is not None:
+            # An exclusion must still hold in the first advertisement after the outage.
+            return
         self.is_excluded = False
         is_severe = self.is_unstable and self._severe_suspension_count >= MIN_SUSPENSION_COUNT
         if not is_severe or not _has_stable_majority(topology, site):

@@ -23,6 +23,7 @@ from parallax_walk.overlay.liveness import (
     HEARTBEAT_TICK_COUNT,
     TICK_INTERVAL_S,
     FailureDetector,
+    OutageDetector,
     limit_outliers,
 )
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
@@ -101,6 +102,7 @@ class LinkLayer:
         on_frame: Callable[[int, bytes], None],
         on_link_change: Callable[[int, bool], None],
         manifest_exchange: ManifestExchange,
+        on_outage_change: Callable[[bool], None] = lambda has_outage: None,
     ) -> None:
         self.genesis_hash = manifest.genesis.hash
         self.manifest_exchange: ManifestExchange | None = manifest_exchange
@@ -108,6 +110,8 @@ class LinkLayer:
         self._site = site
         self._on_frame = on_frame
         self._on_link_change = on_link_change
+        self._on_outage_change = on_outage_change
+        self._outages = OutageDetector()
         self._credentials = Credentials(config)
         self._boot_id = secrets.randbits(63)
         self._counters = Counter(dict.fromkeys(_COUNTER_NAMES, 0))
@@ -276,6 +280,10 @@ class LinkLayer:
     def _run_tick(self, previous_tick_at: float) -> None:
         now = time.monotonic()
         self._tick_timer = self._call_later(TICK_INTERVAL_S, functools.partial(self._run_tick, now))
+        links = [item.link for item in self._neighbors.values() if item.link]
+        has_received = any(link.connection.has_received for link in links)
+        if self._outages.record_tick(now - previous_tick_at, has_received):
+            self._on_outage_change(self._outages.has_outage)
         limit_outliers([item.detector for item in self._neighbors.values() if item.link])
         for neighbor in list(self._neighbors.values()):
             if neighbor.link is not None:

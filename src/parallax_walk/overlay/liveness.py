@@ -10,6 +10,8 @@ BASE_TIMEOUT_S = 2.25
 MAX_EXTRA_TIMEOUT_S = 12.0
 # A link that timed out and is back within this time, with the same process, was a false alarm.
 FALSE_ALARM_WINDOW_S = 3.0
+# A silence of all of a site's links that lasts this long has missed two heartbeats on each.
+MIN_OUTAGE_S = 1.7
 
 _PEAK_HALF_LIFE_S = 30.0
 _PEAK_DECAY = 0.5 ** (TICK_INTERVAL_S / _PEAK_HALF_LIFE_S)
@@ -63,6 +65,24 @@ class FailureDetector:
 
     def record_timeout(self, now: float) -> None:
         self._timed_out_at = now
+
+
+class OutageDetector:
+    """Notices that no link of a site carries anything, whether or not the links time out."""
+
+    def __init__(self) -> None:
+        # The wait for the first link is no outage.
+        self._silence_s = float("-inf")
+
+    @property
+    def has_outage(self) -> bool:
+        return self._silence_s >= MIN_OUTAGE_S
+
+    def record_tick(self, elapsed_s: float, has_received: bool) -> bool:
+        """Return whether `has_outage` has changed."""
+        had_outage, tick_s = self.has_outage, min(elapsed_s, _MAX_TICK_DURATION_S)
+        self._silence_s = 0.0 if has_received else self._silence_s + tick_s
+        return self.has_outage != had_outage
 
 
 def limit_outliers(detectors: Sequence[FailureDetector]) -> None:

@@ -88,9 +88,10 @@ class Eligibility:
         )
 
     def _is_impaired(self, site: int) -> bool:
-        """Return whether a slow disk or a recent suspension may keep `site` off the route."""
+        """Return whether a slow disk, a suspension or an outage may keep `site` off the route."""
         slow_until = self._simulation.hosts[site].disk_slow_until
-        healthy_since = max(self._resumed_at.get(site, -math.inf), slow_until)
+        outage_ended_at = self._simulation.links.outage_ended_at.get(site, -math.inf)
+        healthy_since = max(self._resumed_at.get(site, -math.inf), slow_until, outage_ended_at)
         return self._simulation.loop.now - healthy_since <= STABLE_RUN_S
 
     def _is_withheld(self, site: int) -> bool:

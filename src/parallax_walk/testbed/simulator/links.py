@@ -10,7 +10,12 @@ from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
-from parallax_walk.overlay.liveness import BASE_TIMEOUT_S, HEARTBEAT_TICK_COUNT, TICK_INTERVAL_S
+from parallax_walk.overlay.liveness import (
+    BASE_TIMEOUT_S,
+    HEARTBEAT_TICK_COUNT,
+    MIN_OUTAGE_S,
+    TICK_INTERVAL_S,
+)
 from parallax_walk.testbed.simulator.event_loop import EventLoop
 from parallax_walk.walk.view import Edge, NetworkView
 
@@ -63,6 +68,9 @@ class SimulatedLinks:
         self.hosts: dict[int, SimulatedHost] = {}
         self.message_faults: dict[int, MessageFaults] = {}
         self.sent_bytes = 0
+        # By site: since when no heartbeat reaches it, and when its last outage ended.
+        self._silent_since: dict[int, float] = {}
+        self.outage_ended_at: dict[int, float] = {}
         self.endpoints = [
             {edge.neighbor: Endpoint(site, edge) for edge in edges}
             for site, edges in enumerate(view.edges)
@@ -154,14 +162,41 @@ class SimulatedLinks:
 
     def _is_healthy(self, endpoint: Endpoint) -> bool:
         for end in (endpoint, endpoint.peer):
-            host = self.hosts.get(end.site)
-            if end.cut_count or host is None or not host.is_alive or host.backlog is not None:
+            if end.cut_count or not self._is_running(end.site):
                 return False
-            if end.peer.site not in host.permitted_neighbors:
+            if end.peer.site not in self.hosts[end.site].permitted_neighbors:
                 return False
         return True
 
+    def _is_running(self, site: int) -> bool:
+        host = self.hosts.get(site)
+        return host is not None and host.is_alive and host.backlog is None
+
+    def _update_outage(self, site: int) -> None:
+        now, is_running = self._loop.now, self._is_running(site)
+        if is_running and not any(
+            end.connection_id is not None
+            and not end.peer.cut_count
+            and self._is_running(end.peer.site)
+            for end in self.endpoints[site].values()
+        ):
+            if site not in self._silent_since:
+                self._silent_since[site] = now
+                self._loop.call_later(MIN_OUTAGE_S, None, self._start_outage, site, now)
+        else:
+            self._silent_since.pop(site, None)
+            if self.outage_ended_at.get(site, now) > now:
+                self.outage_ended_at[site], host = now, self.hosts[site]
+                self._loop.call_later(0, host, host.engine.set_link_outage, False)
+
+    def _start_outage(self, site: int, silent_since: float) -> None:
+        if self._silent_since.get(site) == silent_since:
+            self.outage_ended_at[site], host = float("inf"), self.hosts[site]
+            self._loop.call_later(0, host, host.engine.set_link_outage, True)
+
     def _update_link(self, endpoint: Endpoint) -> None:
+        self._update_outage(endpoint.site)
+        self._update_outage(endpoint.peer.site)
         is_healthy = self._is_healthy(endpoint)
         is_connected = endpoint.connection_id == endpoint.peer.connection_id is not None
         for end in (endpoint, endpoint.peer):
@@ -214,3 +249,4 @@ class SimulatedLinks:
                 self._loop.call_later(0, host, host.engine.set_link_state, end.peer.site, True)
         for end in ends:
             end.is_dialing = False
+            self._update_outage(end.site)
