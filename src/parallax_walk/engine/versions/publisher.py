@@ -67,6 +67,8 @@ class Publisher:
         self.archive = Archive(context, replica, weights, neighbors, retained_count)
         self.evaluations = Evaluations(context, replica, weights, neighbors)
         self._announced = get_version_fields(replica.anchor)
+        # When this site learned that the staged version is committed, which starts its spread.
+        self._staged_at = float("-inf")
         replica.add_commit_listener(self._log_decisions)
 
     def list_published(self) -> list[Version]:
@@ -110,7 +112,9 @@ class Publisher:
                 review, published = judge_version(manifest, parent, reports, trainable_count)
                 return VersionFields(parent.staged, published or parent.published, review)
             # Every copy of the staged version may have been lost before it spread.
-            is_due = age_s >= interval_s + 8 * spread_s
+            spreading_s = min(age_s, self._context.get_time() - self._staged_at)
+            is_committed = parent.staged == self._replica.anchor.staged
+            is_due = is_committed and spreading_s >= interval_s + 8 * spread_s
             if self.archive.is_available(parent.staged):
                 # Only this site is behind, and a new version would cancel the others' evaluation.
                 is_due = age_s >= interval_s + 8 * spread_s + VERDICT_TIMEOUT_S
@@ -171,6 +175,8 @@ class Publisher:
             previous, self._announced = self._announced, get_version_fields(record)
             if previous == self._announced:
                 continue
+            if record.staged != previous.staged:
+                self._staged_at = context.get_time()
             review, is_author = record.review, record.author == context.site
             if is_author and record.staged.step > previous.staged.step:
                 context.log_event(events.VersionStaged(step=record.staged.step))
