@@ -93,6 +93,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
                 lambda: site.manifests.signed_manifest,
                 partial(host.clock.invoke_callback, site.manifests.receive_unlinked_manifest),
             ),
+            partial(host.clock.invoke_callback, site.set_link_outage),
         )
         api = ApiServer(config, SiteBackend(site, host, config))
         host.evaluator = WorkerEvaluator(api.inference, host.clock, consent, backup)
