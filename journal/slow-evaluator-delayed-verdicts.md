@@ -13,6 +13,7 @@ starts at its commit.
 **Rejected.** Not waiting for the slow site, which may be the only one with its task. So a site whose link is too slow
 for a version in time still delays each verdict of a small consortium, by up to the evaluation's timeout.
 
-**Cost.** None known. The holder that publishes a version still has it on its own disk.
+**Cost.** While its disk is slow, a site keeps the up to four adapters of its last evaluation in memory, to spare the reads.
+The holder that publishes a version still has it on its own disk.
 
 **Test:** `tests/engine/test_disk_faults.py`.

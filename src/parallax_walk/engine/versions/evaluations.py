@@ -73,6 +73,8 @@ class Evaluations:
         # Why this site did not contribute to its last evaluation, or None.
         self.error: str | None = None
         self._current: Evaluation | None = None
+        # With a slow disk, the last evaluation's weights, which include the next one's references.
+        self._retained_weights: dict[bytes, Weights] = {}
         self._manifest = context.manifest
         self._loss_source = get_loss_source(context.manifest)
         # A neighbor may know of a version before this site does.
@@ -184,6 +186,8 @@ class Evaluations:
 
         def start_task(weights: list[Weights | None]) -> None:
             assert weights[0] is not None
+            retained = filter(None, weights) if self._weights.is_disk_slow else ()
+            self._retained_weights = {item.weights_hash: item for item in retained}
             task = EvaluationTask(plan, weights[0], weights[1], weights[2], position, weights[3])
             context.host.evaluator.start_evaluation(context.manifest, task, finish_task)
 
@@ -231,6 +235,8 @@ class Evaluations:
             callback(loaded)
         elif versions[0] is None or not versions[0].step:
             self._load_versions(current, versions[1:], [*loaded, None], callback)
+        elif retained := self._retained_weights.get(versions[0].weights_hash):
+            self._load_versions(current, versions[1:], [*loaded, retained], callback)
         elif self._weights.has_version(versions[0].weights_hash):
             self._weights.load_version(versions[0].weights_hash, finish_load)
         else:
