@@ -5,8 +5,8 @@ port, or if `state/weights` or `last-run.*` belonged to another user, as after o
 
 **Cause.** A listener with a hidden process id was taken for the site's node, and only the top of the state directory was tested.
 
-**Fix.** Such a listener counts as the node only while the state directory is locked. Every file of the state directory, the runtime
-directory and the last-run files must be accessible.
+**Fix.** Such a listener counts as the node only while the state directory is locked. The node's files in the state directory, the runtime
+directory and the last-run files must be accessible. A first version tested every entry, and failed on `lost+found`.
 
 **Cost.** None. Run as root, `doctor` still cannot tell what the node's user may open.
 

@@ -143,6 +143,14 @@ def test_listener_of_another_user_is_the_node_only_while_its_state_is_locked(
         assert run_check(config, "listen_address").status == "failed"
 
 
+def test_directory_that_the_node_never_opens_may_belong_to_another_user(
+    config, run_check, monkeypatch
+):
+    Path(config.state_directory, "lost+found").mkdir()
+    monkeypatch.setattr(os, "access", lambda path, _: Path(path).name != "lost+found")
+    assert run_check(config, "disk").status == "ok"
+
+
 @pytest.mark.parametrize("pattern", ["state/weights", "last-run.*"])
 def test_file_of_another_user_fails(config, run_check, monkeypatch, pattern):
     with open_site_store(config) as store:

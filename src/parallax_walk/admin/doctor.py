@@ -48,7 +48,12 @@ from parallax_walk.serving.listener import create_tls_context, parse_listen_addr
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.layout import CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
 from parallax_walk.storage.ledger_reader import read_fork, read_value
-from parallax_walk.storage.state_directory import DATABASE_NAME
+from parallax_walk.storage.marker_files import MARKER_NAME
+from parallax_walk.storage.state_directory import (
+    BLOB_DIRECTORY_NAME,
+    DATABASE_NAME,
+    WRITE_COUNT_NAME,
+)
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
 from parallax_walk.training.supervised import Outcome
 
@@ -222,7 +227,10 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
         raise ConfigurationError(f"{existing} is not a writable directory")
     if existing == directory and (mode := stat.S_IMODE(directory.stat().st_mode)) & 0o077:
         raise _CheckError(f"{directory} has mode {mode:03o}", f"run `chmod 700 {directory}`")
-    _check_access([*directory.rglob("*"), get_runtime_directory()], os.R_OK | os.W_OK)
+    patterns = f"{DATABASE_NAME}*", WRITE_COUNT_NAME, f"{MARKER_NAME}*", BLOB_DIRECTORY_NAME
+    paths = [path for pattern in patterns for path in directory.glob(pattern)]
+    _check_access([*paths, get_runtime_directory()], os.R_OK | os.W_OK)
+    _check_access([*directory.glob(f"{BLOB_DIRECTORY_NAME}/*")], os.R_OK)
     _check_access(list_last_run_paths(config, manifest.genesis.hash), os.R_OK)
     adapter_count = _MIN_FREE_ADAPTER_COUNT + config.retained_version_count
     required_bytes = _MIN_FREE_BYTES + adapter_count * 4 * manifest.model.parameter_count
