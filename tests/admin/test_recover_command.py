@@ -217,3 +217,16 @@ def test_later_manifests_keep_the_settings_of_step_0(node):
         training = replace(manifest.training, learning_rate=rate)
         manifest = node.authority.sign_successor(replace(manifest, training=training))
         assert manifest.initial_training == first.training
+
+
+def test_walk_that_awaits_an_import_is_not_reported_as_resumed(node):
+    get_status = node.get_status
+
+    def get_paused_status():
+        status = get_status()
+        status.pause_cause = status.pause_reason = status.pause_cause or PauseCause.AWAITS_IMPORT
+        return status
+
+    node.get_status = get_paused_status
+    arguments = ["recover", "--yes", "--observe", "0", "--authority", str(node.authority.directory)]
+    assert "and paused (awaits_import)" in CliRunner().invoke(app, arguments).stdout

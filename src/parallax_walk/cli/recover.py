@@ -21,6 +21,9 @@ from parallax_walk.cli.api_options import (
     print_text,
 )
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.status import PauseCause
+
+OPERATOR_PAUSE_CAUSES = PauseCause.AWAITS_IMPORT, PauseCause.DAMAGED_VERSIONS, PauseCause.ORDERED
 
 if TYPE_CHECKING:
     from parallax_walk.admin.recovery import RecoveryRequest
@@ -128,6 +131,7 @@ def recover_walk(
             if force:
                 print_text("Once this run succeeds, repeat it for another recovery.", err=True)
         pause_reason = recovery.wait_for_resumption(client, manifest, timeout_s)
+        status = client.get_status()
     if pause_reason is not None:
         print_text(
             f"{pause_reason}. See the trainer line of `parallax status` at each site: with "
@@ -146,6 +150,8 @@ def recover_walk(
             err=True,
         )
     outcome = "has resumed" if pause_reason is None else "is recovered, and waits for trainers"
+    if status.pause_cause in OPERATOR_PAUSE_CAUSES:
+        outcome = f"is recovered, and paused ({status.pause_reason})"
     print_result(
         as_json,
         {**_summarize_request(request), "serial": manifest.serial},
