@@ -19,3 +19,6 @@
   got 103 to 149 answers before and 104 to 117 after, and 500 keys 92 to 123 and 94 to 106. None timed out.
 - **Test:** `test_over_32_retrying_keys_get_equal_shares` and `test_keys_that_stop_retrying_leave_no_capacity_unused`
   in `tests/serving/test_admission.py`.
+
+A later test found that the reserve refused the only active key at three completions. It now applies only when a queued key's equal
+share is below one (`test_reserve_leaves_four_completions_to_the_only_active_key`).

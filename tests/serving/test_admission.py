@@ -163,3 +163,11 @@ def test_keys_that_stop_retrying_leave_no_capacity_unused(monkeypatch):
     times_by_key, _ = simulate_retries(monkeypatch, [1.0] * 40 + [math.inf] * 200, 3, 100)
     assert sum(map(len, times_by_key)) >= 299
     assert min(map(len, times_by_key[:40])) >= 5
+
+
+def test_reserve_leaves_four_completions_to_the_only_active_key(monkeypatch):
+    monkeypatch.setattr(admission, "INITIAL_LIMIT", 4)
+    control = AdmissionControl(4.0)
+    for client_id in [item for item in range(40) if try_admission(control, item)]:
+        control.remove_completion(client_id)
+    assert [try_admission(control, 0) for _ in range(5)] == [True] * 4 + [False]

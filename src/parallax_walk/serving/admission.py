@@ -81,11 +81,13 @@ class AdmissionControl:
     def _has_capacity(self, client_id: int) -> bool:
         queued_since = next(iter(self._queued_clients.values()), math.inf)
         has_overtaken = self._last_admissions.get(client_id, 0) > queued_since
-        limit = self._limit * (1 - RESERVED_SHARE) if has_overtaken else self._limit
+        running_clients = self._running_counts.keys() | {client_id}
+        # Beside fewer clients, a queued one is below its equal share and needs no reserve.
+        needs_reserve = has_overtaken and len(running_clients) + 1 > self._limit
+        limit = self._limit * (1 - RESERVED_SHARE) if needs_reserve else self._limit
         if self._running_count < limit:
             return True
         own_count = self._running_counts[client_id]
-        running_clients = self._running_counts.keys() | {client_id}
         competitor_count = len(running_clients | self._refusal_times.keys())
         if not own_count and not has_overtaken and competitor_count <= MAX_GUARANTEED_CLIENTS:
             return True
