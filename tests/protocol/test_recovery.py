@@ -25,6 +25,7 @@ from parallax_walk.protocol.rejoin import Identity
 from parallax_walk.protocol.state import create_state
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
+    drop_abandoned_weights,
     list_kept_versions,
     select_recovery_point,
 )
@@ -306,3 +307,17 @@ def test_recovery_record_keeps_the_walk_state_and_so_every_data_position():
     parent = create_child(COMMITTED.anchor, Kind.SKIP, 0, b"positions")
     entry = create_entry(parent, WEIGHTS, {WEIGHTS.weights_hash: 0})
     assert entry.walk_state == b"positions"
+
+
+@pytest.mark.parametrize(("surviving_step", "expected_steps"), [(83, [83]), (70, [70, 289])])
+def test_steps_that_release_0_4_0_abandoned_do_not_outrank_later_updates(
+    surviving_step, expected_steps
+):
+    previous = COMMITTED.anchor.replace_fields(kind=Kind.RECOVER, generation=1, step=70)
+    records = [
+        previous.replace_fields(step=surviving_step),
+        COMMITTED.anchor.replace_fields(step=289, weights_hash=b"289"),
+    ]
+    inventories = [Inventory((create_label(record, record),)) for record in records]
+    kept = drop_abandoned_weights(inventories, (), previous)
+    assert [label.step for item in kept for label in item.labels] == expected_steps

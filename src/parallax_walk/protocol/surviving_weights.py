@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from parallax_walk.protocol.chain import Chain
+from parallax_walk.protocol.forks import is_abandoned
 from parallax_walk.protocol.inventory import (
     Inventory,
     Origin,
@@ -13,7 +14,7 @@ from parallax_walk.protocol.inventory import (
     list_record_labels,
     merge_labels,
 )
-from parallax_walk.protocol.records import Entry, Record
+from parallax_walk.protocol.records import Entry, KeptElection, Record
 from parallax_walk.protocol.versions import Version
 
 
@@ -24,6 +25,31 @@ class RecoveryPoint(NamedTuple):
     weights: WeightLabel
     # Available weights that were not chosen, and of which nothing shows that they are older.
     unordered_hashes: frozenset[bytes] = frozenset()
+
+
+def drop_abandoned_weights(
+    inventories: Collection[Inventory], elections: Sequence[KeptElection], previous: Record | None
+) -> list[Inventory]:
+    """Leave out the histories that a fork's recovery did not keep.
+
+    A `previous` recovery of release 0.4.0 can have lowered the step. The higher steps that it
+    abandoned are left out if an update of its own generation survives.
+    """
+    labels = [(item, item.origin) for each in inventories for item in each.labels if item.origin]
+    dropped = {label for label, origin in labels if is_abandoned(origin, elections)}
+    if previous is not None and not previous.step_offset:
+        later = [(label, origin) for label, origin in labels if label.step > previous.step]
+        if any(origin.generation == previous.generation for _, origin in later):
+            dropped.update(
+                label for label, origin in later if origin.generation < previous.generation
+            )
+    result = []
+    for inventory in inventories:
+        kept = tuple(label for label in inventory.labels if label not in dropped)
+        hashes = {label.weights_hash for label in kept}
+        versions = tuple(item for item in inventory.versions if item.weights_hash in hashes)
+        result.append(Inventory(kept, versions, inventory.successors))
+    return result
 
 
 def select_recovery_point(

@@ -15,7 +15,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.forks import Fork, is_abandoned, is_same_history, list_kept_elections
+from parallax_walk.protocol.forks import Fork, is_same_history, list_kept_elections
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -25,7 +25,7 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import KeptElection, Record
+from parallax_walk.protocol.records import Record
 from parallax_walk.protocol.recovery import (
     create_recovery_entry,
     describe_recovery,
@@ -38,6 +38,7 @@ from parallax_walk.protocol.resumption import SiteReport
 from parallax_walk.protocol.steps import compute_step_offset
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
+    drop_abandoned_weights,
     list_kept_versions,
     select_recovery_point,
 )
@@ -193,7 +194,7 @@ class RecoveryPlanner:
         elections = previous.recovery.kept_elections if previous and previous.recovery else ()
         if state.fork is not None:
             elections += list_kept_elections([*search.records, newest.tail], state.fork)
-        inventories = [_drop_abandoned(item, elections) for item in site_inventories.values()]
+        inventories = drop_abandoned_weights(site_inventories.values(), elections, previous)
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
         is_available = newest.tail.weights_hash in sources
         if not is_available or explain_loss(state, newest, point.weights, reports):
@@ -266,15 +267,3 @@ def _search_ledger(
     for side in (fork.own_row, fork.other_row):
         records += (row.record for row in store.read_rows(side.record.slot, 1))
     return _LedgerSearch(labels, records)
-
-
-def _drop_abandoned(inventory: Inventory, elections: Sequence[KeptElection]) -> Inventory:
-    """Return `inventory` without the weights of histories that a fork's recovery did not keep."""
-    labels = tuple(
-        label
-        for label in inventory.labels
-        if label.origin is None or not is_abandoned(label.origin, elections)
-    )
-    hashes = {label.weights_hash for label in labels}
-    versions = tuple(item for item in inventory.versions if item.weights_hash in hashes)
-    return Inventory(labels, versions, inventory.successors)
