@@ -19,12 +19,15 @@ def prepare_versions(directory, rows, *options):
 
 def test_templates_of_a_restored_patient_readmit_nobody_unasked(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"))
-    run_remove(tmp_path, "--patient=1", "--patient=2")
-    report = prepare_rows(tmp_path, (2, 3, "a"), (2, 4, "a"))
-    assert report["withdrawn_count"] == 2
+    run_remove(tmp_path, "--patient=1", "--patient=2", "--patient=3")
+    prepare_rows(tmp_path, (2, 3, "a"), (2, 4, "a"), (3, 5, "a"), (3, 6, "b"))
+    report = prepare_rows(
+        tmp_path, (2, 3, "a"), (2, 4, "a"), options=[RESTORE, "--same-text=other-patient"]
+    )
+    assert (report["error"], report["merged_patient_count"]) == (None, 0)
     assert (
         "--moved-notes"
-        in prepare_rows(tmp_path, (2, 3, "a"), (2, 4, "a"), options=[RESTORE])["error"]
+        in prepare_rows(tmp_path, (3, 5, "a"), (3, 6, "b"), options=[RESTORE])["error"]
     )
 
 

@@ -304,3 +304,8 @@ def test_backup_beside_the_remaining_log_is_refused(sites, backup_name):
         run_data_command("erase", site / "out")
     (site / "out/notes.sqlite-wal").unlink()
     assert read_units(site) == read_units(backup)
+
+
+def test_number_matches_its_earlier_form_with_an_exponent(sites):
+    assert run_remove(sites["exponent"], "--patient=100001")["removed_count"] == 0
+    assert run_remove(sites["exponent"], "--patient=100000")["removed_count"] == 1

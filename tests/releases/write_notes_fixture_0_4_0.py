@@ -97,6 +97,7 @@ SITES = {
             "--retracted-status=Y",
         ],
     ),
+    "exponent": ({"a.csv": ["mrn,text", "1e+05,<note>"]}, ["prepare a.csv -o out"]),
     "defaults": ({"a.csv": ["mrn,note_id,text", "1,1,<note>"]}, ["prepare a.csv -o out"]),
     "short_binary": (
         {"a.parquet": ["mrn,text", "12,<removed>"]},

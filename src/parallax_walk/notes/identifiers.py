@@ -72,6 +72,8 @@ def list_earlier_forms(identifier: str, includes_other_types: bool) -> list[Iden
             texts.append(hex_text)
         if (value := _normalize_text(text)).isdigit():
             texts += [value, f"{value}.0", *(zeros + value for zeros in _ZEROS if prefix)]
+            if _normalize_text(exponent_form := f"{value[0]}e+{len(value) - 1:02}") == value:
+                texts.append(exponent_form)
             # Further zeros do not change how it is normalized.
             decimal = _normalize_text(f"{prefix}{value}.00", _VERSION_3_INTEGER)
             forms = {decimal, *(decimal + zeros for zeros in _ZEROS[:-2])}

@@ -81,6 +81,7 @@ class PatientTracker:
         self._doubtful_pairs: set[tuple[int, int]] = set()
         # The new numbers that this import has withdrawn, because they had a withdrawn note.
         self._newly_withdrawn_digests: set[bytes] = set()
+        self._restored_hashes: set[bytes] = set()
         # By unit, the withdrawn patients who had each of its withdrawn texts.
         self._common_owners: dict[int, set[bytes]] = {}
         for table in _TEMPORARY_TABLES:
@@ -238,6 +239,9 @@ class PatientTracker:
 
     def compare_restored_note(self, record: NoteRecord, text_hash: bytes) -> None:
         """Its patient's number may have changed while they were withdrawn."""
+        if text_hash in self._restored_hashes:
+            return
+        self._restored_hashes.add(text_hash)
         id_digest = self._tables.key.digest_note_id(record.note_id or "")
         for digest, is_withdrawn in self._withdrawals.read_owner_states(text_hash).items():
             if is_withdrawn and not self._withdrawals.is_misfiled(id_digest, digest):
@@ -382,9 +386,9 @@ class PatientTracker:
         withdrawals = self._withdrawals
         total_count = withdrawals.count_owner_texts(self._tables.get_unit(source).digest)
         # The texts may be templates, above all if `target` was known before.
-        evidence = (is_certain_merge(note_count, total_count), target > self._last_old_unit_id)
-        is_certain = all(evidence) and (source, target) not in self._doubtful_pairs
-        if not (is_certain or (any(evidence) and self._questions.is_move_a_merge(location))):
+        is_new = target > self._last_old_unit_id and (source, target) not in self._doubtful_pairs
+        evidence = (is_certain_merge(note_count, total_count), is_new)
+        if not (all(evidence) or (any(evidence) and self._questions.is_move_a_merge(location))):
             return False
         withdrawals.clear_entries(withdrawals.list_unit_entries(self._get_survivor_id(source)))
         return self._merge_units(source, target)
