@@ -1,18 +1,21 @@
 """No manifest weakens a site's privacy below its enrolment, unless its node.toml agrees."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.admin import changes
+from parallax_walk.admin import changes, doctor
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.node.asyncio_host import open_store
 from parallax_walk.node.consent import Consent, Enrolment, record_enrolment
 from parallax_walk.node.enrolment_backup import EnrolmentBackup
+from parallax_walk.storage.layout import ACCEPTOR_KEY
 from tests.admin.consortia import create_consortium
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -72,6 +75,20 @@ def test_later_manifest_without_a_record_is_no_confirmed_enrolment(tmp_path):
     config = create_config(tmp_path, authority)
     for _ in range(2):
         assert "no enrolment" in Consent(config, record_enrolment(config)).get_refusal(manifest)
+
+
+def test_doctor_warns_of_a_missing_enrolment_once_the_node_has_run(tmp_path, monkeypatch):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    authority = create_consortium(tmp_path, 4)
+    change = changes.set_settings(authority.load_manifest(), ["training.privacy.epsilon=7"])
+    manifest = authority.sign_successor(change)
+    config = create_config(tmp_path, authority)
+    assert doctor._check_consent(config, manifest).startswith("no enrolment is recorded")
+    with closing(open_store(config, authority.manifest_file.read_bytes())) as store:
+        store.write_batch({ACCEPTOR_KEY: b"state"}, ())
+    assert doctor._check_consent(config, manifest).status == "warning"
+    config = replace(config, participation=ParticipationConfig(max_epsilon=8, max_delta=1e-3))
+    assert "allows training" in doctor._check_consent(config, manifest)
 
 
 @pytest.mark.parametrize("weaker", [{"enabled": False}, {"epsilon": 8.0}, {"delta": 1e-3}])

@@ -46,7 +46,7 @@ from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.overlay.tcp import is_slow_after_idle
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
 from parallax_walk.storage.continuity import get_runtime_directory
-from parallax_walk.storage.layout import CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
+from parallax_walk.storage.layout import ACCEPTOR_KEY, CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
 from parallax_walk.storage.ledger_reader import read_fork, read_value
 from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import (
@@ -310,6 +310,16 @@ def _check_consent(config: NodeConfig, manifest: Manifest) -> Check | str:
     consent = Consent(config, load_enrolment(config))
     if objection := consent.get_privacy_objection(manifest):
         return Check("consent", "warning", objection, "agree, or ask the authority to undo it")
+    directory = Path(config.state_directory)
+    has_run = (directory / DATABASE_NAME).exists() and read_value(directory, ACCEPTOR_KEY)
+    if has_run and not consent.has_limits:
+        detail = "no enrolment is recorded, so the site trains only if another site has a copy"
+        fix = (
+            "restart the node to fetch that copy; if this warning remains, put back "
+            "privacy-budget.enrolment.toml, or set max_epsilon and max_delta, or "
+            "requires_privacy = false, under [participation] in node.toml"
+        )
+        return Check("consent", "warning", detail, fix)
     return consent.get_idle_reason() or "node.toml allows training under this manifest"
 
 
