@@ -200,6 +200,7 @@ def test_clipping_does_not_hide_the_loss_of_a_rare_label(unit_count):
         (Sites(3, 2000), Damage(0.22), 100),
         (Sites(10, 10), Damage(5.0, note_share=0.1), 5),
         (Sites(3, 200), Damage(5.0, note_share=0.08), 20),
+        (Sites(3, 200), Damage(2.0, note_share=0.15), 20),
         pytest.param(
             Sites(3, 10),
             Damage(5.0, note_share=0.1),
@@ -215,6 +216,12 @@ def test_lasting_damage_is_not_served(sites, damage, offer_count):
     seeds = range(40 if sites.site_count * offer_count > 100 else 300)
     rate = np.mean([is_damage_served(sites, damage, seed, offer_count) for seed in seeds])
     assert rate <= (0.05 if sites.unit_count == 10 else 0.03)
+
+
+@pytest.mark.xfail(strict=True, reason="the narrow change halves a rise of 2 at noisy sites")
+def test_rise_of_twice_the_narrow_clip_is_not_served_with_half_of_the_budget():
+    sites, damage = Sites(3, 200), Damage(2.0, note_share=0.15)
+    assert np.mean([is_damage_served(sites, damage, seed, 5, 0.5) for seed in range(100)]) <= 0.03
 
 
 @pytest.mark.parametrize(("has_examples", "rise"), [(True, 5.0), (False, 1.5)])

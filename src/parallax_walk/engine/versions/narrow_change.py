@@ -24,6 +24,9 @@ MAX_RISE_SCORE = 1.25
 # A higher score is added to the next one, as in a cumulative sum test. The cap lets a healed walk
 # resume.
 SCORE_DECAY, MAX_INHERITED_SCORE = 0.75, 3.0
+# Shares of `evaluation.max_loss_increase`. A narrow change above the first exceeds the limit if its
+# notes rose by twice the clip. A higher full change then decides, if its error is below the second.
+MAX_NARROW_RISE_SHARE, MAX_FULL_ERROR_SHARE = 0.5, 0.45
 
 
 def select_change(
@@ -40,7 +43,12 @@ def select_change(
     if score > (MAX_SCORE if is_gain else MAX_RISE_SCORE):
         score = min(MAX_INHERITED_SCORE, round(score - SCORE_DECAY, 2))
         return replace(review, large_rise_score=score), evidence
-    if score >= -MAX_SCORE:
+    limit = manifest.evaluation.max_loss_increase
+    may_be_clipped = (
+        evidence.change.value > narrow.change.value > MAX_NARROW_RISE_SHARE * limit
+        and evidence.change.error < MAX_FULL_ERROR_SHARE * limit
+    )
+    if score >= -MAX_SCORE and not may_be_clipped:
         evidence = evidence._replace(
             change=narrow.change,
             change_without_best=narrow.change_without_best,
