@@ -8,7 +8,7 @@ With the training budgets spent, no update followed, and the base model was serv
 **Fix.** It is also repeated, with exponential backoff up to 10 minutes, while sites abstain for unusable notes or budgets, or for missing consent. Reports of the
 earlier attempt are dropped. If exactly one site paid for an attempt, the pacing by steps does not apply to that version, and the site sends the same report again.
 
-**Cost.** Two records for each attempt. The paid report is kept in memory, so a site pays once more after a restart. Records have one appended field.
+**Cost.** Two records for each attempt. Records have one appended field.
 
-**Tests:** `test_idle_version_is_measured_again_after_one_site_has_paid`, `test_retry_repeats_the_report_that_the_site_has_paid_for` and
+**Tests:** `test_idle_version_is_measured_again_after_one_site_has_paid` and
 `test_last_version_of_an_idle_walk_is_published_once_the_budgets_are_usable`.

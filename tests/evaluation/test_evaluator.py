@@ -1,6 +1,7 @@
 """What the node asks of its inference worker."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -52,7 +53,14 @@ def evaluate_version(client, *arguments, plan=PLAN, **options):
 
 
 def evaluate_plans(
-    client, plans, privacy=PLAIN, trains=True, budget_error=None, budget_refusal=None
+    client,
+    plans,
+    privacy=PLAIN,
+    trains=True,
+    budget_error=None,
+    budget_refusal=None,
+    steps=None,
+    backup=None,
 ):
     manifest = Simulation(draw_schedule(0, 7)).manifest
     training = replace(manifest.training, privacy=privacy)
@@ -60,17 +68,18 @@ def evaluate_plans(
 
     async def run_evaluation():
         consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
-        backup = SimpleNamespace(
+        default_backup = SimpleNamespace(
             restore_count=0,
             announce_spending=lambda restore_count, callback: callback(budget_error),
             get_refusal=lambda: budget_refusal,
         )
-        evaluator, results = WorkerEvaluator(client, Scheduler(), consent, backup), []
-        for plan in plans:
+        evaluator = WorkerEvaluator(client, Scheduler(), consent, backup or default_backup)
+        results = []
+        for plan, step in zip(plans, steps or range(len(plans)), strict=True):
             result = asyncio.get_running_loop().create_future()
             evaluator.start_evaluation(
                 replace(manifest, training=training),
-                EvaluationTask(plan, Weights([1, 2]), None, None, 0),
+                EvaluationTask(plan, Weights([1, 2]), None, None, 0, step=step),
                 result.set_result,
             )
             results.append(await result)
@@ -118,15 +127,40 @@ def test_example_shares_are_announced_remembered_and_limited_between_comparisons
     assert evaluate_version(client, PrivacySettings(), plan=plan, budget_error=error) is error
 
 
-def test_retry_repeats_the_report_that_the_site_has_paid_for():
-    losses = iter([1.0, 2.0, 3.0])
+def create_counting_client():
+    """The loss of each comparison is the number of comparisons so far."""
+    losses = itertools.count(1.0)
 
     async def measure_version(versions, request):
         return Measurement(Comparison(Estimate(next(losses), 0.1), Estimate(0.0, 0.1)))
 
-    client, retry = SimpleNamespace(measure_version=measure_version), replace(PLAN, is_retry=True)
-    results = evaluate_plans(client, [retry, retry, PLAN], PrivacySettings())
+    return SimpleNamespace(measure_version=measure_version)
+
+
+def test_retry_repeats_the_report_that_the_site_has_paid_for():
+    results = evaluate_plans(
+        create_counting_client(), [PLAN] * 3, PrivacySettings(), steps=[2, 2, 3]
+    )
     assert [item.comparison.loss.value for item in results] == [1.0, 1.0, 2.0]
+
+
+@pytest.mark.parametrize(("restore_count", "expected_loss"), [(0, 1.0), (1, 2.0)])
+def test_unconfirmed_report_is_kept_unless_its_budget_was_outdated(restore_count, expected_loss):
+    error = WorkerError("no quorum")
+    errors = iter([None, error, error, *[error] * restore_count])
+
+    def announce_spending(_, callback):
+        if result := next(errors, None):
+            backup.restore_count = restore_count
+        callback(result)
+
+    backup = SimpleNamespace(
+        restore_count=0, announce_spending=announce_spending, get_refusal=lambda: None
+    )
+    results = evaluate_plans(
+        create_counting_client(), [PLAN] * 3, PrivacySettings(), steps=[2] * 3, backup=backup
+    )
+    assert results[:2] == [error, error] and results[2].comparison.loss.value == expected_loss
 
 
 def test_repetition_counts_only_beyond_that_of_the_base_model():

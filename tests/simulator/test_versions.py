@@ -258,6 +258,22 @@ def test_pinned_texts_vouch_for_the_last_version_of_an_idle_walk(monkeypatch):
     assert simulation.get_status(0).publication_notice is None
 
 
+def test_idle_version_is_evaluated_again_after_its_evaluators_failed(monkeypatch):
+    def measure_version(self, task):
+        if self._host.site == 0:
+            return Measurement(abstention_cause=AbstentionCause.NO_NOTES)
+        return WorkerError("no quorum")
+
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    with monkeypatch.context() as patch:
+        patch.setattr(evaluator.SimulatedEvaluator, "measure_version", measure_version)
+        simulation.wait_until(lambda: simulation.head.review.held)
+        simulation.authority.pause_walk()
+        simulation.loop.run_for(30)
+        assert simulation.head.published.step < simulation.head.step
+    simulation.wait_until(lambda: simulation.head.published.step == simulation.head.step)
+
+
 def test_last_version_of_an_idle_walk_is_published_once_the_budgets_are_usable(monkeypatch):
     simulation = VersionSimulation(monkeypatch, site_count=5)
     abstention = Measurement(abstention_cause=AbstentionCause.UNREADABLE)

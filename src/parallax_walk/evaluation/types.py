@@ -45,8 +45,6 @@ class EvaluationPlan(msgspec.Struct, frozen=True):
     max_budget_share: float = 0.0
     # As `Review.was_plain_text`.
     was_plain_text: bool = False
-    # Whether a site that has paid for a report on this version sends that report again.
-    is_retry: bool = False
 
 
 class EvaluationTask(NamedTuple):
@@ -60,6 +58,8 @@ class EvaluationTask(NamedTuple):
     # The site's position in the committed walk, which exposes a budget file that was restored.
     data_position: int
     best: Weights | None = None
+    # The step of `version`.
+    step: int = 0
 
 
 class MeasurementRequest(msgspec.Struct, frozen=True):

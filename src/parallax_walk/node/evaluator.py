@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -27,6 +28,15 @@ CLIENT_ID = -1
 MAX_EXAMPLE_RELEASE_COUNT = 6
 
 
+class ChargedReport(NamedTuple):
+    """A private comparison, which is reused if its version is evaluated again."""
+
+    key: object
+    measurement: Measurement
+    # `BudgetBackup.restore_count` before the charge.
+    restore_count: int
+
+
 class WorkerEvaluator:
     def __init__(
         self, client: InferenceClient, scheduler: Scheduler, consent: Consent, backup: BudgetBackup
@@ -41,7 +51,7 @@ class WorkerEvaluator:
         self._prompt = ""
         # The last private release whose cost the acceptors have stored.
         self._last_release = Measurement()
-        self._last_release_key: object = None
+        self._charged_report: ChargedReport | None = None
         self._example_release_count = 0
 
     def start_evaluation(
@@ -70,9 +80,10 @@ class WorkerEvaluator:
 
     async def _measure_version(self, manifest: Manifest, task: EvaluationTask) -> Measurement:
         request, sampling_error = self._create_request(manifest, task), None
-        key = (request.list_scored_hashes(), request.settings, request.pinned_texts)
-        if task.plan.is_retry and self._last_release.comparison and key == self._last_release_key:
-            return replace(self._last_release, command_id=0)
+        key = (task.step, request.list_scored_hashes(), request.settings, request.pinned_texts)
+        report = self._charged_report
+        if report and (report.key, report.restore_count) == (key, self._backup.restore_count):
+            return await self._confirm_release(report.measurement, report.restore_count)
         if task.plan.measures_distance:
             texts = await self._draw_reference_samples(task, task.verified)
             request = replace(request, generated_texts=tuple(texts))
@@ -97,11 +108,17 @@ class WorkerEvaluator:
         comparison = measurement.comparison
         if _is_charged(request, measurement):
             self._example_release_count = 0 if comparison else self._example_release_count + 1
-            if budget_error := await self._announce_spending(restore_count):
-                raise budget_error
-            self._last_release, self._last_release_key = measurement, key
+            if comparison:
+                self._charged_report = ChargedReport(key, measurement, restore_count)
+            return await self._confirm_release(measurement, restore_count)
         if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error
+        return replace(measurement, command_id=0)
+
+    async def _confirm_release(self, measurement: Measurement, restore_count: int) -> Measurement:
+        if budget_error := await self._announce_spending(restore_count):
+            raise budget_error
+        self._last_release = measurement
         return replace(measurement, command_id=0)
 
     async def _announce_spending(self, restore_count: int) -> ParallaxError | None:

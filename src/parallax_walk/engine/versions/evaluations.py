@@ -188,7 +188,9 @@ class Evaluations:
             assert weights[0] is not None
             retained = filter(None, weights) if self._weights.is_disk_slow else ()
             self._retained_weights = {item.weights_hash: item for item in retained}
-            task = EvaluationTask(plan, weights[0], weights[1], weights[2], position, weights[3])
+            task = EvaluationTask(
+                plan, weights[0], weights[1], weights[2], position, weights[3], current.version.step
+            )
             context.host.evaluator.start_evaluation(context.manifest, task, finish_task)
 
         def finish_task(result: Measurement | ParallaxError) -> None:

@@ -82,7 +82,6 @@ def plan_evaluation(manifest: Manifest, record: Record) -> EvaluationPlan:
         max_free_distance=get_max_distance(manifest, review) if saves_budget else -1.0,
         is_plain_text=review.is_plain_text,
         was_plain_text=review.was_plain_text,
-        is_retry=is_retry,
         loss_cap=_get_loss_cap(review),
         target_noise=noise * math.sqrt(site_count),
         max_budget_share=min(

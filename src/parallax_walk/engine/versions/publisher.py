@@ -42,7 +42,7 @@ HELD_INTERVAL_SHARE = 0.25
 # An idle walk may have made its last version, which is measured up to this much earlier than due.
 IDLE_STEP_FACTOR = 1.25
 # Operators can end these abstentions, so an idle walk evaluates again, with exponential backoff.
-RETRIED_CAUSES = (AbstentionCause.UNREADABLE, AbstentionCause.NO_CONSENT)
+RETRIED_CAUSES = (AbstentionCause.UNREADABLE, AbstentionCause.NO_CONSENT, AbstentionCause.FAILED)
 MAX_RETRY_DELAY_S = 600.0
 
 
