@@ -48,7 +48,7 @@ class PlannedRoute:
         view, policy, options = self._view, self._manifest.walk.policy, {}
         if plan_run_limits:
             parent = SimpleNamespace(
-                step=self._step, diff_size=DIFF_BYTES, typical_visit_ms=self._visit_ms
+                update_count=self._step, diff_size=DIFF_BYTES, typical_visit_ms=self._visit_ms
             )
             options["run_limits"] = plan_run_limits(self._manifest, view, self.state, parent)
         self.state = plan_walk(
