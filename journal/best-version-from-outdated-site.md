@@ -10,3 +10,6 @@
   best. `versions` skips outdated sites while another answers. `rollback` tries each URL, with the authority's genesis hash.
 - **Cost:** `export --best` fails if every listed site is behind the analyst. `--step` still works.
 - **Test:** `tests/serving/test_version_selection.py`.
+
+The first fix repeated the download whenever another read saw a newer step meanwhile, and failed after three. Only the selection is
+repeated now (`test_best_export_survives_a_newer_read_during_each_download`).

@@ -1,6 +1,7 @@
 """Commands that select a version from a site's list do not rely on an outdated site."""
 
 import json
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from typer.testing import CliRunner
 from parallax_walk.cli.app import app
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.serving.client import Client
+from parallax_walk.serving.step_store import StepStore
 from tests.admin.consortia import create_consortium
 from tests.serving.fakes import FakeBackend
 
@@ -26,6 +28,30 @@ def test_best_export_skips_an_outdated_site(start_server, tmp_path, outdated_ste
         assert run_command(servers, "export", "--best", "-o", str(tmp_path))["step"] == 30
     with pytest.raises(ReadRefusedError, match="you have seen step 40"):
         Client(outdated.url, retry_timeout_s=0).export_best_version(tmp_path)
+
+
+def test_best_export_survives_a_newer_read_during_each_download(
+    start_server, tmp_path, monkeypatch
+):
+    backend = FakeBackend([10, 20])
+    client = Client(start_server(backend).url, state_directory=tmp_path)
+    store, fetch_versions = (
+        StepStore(tmp_path, backend.manifest.genesis.hash.hex()),
+        client._fetch_versions,
+    )
+    copy_file = shutil.copyfileobj
+
+    def copy_during_a_read(*arguments):
+        store.record_step(store.read_step() + 100)
+        copy_file(*arguments)
+
+    def fetch_current_versions(*arguments):
+        best, newest = fetch_versions(*arguments)
+        return [best, replace(newest, step=max(20, store.read_step()))]
+
+    monkeypatch.setattr(shutil, "copyfileobj", copy_during_a_read)
+    client._fetch_versions = fetch_current_versions
+    assert client.export_best_version(tmp_path / "adapters").name.endswith("10")
 
 
 def test_site_that_cannot_catch_up_exports_its_best(start_server, tmp_path):

@@ -232,6 +232,8 @@ class Client:
 
     def _export_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
         parent.mkdir(parents=True, exist_ok=True)
+        # A repeated selection of the same best version needs no second download.
+        downloaded_steps: list[int] = []
         with tempfile.TemporaryDirectory(dir=parent, prefix=".parallax-export-") as staging:
 
             def download_adapter(
@@ -259,7 +261,11 @@ class Client:
                 versions = self._fetch_versions(url, headers[GENESIS_HEADER])
                 best_step = select_best_step(versions, int(headers[MIN_STEP_HEADER]))
                 pinned_headers = {**headers, MIN_STEP_HEADER: "0"}
-                _, name = download_adapter(url, pinned_headers, timeout_s, best_step)
+                name = format_adapter_name(best_step)
+                if downloaded_steps != [best_step]:
+                    downloaded_steps.clear()
+                    download_adapter(url, pinned_headers, timeout_s, best_step)
+                    downloaded_steps.append(best_step)
                 return get_newest_step(versions), name
 
             download = download_best if selects_best else download_adapter
