@@ -115,6 +115,20 @@ def test_two_recoveries_of_one_generation_are_fenced(authorities):
         check_successor(parents[1], replace(merged, generation=1))
 
 
+@pytest.mark.parametrize("generations", [(1, 2), (2, 1)])
+def test_unrelated_recoveries_of_different_generations_are_fenced(authorities, generations):
+    parents = []
+    for generation, authority in zip(generations, authorities, strict=True):
+        manifest = replace(authority.load_manifest(), generation=generation)
+        record = manifest.genesis.replace_fields(kind=Kind.RECOVER, generation=generation, slot=5)
+        parents.append(
+            authority.sign_successor(changes.start_generation(manifest, Entry(record, b"")))
+        )
+    merged, warnings = sign_reconciliation(authorities[0], parents)
+    assert merged.generation == 3
+    assert any("parallax recover" in warning for warning in warnings)
+
+
 def sign_random_edit(authority, generator):
     manifest = authority.load_manifest()
     first, second = generator.sample(sorted(list_member_ids(manifest)), 2)

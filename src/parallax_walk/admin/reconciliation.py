@@ -153,11 +153,12 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
     links = merge_links(kept, incoming, sites)
     recovered = max(kept, incoming, key=lambda manifest: manifest.started_generation)
     generation = max(kept.generation, incoming.generation)
-    if (
-        kept.started_generation == incoming.started_generation
-        and kept.recovery != incoming.recovery
-    ):
-        generation = max(generation, kept.started_generation + 1)
+    has_two_recoveries = kept.started_generation == incoming.started_generation or (
+        base is not None and base.recovery not in (kept.recovery, incoming.recovery)
+    )
+    if has_two_recoveries and kept.recovery != incoming.recovery:
+        # Fenced sites keep all of their weights until the next recovery has chosen.
+        generation = max(generation, recovered.started_generation + 1)
     return replace(
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
