@@ -4,8 +4,9 @@
 
 **Cause.** Only the pacing by steps kept a retry from being paid again, and at a low step it rounds to no delay.
 
-**Fix.** A node keeps its last private comparison, and sends it again if the same step is evaluated against the same versions.
+**Fix.** A node keeps its last private comparison, and sends it again if the same step is evaluated against the same versions. A verdict with only one comparison also stores
+that report in its record, so it survives a restart of its site.
 
-**Cost.** The comparison is kept in memory, so a site pays once more after a restart.
+**Cost.** Records have one appended field.
 
-**Test:** `test_retry_repeats_the_report_that_the_site_has_paid_for`.
+**Tests:** `test_idle_version_is_measured_again_after_one_site_has_paid` and `test_retry_repeats_the_report_that_the_site_has_paid_for`.

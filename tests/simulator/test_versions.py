@@ -293,11 +293,13 @@ def test_last_version_of_an_idle_walk_is_published_once_the_budgets_are_usable(m
 def test_idle_version_is_measured_again_after_one_site_has_paid(monkeypatch):
     simulation, usable_sites = VersionSimulation(monkeypatch, site_count=5), set()
     comparison = Comparison(Estimate(4.0, 0.01), Estimate(-1.0, 0.01), budget_share=1 / 6)
+    charged_sites = []
 
     def measure_version(self, task):
         if not task.plan.measures_loss:
             return Measurement(distance=1.0)
         if self._host.site in usable_sites:
+            charged_sites.append(self._host.site)
             return Measurement(comparison)
         return Measurement(abstention_cause=AbstentionCause.UNREADABLE)
 
@@ -310,8 +312,11 @@ def test_idle_version_is_measured_again_after_one_site_has_paid(monkeypatch):
         lambda: simulation.head.review.next_measurement_step > simulation.head.step
     )
     assert simulation.head.published.step < simulation.head.step
+    simulation.stop_sites([0])
+    simulation.start_sites([0])
     usable_sites.update(simulation.sites)
     simulation.loop.run_for(90)
+    assert sorted(charged_sites) == simulation.sites
     assert simulation.head.published.step == simulation.head.step
 
 

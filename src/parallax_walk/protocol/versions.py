@@ -155,6 +155,8 @@ class Review(Extensible, frozen=True):
     may_have_new_examples: bool = False
     # The step whose measurement set `next_measurement_step`. It may be measured again.
     charged_step: int | None = None
+    # The only comparison of `charged_step`, if it has no other. Its site does not pay for a retry.
+    unpooled_report: "EvaluationReport | None" = None
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""

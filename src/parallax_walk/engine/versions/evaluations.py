@@ -132,6 +132,9 @@ class Evaluations:
         if current is None:
             plan = plan_evaluation(context.manifest, anchor)
             self._current = current = Evaluation(*key, plan, context.get_time())
+            review = get_review(context.manifest, anchor)
+            if review.unpooled_report and review.charged_step == anchor.staged.step:
+                self._add_reports(current, [review.unpooled_report])
             for message in self._received.values():
                 self._merge_reports(message)
         if self._should_evaluate(current):

@@ -116,7 +116,12 @@ def record_rollback(review: Review, step: int, baseline: Version | None) -> Revi
 def forget_measurements(review: Review) -> Review:
     """Return a review under which the next version is measured, whatever its step and distance."""
     return replace(
-        review, verified=None, baseline_regret=0.0, next_measurement_step=0, budget_share=None
+        review,
+        verified=None,
+        baseline_regret=0.0,
+        next_measurement_step=0,
+        budget_share=None,
+        unpooled_report=None,
     )
 
 

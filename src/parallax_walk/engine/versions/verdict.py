@@ -164,6 +164,7 @@ def _record_costs(
             if cause not in (None, AbstentionCause.NO_NOTES)
         ]
         review = replace(review, abstentions=tuple(abstentions[:MAX_LISTED_COUNT]))
+    compared = [item for item in reports if item.comparison]
     shares = [item.comparison.budget_share for item in reports if item.comparison]
     if not any(shares):
         return review
@@ -172,7 +173,11 @@ def _record_costs(
     consortium_share = share * min(1.0, len(reports) / candidate_count)
     next_step = compute_next_measurement_step(record.staged, consortium_share)
     return replace(
-        review, next_measurement_step=next_step, budget_share=share, charged_step=record.staged.step
+        review,
+        next_measurement_step=next_step,
+        budget_share=share,
+        charged_step=record.staged.step,
+        unpooled_report=compared[0] if len(compared) == 1 else None,
     )
 
 
