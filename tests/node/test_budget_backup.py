@@ -71,7 +71,7 @@ def test_table_of_sites_with_500_reboots_each_fits_in_frames(consortium):
     expected = dict.fromkeys(range(1, 600), Spending(1, runs=runs))
     assert len(encode_message(Spendings(expected))) > MAX_FRAME_SIZE
     engine.spendings._spendings = expected
-    engine.context.network.send_to_neighbors = lambda neighbors, message: messages.append(message)
+    engine.context.network.send_lossless_message = lambda _, message: messages.append(message)
     engine.spendings.send_table(1)
     assert max(len(encode_message(message)) for message in messages) < MAX_FRAME_SIZE / 10
     assert dict(item for message in messages for item in message.spendings.items()) == expected

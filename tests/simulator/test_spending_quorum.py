@@ -35,6 +35,24 @@ def test_confirmed_cost_is_on_the_disks_of_a_quorum(seed):
     assert sum(bool(disk.read_value(get_spending_key(site))) for disk in disks) >= 4
 
 
+def test_cost_reaches_the_other_sites_through_full_control_queues(monkeypatch):
+    simulation = ScriptedSimulation(5)
+    host = simulation.hosts[0]
+    send_frame = host.send_frame
+
+    def send_to_full_queue(neighbor, frame, priority, is_droppable):
+        if not is_droppable:
+            send_frame(neighbor, frame, priority, is_droppable)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(host, "send_frame", send_to_full_queue)
+        host.engine.spendings.merge_received({1: SPENDING})
+        host.engine.spendings.send_changes()
+    simulation.loop.run_for(3)
+    for site in simulation.sites:
+        assert simulation.hosts[site].engine.spendings.get_spending(1).runs == SPENDING.runs
+
+
 def test_cost_precedes_a_later_message_across_relays():
     simulation, received = ScriptedSimulation(16, link_offsets=(1,)), []
     for endpoint in simulation.links.list_crossing(simulation.sites[::2]):

@@ -69,7 +69,7 @@ class SpendingTable:
         items = list(spendings.items())
         for start in range(0, len(items), MAX_SITES_PER_MESSAGE):
             message = Spendings(dict(items[start : start + MAX_SITES_PER_MESSAGE]))
-            self._context.network.send_to_neighbors(neighbors, message)
+            self._context.network.send_lossless_message(neighbors, message)
 
     def _receive_spendings(self, origin: int, message: Spendings) -> None:
         changed_sites = self.merge_received(message.spendings)

@@ -64,7 +64,7 @@ class SimulatedHost(Process):
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay_s / self._machine.clock_rate, self, callback)
 
-    def send_frame(self, neighbor: int, frame: bytes, priority: int) -> None:
+    def send_frame(self, neighbor: int, frame: bytes, priority: int, is_droppable: bool) -> None:
         if self._machine.crash_point is not None:
             self._pass_crash_point("send")
         self._simulation.links.send_frame(self.site, neighbor, frame, priority)
