@@ -1,13 +1,15 @@
 # No later version followed a retraction without a version
 
-**Found.** An independent test of note imports. Versions 3 and 4 were skipped as outdated.
+**Found.** An independent test of note imports. Every later version of the note was skipped, with
+exit status 0.
 
-**Cause.** Every version compared as equal to the missing one.
+**Cause.** The retraction was stored without a version, so no row counted as later.
 
-**Fix.** The store keeps the erased version, and a later one asks for `--deleted-notes`. Storing it
-without a question would let a late export undo the retraction.
+**Fix.** The store keeps the erased version, and the run asks about a later one. If the note was
+never stored, or release 0.4.0 erased it, the run asks about any version that no retracted row
+follows. A first fix counted the next export's versions of such a note as retracted, and lost them.
 
-**Cost.** If no version was stored, or 0.4.0 made the retraction, the versions in the next run that
-has the note count as retracted. Asking there would stop every full export of a history.
+**Cost.** One question, also for an old export of a note that release 0.4.0 erased. An export that
+repeats the retraction of a kept note needs `--deleted-notes` in each run.
 
 **Test.** `tests/notes/test_retractions.py`.

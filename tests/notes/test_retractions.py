@@ -190,7 +190,7 @@ def test_version_after_a_retracted_row_without_one_asks(
         options = ["--status-column=state", "--version-column=changed", *options]
         return prepare_rows(tmp_path, *rows, header=header, options=options)
 
-    for versions in ([1, 2], [""], [1, 2])[not is_stored :]:
+    for versions in ([1, 2], [""], [1, 2]) if is_stored else ([""], [1, 2, ""], [1, 2]):
         assert prepare_versions(versions)["error"] is None
     assert "--deleted-notes" in prepare_versions([3])["error"]
     for options in ([f"--deleted-notes={answer}"], []):
@@ -259,13 +259,17 @@ def test_replacement_of_an_external_url_keeps_out_no_later_document(tmp_path):
     assert report["error"] or report["added_count"]
 
 
-@pytest.mark.xfail(strict=True, reason="the retracted version is unknown")
-def test_first_version_after_a_retraction_of_an_unknown_note_is_not_skipped(tmp_path):
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["signed"]), ("erase", [])])
+def test_first_version_after_a_retraction_of_an_unknown_note_asks(tmp_path, answer, expected_notes):
     header = ("mrn", "note_id", "text", "state", "changed")
     options = ["--status-column=state", "--version-column=changed"]
-    for row in ((1, 1, "", "entered-in-error", ""), (1, 1, "signed again", "final", 3)):
-        report = prepare_rows(tmp_path, row, header=header, options=options)
-    assert report["error"] or report["added_count"]
+    retractions = [(1, note_id, "", "entered-in-error", "") for note_id in (1, 2)]
+    prepare_rows(tmp_path, *retractions, header=header, options=options)
+    rows = [(1, 1, "signed", "final", 3), (1, 2, "wrong", "final", 1), retractions[1]]
+    assert "--deleted-notes" in prepare_rows(tmp_path, *rows, header=header)["error"]
+    for options in ([f"--deleted-notes={answer}"], []):
+        assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+        assert read_all_notes(tmp_path) == expected_notes
 
 
 def test_earlier_retraction_without_an_identifier_keeps_a_later_version(tmp_path):

@@ -92,6 +92,7 @@ class NoteImporter:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._import_record(record)
         self._withdrawal_filter.apply_deferred_records()
+        self._deletions.check_answers()
         for id_digest, deletion in self._deletions.pending.items():
             stored = self._tables.find_note("id_digest = ?", id_digest)
             if self._deletions.confirm_deletion(deletion, id_digest, stored):
@@ -157,7 +158,7 @@ class NoteImporter:
         elif record.status == NoteStatus.DELETED and id_digest:
             self._deletions.add_deletion(record, id_digest)
         elif record.status in RETRACTED_STATUSES:
-            if stored is None or self._deletions.confirm_retraction(record, stored):
+            if id_digest is None or self._deletions.confirm_retraction(record, id_digest, stored):
                 self._retract_note(record, stored, id_digest, text_digest)
         elif self._withdrawal_filter.exclude_record(record, text_hash, stored):
             counts.withdrawn_count += 1

@@ -23,8 +23,8 @@ class UndatedDeletions:
         self.pending: dict[bytes, NoteRecord] = {}
         # The latest record without a version that cancelled a deletion of this run.
         self.recreating_record: NoteRecord | None = None
-        # The notes whose preceding version was unknown before this run.
-        self._unordered_digests: set[bytes] = set()
+        # The latest row of each note whose retracted version is unknown, until a retraction follows.
+        self._unordered_records: dict[bytes, NoteRecord] = {}
 
     def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
         self.pending[id_digest] = record
@@ -74,9 +74,17 @@ class UndatedDeletions:
         retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
         return False
 
-    def confirm_retraction(self, record: NoteRecord, stored: StoredNote) -> bool:
+    def confirm_retraction(
+        self, record: NoteRecord, id_digest: bytes, stored: StoredNote | None
+    ) -> bool:
         """Return False if the table row `record` repeats a retraction that `stored` followed."""
-        digest = (stored.id_digest or b"") + _RECREATED_SUFFIX
+        digest = id_digest + _RECREATED_SUFFIX
+        unordered_record = self._unordered_records.get(id_digest)
+        if unordered_record and compare_record(record, unordered_record.version) >= 0:
+            del self._unordered_records[id_digest]
+            self._retractions.delete_row(digest)
+        if stored is None:
+            return True
         is_undated_row = record.version is None and record.answers.stored.key.names
         return not (
             is_undated_row and self._retractions.read_versions(digest) and _is_document_kept(record)
@@ -94,15 +102,24 @@ class UndatedDeletions:
         is_versioned_row = record.version is not None and record.answers.stored.key.names
         if not is_versioned_row or retractions.read_versions(id_digest) != [None]:
             return
-        if not (versions := retractions.read_versions(digest)):
-            self._unordered_digests.add(id_digest)
-        elif compare_record(record, versions[0]) <= 0:
+        versions = retractions.read_versions(digest)
+        if versions and compare_record(record, versions[0]) <= 0:
             return
-        if id_digest not in self._unordered_digests and _is_document_kept(record):
+        if not versions or id_digest in self._unordered_records:
+            self._unordered_records[id_digest] = record
+            is_kept = record.answers.get_answer(Question.DELETED_NOTES) == DeletedNotes.KEEP
+        else:
+            is_kept = _is_document_kept(record)
+        if is_kept:
             retractions.delete_row(id_digest)
             retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
         else:
             retractions.write_version(digest, record.version)
+
+    def check_answers(self) -> None:
+        """Call it after the last row. Require an answer for a row that no retraction followed."""
+        for record in self._unordered_records.values():
+            _is_document_kept(record)
 
 
 def _is_document_kept(record: NoteRecord) -> bool:
