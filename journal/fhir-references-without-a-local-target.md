@@ -7,9 +7,9 @@ returned.
 **Cause.** The host of a reference was dropped, and an unresolved link was an ordinary bad row.
 
 **Fix.** Both fail the run. Without a `fullUrl` the local host is unknown; a merge by URL then
-counts as local, and so does a replacement unless the stored document is another patient's.
+counts as local, and so does a replacement unless the document is another patient's. If none is
+stored, the retraction keeps the successor's patient, and the comparison is made when one arrives.
 
-**Cost.** Such exports need a correction or `--skip-bad-rows`. Without a `fullUrl`, an external
-replacement still keeps out a later local document with its id.
+**Cost.** Such exports need a correction or `--skip-bad-rows`.
 
 **Test.** `tests/notes/test_retractions.py` and `tests/notes/test_identifier_forms.py`.

@@ -250,13 +250,23 @@ def test_replacement_of_a_url_erases_only_a_local_document(tmp_path, host, patie
     assert read_all_notes(tmp_path) == ["a", "b"][is_replaced:]
 
 
-@pytest.mark.xfail(strict=True, reason="without a fullUrl, the local server is unknown")
-def test_replacement_of_an_external_url_keeps_out_no_later_document(tmp_path):
+@pytest.mark.parametrize(
+    ("patient_id", "answer", "expected_notes"),
+    [(1, None, ["b"]), (2, "--trust-note-ids", ["b"]), (2, "--skip-bad-rows", ["a", "b"])],
+)
+def test_replacement_of_a_url_keeps_out_no_later_document_of_another_patient(
+    tmp_path, patient_id, answer, expected_notes
+):
     target = {"reference": "https://other.example/DocumentReference/1"}
     successor = build_version("b", 1, id="2", relatesTo=[{"code": "replaces", "target": target}])
-    prepare_resources(tmp_path, successor | {"subject": {"reference": "Patient/2"}})
-    report = prepare_resources(tmp_path, build_version("a", 2))
-    assert report["error"] or report["added_count"]
+    for _ in range(2):
+        prepare_resources(tmp_path, successor | {"subject": {"reference": f"Patient/{patient_id}"}})
+    document = build_version("a", 2)
+    if answer:
+        assert answer in prepare_resources(tmp_path, document)["error"]
+        prepare_resources(tmp_path, document, options=[answer])
+    assert prepare_resources(tmp_path, document)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes
 
 
 @pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["signed"]), ("erase", [])])

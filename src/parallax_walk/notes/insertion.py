@@ -134,12 +134,15 @@ class NoteImporter:
             return
         stored = self._find_by_id(record, id_digest, is_converted)
         if record.status == NoteStatus.REPLACED:
-            if stored and not self._confirm_replacement(record, stored):
+            if stored and not self._confirm_replacement(record, tables.get_unit(stored.unit_id)):
                 return
-            record.patient_id = None
             # A server may update the replaced document after its successor, and leave it current.
             if not (stored and self._retractions.is_reinstated(stored)):
                 record.version = None
+            if stored is None and id_digest and record.patient_id:
+                self._retractions.add_unconfirmed_replacement(record, id_digest)
+                return
+            record.patient_id = None
         if stored is None and record.status not in CURRENT_STATUSES:
             self._withdrawal_filter.review_patient(record, text_hash)
         if stored and not self._ignores_versions and compare_record(record, stored.version) < 0:
@@ -168,19 +171,34 @@ class NoteImporter:
             self._unmatched_supersessions.pop(id_digest, None)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
 
-    def _confirm_replacement(self, record: NoteRecord, stored: StoredNote) -> bool:
-        """Return False if `record` replaces another server's document with the id of `stored`."""
-        owner = self._tables.get_unit(stored.unit_id)
-        if record.patient_id is None or not owner.is_patient or record.answers.trusts_note_ids:
+    def _confirm_replacement(self, record: NoteRecord, owner: Unit | None) -> bool:
+        """Return False if the replaced URL is another server's.
+
+        `record` has the patient of one of the two documents, and `owner` is that of the other.
+        """
+        has_patients = record.patient_id is not None and (owner is None or owner.is_patient)
+        if not has_patients or record.answers.trusts_note_ids:
             return True
-        is_same_patient = owner == self._patients.find_patient(record.patient_id)
+        patient = self._patients.find_patient(record.patient_id)
+        is_same_patient = owner is not None and self._tables.get_survivor(owner) == patient
         if not (is_same_patient or self._skips_bad_rows):
             raise UncertainSourcesError(
                 record.format_location(),
-                "this document replaces a URL with the id of another patient's document; pass "
+                "a document replaces a URL with the id of another patient's document; pass "
                 "--trust-note-ids if it is that document, or else --skip-bad-rows",
             )
         return is_same_patient
+
+    def _review_replacement(self, record: NoteRecord, id_digest: bytes) -> None:
+        """Undo an earlier replacement of the id of `record`, if it was another server's."""
+        tables, digest = self._tables, self._retractions.pop_successor_patient(id_digest)
+        if (
+            digest is not None
+            and digest != tables.key.digest_patient_id(record.patient_id or "")
+            and not self._restores_withdrawn
+            and not self._confirm_replacement(record, tables.find_unit("digest = ?", digest))
+        ):
+            self._retractions.delete_row(id_digest)
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
@@ -390,6 +408,8 @@ class NoteImporter:
         text_digest: bytes,
     ) -> bool:
         """An export that is older than a retraction or an amendment must not undo it."""
+        if id_digest and stored is None:
+            self._review_replacement(record, id_digest)
         if id_digest and not self._restores_withdrawn:
             if self._deletions.is_deleted(record, id_digest, stored):
                 return True

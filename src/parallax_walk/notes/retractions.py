@@ -1,5 +1,7 @@
 """Remembers retracted and replaced notes, so that an older export does not bring them back."""
 
+from typing import cast
+
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.note import NoteRecord, NoteStatus
 from parallax_walk.notes.source_answers import Question
@@ -11,6 +13,9 @@ from parallax_walk.notes.versions import DECIMAL_FORMAT, Version, compare_versio
 _LABEL_SUFFIX, _REPLACED_SUFFIX = b"label", b"replaced"
 # These rows have the latest version of a withdrawn note, and mark one whose retraction was undone.
 _WITHDRAWN_SUFFIX, _REINSTATED_SUFFIX = b"withdrawn", b"reinstated"
+# This row marks a retraction by a URL that may be another server's. Instead of a version, it has
+# the digest of the successor's patient.
+_UNCONFIRMED_SUFFIX = b"unconfirmed"
 
 
 class Retractions:
@@ -37,11 +42,29 @@ class Retractions:
         )
         earlier_versions = self.read_versions(digest)
         self._file_indices[digest] = record.file_index
+        self.pop_successor_patient(digest)
         if all(
             earlier is None or compare_record(record, earlier) > 0 for earlier in earlier_versions
         ):
             self.write_version(digest, version)
         return not earlier_versions
+
+    def add_unconfirmed_replacement(self, record: NoteRecord, id_digest: bytes) -> None:
+        """`record` replaces a URL with the id of no stored note, and has the successor's patient."""
+        if not self.read_versions(id_digest) or self.pop_successor_patient(id_digest):
+            patient_digest = self._tables.key.digest_patient_id(record.patient_id or "")
+        else:
+            patient_digest = None
+        self.add_retraction(record, id_digest, None)
+        if patient_digest:
+            self.write_version(id_digest + _UNCONFIRMED_SUFFIX, patient_digest)
+
+    def pop_successor_patient(self, id_digest: bytes) -> bytes | None:
+        """Delete the mark of an unconfirmed replacement, and return its patient digest."""
+        for value in self.read_versions(id_digest + _UNCONFIRMED_SUFFIX):
+            self.delete_row(id_digest + _UNCONFIRMED_SUFFIX)
+            return cast(bytes, value)
+        return None
 
     def lift_retractions(
         self, record: NoteRecord, digests: tuple[bytes, bytes, bytes], is_forced: bool
