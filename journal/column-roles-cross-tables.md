@@ -9,7 +9,7 @@ it.
 **Fix.** The run asks unless that column was in the remembered table, or for identifiers, unless the
 columns are the same.
 
-**Cost.** One question for such a table. JSON objects, which may omit fields, still inherit
-`--note-id-column ''`.
+**Cost.** One question for such a table. JSON objects may omit null fields, so they are asked about
+only if every object of the file lacks a field of the remembered table.
 
 **Test.** `tests/notes/test_source_answers.py`.

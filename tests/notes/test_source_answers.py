@@ -240,10 +240,18 @@ def test_ignored_note_identifier_of_one_table_does_not_apply_to_another(tmp_path
     assert read_all_notes(tmp_path) == ["a", "new"]
 
 
-@pytest.mark.xfail(strict=True, reason="JSON objects with fewer fields count as the same table")
 def test_ignored_note_identifier_does_not_apply_to_json_with_fewer_fields(tmp_path):
     options = ["--note-id-column=", "--ignore-other-columns"]
     prepare_resources(tmp_path, {"mrn": 1, "note_id": 1, "text": "a", "ward": "x"}, options=options)
-    for text in ("old", "new"):
-        prepare_resources(tmp_path, {"mrn": 2, "note_id": 7, "text": text})
-    assert "old" not in read_all_notes(tmp_path)
+    record = {"mrn": 2, "note_id": 7, "text": "old"}
+    assert "--note-id-column" in prepare_resources(tmp_path, record)["error"]
+    prepare_resources(tmp_path, record, options=["--note-id-column=note_id"])
+    assert prepare_resources(tmp_path, record | {"text": "new"})["amended_count"] == 1
+    assert read_all_notes(tmp_path) == ["a", "new"]
+
+
+def test_ignored_note_identifier_applies_to_objects_that_omit_a_null_field(tmp_path):
+    record = {"mrn": 1, "note_id": 1, "text": "a", "ward": "x"}
+    prepare_resources(tmp_path, record, options=["--note-id-column=", "--ignore-other-columns"])
+    prepare_resources(tmp_path, {"mrn": 1, "note_id": 1, "text": "b"}, record | {"text": "c"})
+    assert read_all_notes(tmp_path) == ["a", "b", "c"]

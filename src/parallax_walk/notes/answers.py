@@ -65,6 +65,9 @@ class Answers:
         self._open_sources: dict[SourceKey, SourceAnswers] = {}
         # For each new set of JSON fields, those of the sources whose answers it has inherited.
         self._parent_names: dict[SourceKey, list[frozenset[str]]] = {}
+        # For each new set of JSON fields that ignores a default column because a wider table does,
+        # that table's fields, and the question to ask unless the export has all of them.
+        self.inherited_roles: dict[frozenset[str], tuple[frozenset[str], str]] = {}
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
@@ -97,9 +100,17 @@ class Answers:
         for key in keys:
             if any(names <= all_names for names in self._parent_names.get(key, ())):
                 del self._parent_names[key]
+            inherited_role = self.inherited_roles.get(key.names)
+            if inherited_role and inherited_role[0] <= all_names:
+                del self.inherited_roles[key.names]
 
     def revoke_inheritance(self) -> list[SourceAnswers]:
         """Discard the inherited answers that are unconfirmed. Return the sources that used any."""
+        self.stored.tables = [
+            table
+            for table in self.stored.tables
+            if fold_names(table.names) not in self.inherited_roles
+        ]
         sources = [self._open_sources[key] for key in self._parent_names]
         for source in sources:
             if source.used_questions:

@@ -128,6 +128,9 @@ class SourceReader:
         """JSON objects omit null fields, but so would a system with other status codes."""
         answers = self._options.answers
         answers.confirm_inheritance(self._single_note_sources)
+        for source, location in self._first_locations.items():
+            if inherited_role := answers.inherited_roles.get(source.stored.key.names):
+                self._record_problem(*location, inherited_role[1], is_fatal=True)
         for source in answers.revoke_inheritance():
             if source in self._first_locations and not self._options.is_removal:
                 reason = (

@@ -286,14 +286,18 @@ def _check_default_names(
     has_content_option = any(getattr(options, f"{role}_column") for role in _CONTENT_ROLES)
     if (ignored_names - known_names).intersection(_CONTENT_ROLES) and not has_content_option:
         raise SourceFileError(_CONTENT_REASON)
-    for role in () if may_omit_names or fold_names(names) == known_names else ("note_id", "line"):
+    for role in () if fold_names(names) == known_names else ("note_id", "line"):
         is_inherited = table.columns.get(role) == "" and getattr(options, f"{role}_column") is None
         if is_inherited and _match_role(names, role, None):
             option = _format_option(role)
-            raise SourceFileError(
+            reason = (
                 f"a table with similar columns has {option} ''; pass that or {option} NAME once "
                 "for this one"
             )
+            if not may_omit_names:
+                raise SourceFileError(reason)
+            if getattr(layout, role) is None:
+                options.answers.inherited_roles[fold_names(names)] = (known_names, reason)
 
 
 def _format_option(role: str) -> str:
