@@ -50,7 +50,7 @@ class Retractions:
         return not earlier_versions
 
     def add_unconfirmed_replacement(self, record: NoteRecord, id_digest: bytes) -> None:
-        """`record` replaces a URL with the id of no stored note, and has the successor's patient."""
+        """`record` has the successor's patient, and replaces a URL whose id is not stored."""
         if not self.read_versions(id_digest) or self.pop_successor_patient(id_digest):
             patient_digest = self._tables.key.digest_patient_id(record.patient_id or "")
         else:

@@ -23,7 +23,7 @@ class UndatedDeletions:
         self.pending: dict[bytes, NoteRecord] = {}
         # The latest record without a version that cancelled a deletion of this run.
         self.recreating_record: NoteRecord | None = None
-        # The latest row of each note whose retracted version is unknown, until a retraction follows.
+        # The latest row of each note with an unknown retracted version, until a retraction follows.
         self._unordered_records: dict[bytes, NoteRecord] = {}
 
     def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
