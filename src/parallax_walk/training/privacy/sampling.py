@@ -228,7 +228,7 @@ class UnitSampler:
         """Yield notes in random order, and then an empty one."""
         # An error would reveal that the unit was sampled. The survey reports a broken store.
         with contextlib.suppress(Exception):
-            for note in reader.iterate_notes(max_note_count, self._max_read_size):
+            for note in reader.iterate_notes(max_note_count, self._max_read_size, SECRET_RANDOM):
                 # An example that is too large counts as a whole window of text.
                 yield (
                     (self._window_text, Row([], []))

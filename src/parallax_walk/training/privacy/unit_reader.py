@@ -4,6 +4,7 @@ The noise hides the absence of one unit, but not of several, so every other read
 """
 
 import contextlib
+import random
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -13,7 +14,6 @@ from typing import TypeVar
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
 from parallax_walk.notes.note import Note
-from parallax_walk.training.privacy.randomness import SECRET_RANDOM
 
 T = TypeVar("T")
 
@@ -37,10 +37,12 @@ class UnitReader:
         self._read_s = 0.0
         self._read_started_at: float | None = None
 
-    def iterate_notes(self, max_note_count: int, max_size: int) -> Iterator[Note | None]:
+    def iterate_notes(
+        self, max_note_count: int, max_size: int, generator: random.Random
+    ) -> Iterator[Note | None]:
         """Yield notes of the current unit, as `NoteDataset.iterate_unit_notes` does."""
         notes = self._notes.iterate_unit_notes(
-            self._split, self._unit_index, max_note_count, max_size, SECRET_RANDOM
+            self._split, self._unit_index, max_note_count, max_size, generator
         )
         while True:
             with self._measure_read():
