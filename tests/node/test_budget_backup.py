@@ -77,6 +77,16 @@ def test_table_of_sites_with_500_reboots_each_fits_in_frames(consortium):
     assert dict(item for message in messages for item in message.spendings.items()) == expected
 
 
+@pytest.mark.xfail(strict=True, reason="the costs of a site's runs are never combined")
+def test_number_of_stored_runs_does_not_grow_with_each_reboot(consortium):
+    reboot_count = 3
+    for _ in range(reboot_count):
+        consortium.reboot_machine()
+        consortium.start_node()
+        assert consortium.release_result(STEP)
+    assert len(consortium.hosts[1].engine.spendings.get_spending(0).runs) <= reboot_count
+
+
 def test_one_intact_disk_keeps_the_spending(consortium):
     backup = consortium.back_up_machine()
     assert consortium.release_result(REPORT)
