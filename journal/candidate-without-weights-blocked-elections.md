@@ -13,6 +13,9 @@ acceptors that have weights try in turn.
 That alone left two regenerations in every round, because the site still got the token and resigned: 67 saves in 200 simulated seconds.
 Missing weights now count as a failed visit if a quorum has them.
 
+A second test showed the same stall for an acceptor that cannot send its own update. If an election that it has won does not commit
+that update, it now stands last too, and the visit counts as failed.
+
 Giving way after the first partial transfer was tried. Damaged files arrive too, so it delayed the report that the weights are lost.
 
 **Cost.** None for healthy sites. The first election beside such an acceptor still takes about 20 s, or 80 s if bytes keep arriving.

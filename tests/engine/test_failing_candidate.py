@@ -55,3 +55,16 @@ def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another():
     simulation.hosts[holder].engine.publisher.archive.require_weights = lambda _: None
     assert simulation.authority.order_rollback(simulation.list_others([holder])[0])
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].rollback_serial, 60)
+
+
+def test_acceptor_that_cannot_send_weights_gives_way():
+    simulation = ScriptedSimulation(7)
+    site = simulation.list_acceptors()[0]
+    for other in simulation.list_others([site]):
+        for message_type in (DiffChunk, WeightsChunk):
+            handlers = simulation.hosts[other].engine.context.network._handlers[message_type]
+            handlers[:] = [
+                lambda origin, message, handler=handler: origin == site or handler(origin, message)
+                for handler in handlers
+            ]
+    simulation.wait_for_saves(200, timeout_s=300)

@@ -20,7 +20,7 @@ from parallax_walk.protocol import candidate
 from parallax_walk.protocol.chain import Chain, TermId, get_term_id
 from parallax_walk.protocol.election import select_elected_chain
 from parallax_walk.protocol.inputs import OpenBallot, ProposeElected, RequestPromises
-from parallax_walk.protocol.records import Ballot, Record, Voter
+from parallax_walk.protocol.records import Ballot, Kind, Record, Voter
 from parallax_walk.protocol.state import Candidacy
 
 MAX_BACKOFF_EXPONENT = 4
@@ -62,6 +62,7 @@ class Regenerator:
         # The attempts since the last commit that failed to receive weights which another site has.
         self._failed_fetch_count = 0
         self._demoted_until = float("-inf")
+        self._undelivered_update: Record | None = None
         # Records whose weights no site delivered.
         self._unobtainable_hashes: set[bytes] = set()
         replica.add_commit_listener(self._reset_backoff)
@@ -124,6 +125,7 @@ class Regenerator:
             return None
         if self._suspicious_since is None:
             self._suspicious_since = now
+            self._check_own_update()
         ranking = sorted(voters, key=lambda voter: voter.site not in durable)
         if context.voter not in ranking:
             return None
@@ -144,6 +146,22 @@ class Regenerator:
             return None
         self._attempt = Attempt(context.create_id(), get_term_id(anchor), now)
         return self._attempt
+
+    def _check_own_update(self) -> None:
+        """Give way if this site's update got no quorum even after the site had won an election."""
+        context, now = self._context, self._context.get_time()
+        records = [entry.record for entry in self._replica.latest.chain.entries[1:]]
+        update = next((item for item in records if item.kind is Kind.UPDATE), None)
+        if update is None or update.author != context.site or update == self._undelivered_update:
+            return
+        later = (item for item in records if item.slot > update.slot)
+        has_won = any(
+            item.kind is Kind.REGENERATE and item.author == context.site for item in later
+        )
+        if has_won or now < self._demoted_until:
+            self._undelivered_update, self._demoted_until = update, now + timeouts.DEMOTION_S
+            context.log_event(events.VisitFailed(update.slot, "the update reached no quorum"))
+            context.visit_backoff.record_failure(now - self._replica.committed_at)
 
     def _should_stand_last(self) -> bool:
         """An acceptor on a slow link gets no weights, and the others would wait for its fetch."""
