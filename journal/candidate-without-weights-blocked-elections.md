@@ -14,7 +14,8 @@ That alone left two regenerations in every round, because the site still got the
 Missing weights now count as a failed visit if a quorum has them.
 
 A second test showed the same stall for an acceptor that cannot send its own update. If an election that it has won does not commit
-that update, it now stands last too, and the visit counts as failed.
+that update, it now stands last too, and the visit counts as failed. A holder whose update is discarded no longer keeps its turn,
+which had doubled the stall to 40 s.
 
 Giving way after the first partial transfer was tried. Damaged files arrive too, so it delayed the report that the weights are lost.
 

@@ -17,6 +17,8 @@
   served key had 6 answers among 33 keys at 1 a second, 7 among 50 at 8 a second, and otherwise at least 8.
 - **Capacity:** In three runs each of `benchmarks.serving.overload --keys 50 500 --duration-s 25` on an idle machine, 50 keys
   got 103 to 149 answers before and 104 to 117 after, and 500 keys 92 to 123 and 94 to 106. None timed out.
+  An independent test with SmolLM2-135M and 50 keys on a busy machine got 192 to 300 answers in 100 s, against 412 to 438
+  before, with gaps of up to three rounds. The likely cause is smaller batches, which also lower the measured limit.
 - **Test:** `test_over_32_retrying_keys_get_equal_shares` and `test_keys_that_stop_retrying_leave_no_capacity_unused`
   in `tests/serving/test_admission.py`.
 

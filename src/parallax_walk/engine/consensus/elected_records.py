@@ -20,7 +20,9 @@ from parallax_walk.walk.readiness import select_receiver
 from parallax_walk.walk.state import WalkState, decode_walk_state, encode_walk_state
 
 
-def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkState | None:
+def plan_repaired_walk(
+    context: Context, chain: Chain, stall_s: float, has_spent_turn: bool = False
+) -> WalkState | None:
     """Return the walk after a regeneration at the tail of `chain`, or None to wait."""
     parent, view, settings = chain.tail, context.topology.get_view(), context.manifest.walk
     if not parent.has_walk_started:
@@ -31,7 +33,9 @@ def plan_repaired_walk(context: Context, chain: Chain, stall_s: float) -> WalkSt
         view = replace(view, trainable=frozenset([context.site]))
     # A named holder that is still running keeps its turn, but only once.
     has_failed = parent.next_holder is not None and (
-        parent.kind is Kind.REGENERATE or not context.topology.is_running(parent.next_holder)
+        has_spent_turn
+        or parent.kind is Kind.REGENERATE
+        or not context.topology.is_running(parent.next_holder)
     )
     state = decode_walk_state(chain.entries[-1].walk_state)
     limits = plan_run_limits(context.manifest, view, state, parent)
@@ -74,6 +78,14 @@ def _choose_sites(context: Context, parent: Record) -> list[int]:
     return complete_committee(context.topology.get_view(), current, parent.hash)
 
 
+def _has_discarded_update(candidacy: Candidacy, parent: Record) -> bool:
+    return any(
+        entry.record.parent_hash == parent.hash and entry.record.kind is Kind.UPDATE
+        for promise in candidacy.promises.values()
+        for entry in promise.chain.entries
+    )
+
+
 def create_elected_entry(
     context: Context, chain: Chain, candidacy: Candidacy, stall_s: float
 ) -> tuple[Entry, tuple[int, ...]] | None:
@@ -85,7 +97,9 @@ def create_elected_entry(
         # The next term elects the holder, so reads resume even if no site can train.
         committee = create_committee(context, _choose_sites(context, parent), parent)
         changes = {"next_holder": None, "next_acceptors": committee}
-    elif walk := plan_repaired_walk(context, chain, stall_s):
+    elif walk := plan_repaired_walk(
+        context, chain, stall_s, _has_discarded_update(candidacy, parent)
+    ):
         route, walk_state = walk.route, encode_walk_state(walk)
         path = context.network.get_path(route[0], parent.diff_size)
         changes = {"next_holder": topology.get_holder(route[0]), "hop_count": len(path or ())}
