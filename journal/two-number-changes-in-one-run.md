@@ -5,9 +5,11 @@ texts.
 
 **Cause.** The first copy counted as a second holder, which made each text a template.
 
-**Fix.** A holder who copied the texts in an earlier file of the run does not count.
+**Fix.** A holder who copied the texts in an earlier file of the run does not count. A random test
+then found two units after two merges in one run, and three changes were missed too. So each copy also
+counts against the text's previous holder, and the changes are resolved in the order of the files.
 
-**Cost.** Only one such holder is discounted, so import more than two changes of one number in
-separate runs.
+**Cost.** The run names that holder, so it asks for `--same-text`. Patients with the same templates
+in consecutive files may be asked about once.
 
 **Test.** `tests/notes/test_misfiled_notes.py`.

@@ -349,3 +349,24 @@ def test_later_number_does_not_cancel_a_merge_into_a_removed_one(tmp_path):
         (tmp_path / f"exports/{number}.csv").write_bytes(content)
     assert run_unanswered(tmp_path, "exports", None)["error"] is None
     assert read_all_notes(tmp_path) == ["c", "d"]
+
+
+@pytest.mark.parametrize(
+    "nights",
+    [
+        [(7, "ab"), (8, "ab"), (9, "ab")],
+        [(1, "ab"), (8, "ab"), (9, "ab")],
+        [(2, "ab"), (9, "abcd")],
+    ],
+)
+def test_further_change_of_a_number_without_note_identifiers_asks(tmp_path, nights):
+    (tmp_path / "exports").mkdir()
+    prepare_rows(tmp_path, (2, "", "c"), (2, "", "d"), (1, "", "a"), (1, "", "b"))
+    for index, (number, texts) in enumerate(nights):
+        content = encode_rows(HEADER, *((number, "", text) for text in texts))
+        (tmp_path / f"exports/{index}.csv").write_bytes(content)
+    assert "--same-text" in run_unanswered(tmp_path, "exports", None)["error"]
+    run_unanswered(tmp_path, "exports", None, "--same-text=same-patient")
+    assert read_all_notes(tmp_path) == list("abcd")
+    run_remove(tmp_path, "--patient=9")
+    assert read_all_notes(tmp_path) == sorted(set("abcd") - set(texts))

@@ -33,6 +33,8 @@ _TEMPORARY_TABLES = (
     # `source` had, or a note identifier that has both another text and another patient.
     """evidence (kind, source, target, note_count, location, file_index,
         PRIMARY KEY (kind, source, target)) WITHOUT ROWID""",
+    # The latest copy of a text that has passed from each holder to the next in a later file.
+    "copies (text_digest BLOB PRIMARY KEY, source, target) WITHOUT ROWID",
     # The pairs of units that a source states to be one patient.
     "links (source, target)",
     # A note that a unit shares with a withdrawn patient, one of `total_count` of its first owner.
@@ -42,7 +44,12 @@ _TEMPORARY_TABLES = (
 _SPLIT_KINDS = (Kind.TRAINING_PATIENT, Kind.HELD_OUT_PATIENT)
 _THIRD_HOLDER = """
 SELECT 1 FROM notes AS own CROSS JOIN notes AS other USING (text_digest)
-WHERE own.unit_id = ?1 AND other.unit_id NOT IN (?1, ?2)"""
+WHERE own.unit_id = ?1 AND other.unit_id NOT IN (?1, ?2)
+    AND own.text_digest NOT IN (SELECT text_digest FROM copies)"""
+# The last holder of a text, if they have copied several texts in an earlier file.
+_LATEST_HOLDER = """
+SELECT target FROM copies CROSS JOIN evidence USING (source, target)
+WHERE text_digest = ? AND kind = 'text' AND note_count > 1 AND file_index < ?"""
 # The first of a text's only two holders, if the second has copied their texts in an earlier file.
 _COPIED_HOLDER = """
 WITH holders AS (SELECT unit_id FROM notes WHERE text_digest = ?1 LIMIT 3)
@@ -220,10 +227,25 @@ class PatientTracker:
                 self._add_evidence("text", holder.unit_id, patient.unit_id, record)
                 if record.note_id is not None and holder.id_digest is not None:
                     self._doubtful_pairs.add((holder.unit_id, patient.unit_id))
-            elif record.note_id is None and patient.unit_id > self._last_old_unit_id:
-                source = self._read_integer(_COPIED_HOLDER, holder.text_digest, record.file_index)
-                if source:
-                    self._add_evidence("text", source, patient.unit_id, record)
+                self._record_copy(holder.text_digest, holder.unit_id, patient.unit_id)
+            else:
+                self._compare_copied_text(record, patient.unit_id, holder.text_digest)
+
+    def _compare_copied_text(self, record: NoteRecord, target: int, text_digest: bytes) -> None:
+        """A text with several holders is a template, unless its patient's number changed again."""
+        if record.note_id is None and target > self._last_old_unit_id:
+            origin = self._read_integer(_COPIED_HOLDER, text_digest, record.file_index)
+            if origin:
+                self._add_evidence("text", origin, target, record)
+        source = self._read_integer(_LATEST_HOLDER, text_digest, record.file_index)
+        if source and record.note_id is None:
+            self._add_evidence("text", source, target, record)
+            self._record_copy(text_digest, source, target)
+        else:
+            self._tables.execute("DELETE FROM copies WHERE text_digest = ?", (text_digest,))
+
+    def _record_copy(self, text_digest: bytes, source: int, target: int) -> None:
+        self._tables.execute("REPLACE INTO copies VALUES (?, ?, ?)", (text_digest, source, target))
 
     def compare_former_owner(
         self, record: NoteRecord, patient: Unit, id_digest: bytes | None, text_digest: bytes
@@ -309,7 +331,7 @@ class PatientTracker:
         for row in self._list_evidence("move"):
             merged_count += self._resolve_moves(*row)
         copying_ids = {target for _, target, count, _ in self._list_evidence("text") if count > 1}
-        for row in self._list_evidence("text"):
+        for row in self._list_evidence("text", order="file_index, source, target"):
             merged_count += self._resolve_same_texts(*row, copying_ids)
         for row in self._tables.execute(_SHARED_NOTES).fetchall():
             self._resolve_shared_notes(*row)
@@ -588,9 +610,11 @@ class PatientTracker:
             (kind, source, target, self._questions.register_location(record), record.file_index),
         )
 
-    def _list_evidence(self, kind: str) -> Iterator[tuple[int, int, int, str]]:
+    def _list_evidence(
+        self, kind: str, order: str = "source, target"
+    ) -> Iterator[tuple[int, int, int, str]]:
         query = "SELECT source, target, note_count, location FROM evidence WHERE kind = ?"
-        return self._tables.execute(query, (kind,))
+        return self._tables.execute(f"{query} ORDER BY {order}", (kind,))
 
     def _count_notes(self, unit_id: int) -> int:
         note_count = self._read_integer("SELECT count(*) FROM notes WHERE unit_id = ?", unit_id)
