@@ -288,3 +288,14 @@ def test_earlier_retraction_without_an_identifier_keeps_a_later_version(tmp_path
     for row in ((1, "a", "final", 3), (1, "a", "entered-in-error", 2)):
         assert prepare_rows(tmp_path, row, header=header, options=options)["error"] is None
     assert read_all_notes(tmp_path) == ["a"]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(("answer", "count"), [("--note-id-prefix=x", 2), ("--trust-note-ids", 1)])
+def test_example_with_the_identifier_of_its_note_asks(tmp_path, step, answer, count):
+    contents = [{"text": "a"}, {"prompt": "Code?", "completion": "J45"}][::step]
+    first, second = ({"mrn": 1, "note_id": 1} | content for content in contents)
+    prepare_resources(tmp_path, first)
+    assert "supervised example" in prepare_resources(tmp_path, second)["error"]
+    assert prepare_resources(tmp_path, second, options=[answer])["error"] is None
+    assert len(read_all_notes(tmp_path)) == count

@@ -13,6 +13,7 @@ from parallax_walk.notes.note import (
     NoteRecord,
     NoteStatus,
     PatientLink,
+    is_example,
 )
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions, compare_record
@@ -344,9 +345,19 @@ class NoteImporter:
                 "--line-column NAME to join them, --version-column NAME to keep the latest, or "
                 "--note-id-column '' if they are separate notes",
             )
+        stored_text = self._tables.read_text(stored)
+        if (
+            is_example(record.text) != is_example(stored_text)
+            and not record.answers.trusts_note_ids
+        ):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "a plain note and a supervised example have the same identifier; pass "
+                "--note-id-prefix NAME to keep both, or --trust-note-ids if one replaces the other",
+            )
         if (
             record.is_joined
-            and _may_lack_lines(record.text, self._tables.read_text(stored))
+            and _may_lack_lines(record.text, stored_text)
             and not record.answers.get_answer(Question.HAS_COMPLETE_NOTES)
         ):
             raise UncertainSourcesError(

@@ -111,6 +111,10 @@ def encode_note(note: Note) -> bytes:
     return note.encode() if isinstance(note, str) else _EXAMPLE_PREFIX + msgspec.json.encode(note)
 
 
+def is_example(data: bytes) -> bool:
+    return data.startswith(_EXAMPLE_PREFIX)
+
+
 def list_equivalent_texts(data: bytes) -> list[bytes]:
     """Return the encoded note, and its other forms with composed or decomposed accents."""
     if data.isascii():
@@ -121,7 +125,7 @@ def list_equivalent_texts(data: bytes) -> list[bytes]:
 
 
 def decode_note(data: bytes) -> Note:
-    if not data.startswith(_EXAMPLE_PREFIX):
+    if not is_example(data):
         return data.decode(errors="replace")
     try:
         return _EXAMPLE_DECODER.decode(data.removeprefix(_EXAMPLE_PREFIX))
@@ -138,7 +142,7 @@ def decode_note_start(data: bytes, max_size: int) -> Note | None:
 
     `data` may lack everything after the first `max_size` + 1 bytes of the note.
     """
-    if not data.startswith(_EXAMPLE_PREFIX):
+    if not is_example(data):
         return data[:max_size].decode(errors="ignore")
     # Within a JSON string, the quotes would be escaped.
     is_too_large = len(data) > max_size or data.count(b'{"role":') > _MAX_READ_MESSAGE_COUNT
