@@ -299,3 +299,18 @@ def test_example_with_the_identifier_of_its_note_asks(tmp_path, step, answer, co
     assert "supervised example" in prepare_resources(tmp_path, second)["error"]
     assert prepare_resources(tmp_path, second, options=[answer])["error"] is None
     assert len(read_all_notes(tmp_path)) == count
+
+
+@pytest.mark.parametrize(("answer", "added_count"), [("keep", 1), ("erase", 0)])
+def test_text_that_was_retracted_by_identifier_asks_without_one(tmp_path, answer, added_count):
+    header, options = ("mrn", "note_id", "text", "state"), ["--status-column=state"]
+    for row in ((1, 1, "a", "final"), (1, 1, "", "entered-in-error")):
+        prepare_rows(tmp_path, row, header=header, options=options)
+    record = {"mrn": 1, "text": "a"}
+    other_records = [{"mrn": 2, "text": text} for text in "ab"]
+    assert prepare_resources(tmp_path, *other_records)["added_count"] == 2
+    assert "--double-entries" in prepare_resources(tmp_path, record)["error"]
+    report = prepare_resources(tmp_path, record, options=[f"--double-entries={answer}"])
+    assert (report["error"], report["added_count"]) == (None, added_count)
+    report = prepare_resources(tmp_path, record)
+    assert (report["error"], report["added_count"]) == (None, 0)

@@ -22,7 +22,7 @@ from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
 from parallax_walk.notes.undated_deletions import UndatedDeletions
-from parallax_walk.notes.withdrawal_filter import WithdrawalFilter
+from parallax_walk.notes.withdrawal_filter import WithdrawalFilter, is_double_entry_kept
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 _ANY_MATCH = """
@@ -294,6 +294,9 @@ class NoteImporter:
         text_hash: bytes,
         text_digest: bytes,
     ) -> None:
+        if id_digest is None and self._is_retracted_by_id(record, patient, text_digest):
+            self._counts.outdated_count += 1
+            return
         unit = patient or text_unit or self._patients.add_text_unit(text_hash, text_digest)
         if patient is not None:
             self._patients.compare_text(record, patient, holder, text_hash)
@@ -306,6 +309,21 @@ class NoteImporter:
             unit.unit_id, record.text, text_digest, id_digest, record.version, split
         )
         self._counts.added_count += 1
+
+    def _is_retracted_by_id(
+        self, record: NoteRecord, patient: Unit | None, text_digest: bytes
+    ) -> bool:
+        """`record` has no identifier. It may be a retracted note, or the original of that entry."""
+        retractions = self._retractions
+        if not (digests := retractions.list_identified_texts(text_digest, patient)):
+            return False
+        if self._restores_withdrawn or is_double_entry_kept(record):
+            for digest in digests:
+                retractions.delete_row(digest)
+            return False
+        digest, *_ = retractions.list_digests(record, None, text_digest)
+        retractions.add_retraction(record, digest, None)
+        return True
 
     def _find_by_text(
         self, patient: Unit | None, text_unit: Unit | None, id_digest: bytes | None, digest: bytes
@@ -408,6 +426,8 @@ class NoteImporter:
         if has_other_patient and stored.text_digest != digest:
             self._patients.record_conflict(record, owner, patient)
         self._deletions.record_preceding_version(record, stored)
+        if id_digest is not None:
+            self._retractions.add_identified_text(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
 

@@ -3,9 +3,10 @@
 from typing import cast
 
 from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.note import NoteRecord, NoteStatus
 from parallax_walk.notes.source_answers import Question
-from parallax_walk.notes.tables import NoteTables, StoredNote
+from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
 from parallax_walk.notes.versions import DECIMAL_FORMAT, Version, compare_versions
 
 # These follow the digest of a note that a security label retracts, and that of a text without a
@@ -16,6 +17,8 @@ _WITHDRAWN_SUFFIX, _REINSTATED_SUFFIX = b"withdrawn", b"reinstated"
 # This row marks a retraction by a URL that may be another server's. Instead of a version, it has
 # the digest of the successor's patient.
 _UNCONFIRMED_SUFFIX = b"unconfirmed"
+# This is between the digests of a text that was retracted by its identifier, and of its unit.
+_IDENTIFIED_INFIX = b"identified"
 
 
 class Retractions:
@@ -100,6 +103,24 @@ class Retractions:
             or compare_versions(note.version, version, DECIMAL_FORMAT) <= 0
             for version in self.read_versions(note.text_digest + patient_digest)
         )
+
+    def add_identified_text(self, note: StoredNote, owner: Unit) -> None:
+        self.write_version(note.text_digest + _IDENTIFIED_INFIX + owner.digest, None)
+
+    def list_identified_texts(self, text_digest: bytes, patient: Unit | None) -> list[bytes]:
+        """Return the rows of `add_identified_text` for this text, except other patients'."""
+        tables, prefix = self._tables, text_digest + _IDENTIFIED_INFIX
+        query = "SELECT digest FROM retractions WHERE digest BETWEEN ? AND ?"
+        return [
+            digest
+            for (digest,) in tables.execute(query, (prefix, prefix + b"\xff" * DIGEST_BYTES))
+            if (owner := tables.find_unit("digest = ?", digest.removeprefix(prefix)))
+            and (
+                not owner.is_patient
+                or patient is None
+                or tables.get_survivor(owner).unit_id == patient.unit_id
+            )
+        ]
 
     def add_replaced_text(self, note: StoredNote) -> None:
         digest = (note.id_digest or b"") + note.text_digest + _REPLACED_SUFFIX

@@ -165,18 +165,11 @@ class WithdrawalFilter:
             or not writer.read_integer(query, Kind.NOTE_ID, withdrawals.read_version_4_start_ms())
         ):
             return False
-        answer = require_answer(
-            record.answers,
-            Question.DOUBLE_ENTRIES,
-            record.format_location(),
-            "this patient's text was removed under another note identifier or none; pass "
-            "--double-entries keep if the removal did not mean such notes, or else "
-            "--double-entries erase",
-        )
-        if answer == DeletedNotes.ERASE:
-            id_digest = self._tables.key.digest_note_id(record.note_id or "")
-            withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
-        return answer == DeletedNotes.KEEP
+        if is_double_entry_kept(record):
+            return True
+        id_digest = self._tables.key.digest_note_id(record.note_id or "")
+        withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
+        return False
 
     def _skip_patient_note(
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
@@ -196,3 +189,14 @@ class WithdrawalFilter:
         elif not withdrawals.is_withdrawn(entry):
             withdrawals.record_entries([entry])
             self._patients.compare_withdrawn_text(record, text_hash)
+
+
+def is_double_entry_kept(record: NoteRecord) -> bool:
+    answer = require_answer(
+        record.answers,
+        Question.DOUBLE_ENTRIES,
+        record.format_location(),
+        "this patient's text was removed or retracted under another note identifier or none; pass "
+        "--double-entries keep if that did not mean such notes, or else --double-entries erase",
+    )
+    return answer == DeletedNotes.KEEP
