@@ -159,3 +159,20 @@ def test_link_to_an_unknown_patient_fails_the_run(tmp_path, link_type, reference
 def test_round_number_that_r_writes_with_an_exponent_is_that_number(tmp_path):
     prepare_rows(tmp_path, ("1e+05", 1, "a"), ("1e05", 2, "b"))
     assert run_remove(tmp_path, "--patient=100000")["removed_count"] == 1
+
+
+@pytest.mark.parametrize(("answer", "expected_notes"), [("same", []), ("other", ["b", "c"])])
+def test_removed_patient_resource_with_a_new_number_asks(tmp_path, answer, expected_notes):
+    def prepare_patient(number, text, *options):
+        identifiers = [{"system": "urn:mrn", "value": number}]
+        patient = {"resourceType": "Patient", "id": "p", "identifier": identifiers}
+        document = build_document(text, id=text, subject={"reference": "Patient/p"})
+        content = encode_json_lines([document, patient])
+        return run_unanswered(tmp_path, "a.ndjson", content, *options)["error"]
+
+    prepare_patient("1", "a", "--patient-system=urn:mrn")
+    run_remove(tmp_path, "--patient=1")
+    assert "--moved-notes" in prepare_patient("9", "b")
+    assert prepare_patient("9", "b", f"--moved-notes={answer}-patient") is None
+    assert prepare_patient("9", "c") is None
+    assert read_all_notes(tmp_path) == expected_notes

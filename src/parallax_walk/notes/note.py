@@ -95,6 +95,8 @@ class PatientLink(msgspec.Struct, gc=False):
     last_unit_id: int | None = None
     # The value and system of the linked identifier, if the Patient's own has another system.
     foreign_identifier: tuple[str, str] | None = None
+    # If set, the source states only that the FHIR Patient with this id now has `patient_id`.
+    resource_id: str | None = None
     position: str = ""
     file: str = ""
 

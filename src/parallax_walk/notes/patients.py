@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text, is_hash_held_out
+from parallax_walk.notes.fhir_resources import track_resource
 from parallax_walk.notes.former_notes import FormerNotes
 from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.patient_questions import PatientQuestions
@@ -38,7 +39,7 @@ _TEMPORARY_TABLES = (
     # The pairs of units that a source states to be one patient.
     "links (source, target)",
     # A note that a unit shares with a withdrawn patient, one of `total_count` of its first owner.
-    # `id_digest` is NULL if only the text is shared.
+    # `id_digest` is NULL if only the text is shared, and may be that of a FHIR Patient's id.
     "shared_notes (unit_id, id_digest, total_count, location, text_digest)",
 )
 _SPLIT_KINDS = (Kind.TRAINING_PATIENT, Kind.HELD_OUT_PATIENT)
@@ -175,6 +176,12 @@ class PatientTracker:
         return self._tables.add_unit(text_digest, False, is_held_out)
 
     def record_link(self, link: PatientLink) -> None:
+        if link.resource_id is not None:
+            if resource_digest := track_resource(self._withdrawals, link):
+                record = NoteRecord(b"", link.patient_id, file=link.file, position=link.position)
+                if unit := self.register_patient(record):
+                    self.add_shared_note(record, unit, resource_digest, total_count=0)
+            return
         if link.last_unit_id is not None:
             digest = self._tables.key.digest_patient_id(link.former_patient_id)
             unit = self._tables.find_unit("digest = ?", digest)

@@ -168,7 +168,7 @@ class SourceReader:
                         self._add_notice(f"{str(path)!r}: {row.text}")
                         continue
                     if isinstance(row, PatientLink):
-                        self.report.patient_link_count += 1
+                        self.report.patient_link_count += row.resource_id is None
                         row.file = str(path)
                         yield row
                         continue

@@ -194,6 +194,11 @@ def read_resource(
                 with contextlib.suppress(ValueError):
                     patient_id = _select_patient_id(patient, system)
                     yield from _link_earlier_forms(patient, patient_id, options)
+                    if system and normalize_identifier(patient.id or "") in options.fhir_patients:
+                        resource_id = f"{options.note_id_prefix}/Patient/{patient.id}"
+                        yield PatientLink(
+                            patient_id, patient_id, resource_id=resource_id, position=position
+                        )
         else:
             yield BadRow(
                 position,
