@@ -3,12 +3,18 @@
 **Found.** An independent test of note imports. The commands ran without `--config` or `--previous`
 on two volumes, and the node trained on removed patients.
 
-**Cause.** Without a `node.toml` above the notes, the list is kept beside them. The node reads only
+**Cause.** Without a `node.toml` above the notes, the list is kept beside them. The node read only
 the lists above its configured directory.
 
-**Fix.** None. No file that the node or the second command reads names the first volume. The only
-general remedy is to refuse every removal without a `node.toml`, which is a documented use.
+**Fix.** The site's list records the directory that the node or `doctor` last used. When it changes,
+the lists beside the former one are merged, once, because another site may use that volume later.
+For a directory that the site never used, `data remove` links its list from the user's state directory.
+The node refuses a new directory on another volume if such a list removes one of its texts for the same
+patient. It does not apply that list, which may be another site's. Asking in `data prepare` instead
+would stop every trial import of the same export.
 
-**Cost.** The manual says to run `data erase --config` on the old directory first.
+**Cost.** A table in the site's list, and a link for each list. The removal is still lost if the old
+volume is gone. If the site never used the old directory, it is also lost if the node cannot see that
+user's links, or if the new directory is below `node.toml` and was prepared without a predecessor.
 
 **Test.** `tests/notes/test_backups.py`.

@@ -1,4 +1,5 @@
 import os
+import uuid
 
 import pytest
 
@@ -11,6 +12,13 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 def runtime_directory(tmp_path_factory):
     """Keep the volatile counters of the tests' state directories out of /dev/shm."""
     os.environ["RUNTIME_DIRECTORY"] = str(tmp_path_factory.mktemp("run"))
+
+
+@pytest.fixture(autouse=True)
+def user_state_directory(tmp_path_factory):
+    """Give each test its own registry of withdrawal lists. It is created on first use."""
+    path = tmp_path_factory.getbasetemp() / "user-state" / uuid.uuid4().hex
+    os.environ["XDG_STATE_HOME"] = str(path)
 
 
 @pytest.fixture(scope="session")

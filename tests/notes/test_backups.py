@@ -1,9 +1,10 @@
 """A notes directory is copied, restored and replaced while a node has it open."""
 
+import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from typer.testing import CliRunner
@@ -148,13 +149,64 @@ def test_backup_is_restored_beside_the_log_of_an_interrupted_import(
     assert read_all_notes(tmp_path / "restored") == ["<kept>", "<withdrawn>"]
 
 
-@pytest.mark.xfail(strict=True, reason="neither the node nor a command has seen both directories")
-def test_removal_without_a_config_holds_under_another_parent(tmp_path):
-    for name in ("old", "new", "site"):
-        (tmp_path / name).mkdir()
+@pytest.fixture
+def volumes(tmp_path):
+    """Return a site's directory, a volume with its notes, and an empty volume."""
+    paths = [tmp_path / name for name in ("site", "old", "new")]
+    for path in paths:
+        path.mkdir()
     prepare_export(tmp_path / "old")
-    run_remove(tmp_path / "old", "--patient=eAbC3")
-    prepare_export(tmp_path / "new")
-    assert read_training_notes(open_site_notes(tmp_path / "site", tmp_path / "new/out")) == [
-        "<kept>"
-    ]
+    return paths
+
+
+def remove_and_relocate(old, new):
+    run_remove(old, "--patient=eAbC3")
+    prepare_export(new)
+
+
+def test_removal_from_a_directory_that_the_site_has_used_holds_under_another_parent(volumes):
+    site, old, new = volumes
+    open_site_notes(site, old / "out")
+    remove_and_relocate(old, new)
+    shutil.rmtree(old / "out")
+    assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
+
+
+@pytest.mark.parametrize("answer", ["erase", "move", "unlink"])
+def test_removal_from_a_directory_that_the_site_has_never_used_asks(volumes, answer):
+    site, old, new = volumes
+    remove_and_relocate(old, new)
+    for _ in range(2):
+        with pytest.raises(ConfigurationError, match="data erase") as error:
+            open_site_notes(site, new / "out")
+    if answer == "erase":
+        run_data_command("erase", old / "out", "--config", site / "node.toml")
+    elif answer == "move":
+        shutil.move(old / "privacy-budget.withdrawals.sqlite", new)
+    else:
+        os.unlink(str(error.value).rpartition("the link ")[2])
+    notes = read_training_notes(open_site_notes(site, new / "out"))
+    assert "<kept>" in notes and (len(notes) > 1) == (answer == "unlink")
+
+
+def test_removal_at_another_site_with_other_notes_asks_nothing(volumes):
+    site, old, new = volumes
+    run_remove(old, "--patient=eAbC3")
+    prepare_export(new, b"mrn,note_id,text\neAbC3,1,<other site>\n")
+    assert read_training_notes(open_site_notes(site, new / "out")) == ["<other site>"]
+
+
+def test_other_user_creates_no_list_that_the_node_cannot_open(volumes, monkeypatch):
+    site, old, _ = volumes
+    monkeypatch.setattr(os, "geteuid", lambda: old.stat().st_uid + 1)
+    open_site_notes(site, old / "out")
+    assert [path.name for path in site.iterdir()] == ["node.toml"]
+
+
+@pytest.mark.xfail(strict=True, reason="no file that the node reads names the first volume")
+def test_removal_by_another_user_holds_under_another_parent(volumes, monkeypatch):
+    site, old, new = volumes
+    remove_and_relocate(old, new)
+    monkeypatch.setenv("XDG_STATE_HOME", str(site / "state"))
+    with suppress(ConfigurationError):
+        assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]

@@ -12,12 +12,13 @@ from parallax_walk.notes.digests import PATIENT_ID_KIND, hash_folded_patient_id,
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.relocation import register_local_list
 from parallax_walk.notes.site_files import find_site
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers, StoredSource
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.unconfirmed_merges import list_unconfirmed_sources, resolve_merge
-from parallax_walk.notes.withdrawal_list import apply_list, update_list
+from parallax_walk.notes.withdrawal_list import CONFIG_FILE_NAME, apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
 
@@ -72,6 +73,8 @@ def remove_notes(
             unit = withdrawals.tables.find_unit("NOT is_patient AND note_count")
             report.has_notes_without_patient = unit is not None
             writer.record_command()
+        if config_file is None and not list_path.with_name(CONFIG_FILE_NAME).is_file():
+            register_local_list(list_path)
         report.error = complete_removal(writer, list_path)
     report.hints = sorted(hints) if report.unmatched else []
     if report.unanswered:

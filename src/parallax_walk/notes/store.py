@@ -9,6 +9,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.notes.corpus import SPLITS, Corpus, Split
 from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.note import Note, decode_note, decode_note_start
+from parallax_walk.notes.relocation import adopt_directory, merge_previous_lists
 from parallax_walk.notes.withdrawal_list import find_local_lists, merge_lists, synchronize_store
 
 # The start of a condition on the number of a note or a unit within each split.
@@ -160,7 +161,10 @@ class NoteStore(NotesDatabase, Corpus):
         state = (self.read_revision(), *map(_read_file_state, (path, *local_paths)))
         if state != self._synchronized_state:
             merge_lists(local_paths, path)
+            is_new_directory = merge_previous_lists(self.directory, path)
             synchronize_store(self, path)
+            if is_new_directory:
+                adopt_directory(self, path)
             self._synchronized_state = state
 
     def _checkpoint_remaining_log(self) -> None:

@@ -64,9 +64,9 @@ def merge_lists(source_paths: Iterable[Path], target_path: Path) -> None:
     """Copy the newer entries of each list in `source_paths` into the list at `target_path`."""
     for path in source_paths:
         if path.resolve() != target_path.resolve():
-            with _open_list(path) as source:
+            with open_list(path) as source:
                 entries = source.execute(_SELECT_ENTRIES).fetchall()
-            with _open_list(target_path) as target:
+            with open_list(target_path) as target:
                 target.executemany(_MERGE_ENTRY, entries)
 
 
@@ -78,7 +78,7 @@ def is_synchronized(store: NotesDatabase, path: Path) -> bool:
     [summary] = store.read_rows(_SUMMARIZE_ENTRIES) if format_version > 2 else [(0, None)]
     if format_version == 0 or not path.exists():
         return summary[0] == 0
-    with _open_list(path) as connection:
+    with open_list(path) as connection:
         return connection.execute(_SUMMARIZE_ENTRIES).fetchone() == summary
 
 
@@ -89,7 +89,7 @@ def apply_list(withdrawals: Withdrawals, path: Path) -> None:
     if not path.exists() or is_synchronized(tables.writer, path):
         return
     new_entries = []
-    with _open_list(path) as connection:
+    with open_list(path) as connection:
         for kind, hashes, is_withdrawn, changed_ms in connection.execute(_SELECT_ENTRIES):
             value = tables.key.encrypt_hashes(hashes)
             cursor = tables.execute(_MERGE_ENTRY, (kind, value, is_withdrawn, changed_ms))
@@ -111,7 +111,7 @@ def update_list(store: NotesDatabase, path: Path) -> None:
     if is_synchronized(store, path):
         return
     key = store.load_key()
-    with _open_list(path) as connection:
+    with open_list(path) as connection:
         connection.executemany(
             _MERGE_ENTRY,
             (
@@ -136,7 +136,7 @@ def synchronize_store(store: NotesDatabase, path: Path) -> None:
 
 
 @contextlib.contextmanager
-def _open_list(path: Path) -> Iterator[sqlite3.Connection]:
+def open_list(path: Path) -> Iterator[sqlite3.Connection]:
     try:
         if not path.exists():
             path.touch(mode=0o600)

@@ -21,10 +21,11 @@ from typing import Annotated, Any, Generic, Self, TypeVar
 
 import msgspec
 
+from parallax_walk.config.user_state import get_default_state_directory
 from parallax_walk.errors import ConfigurationError, ReadRefusedError, StorageError
 from parallax_walk.evaluation.local_types import DEFAULT_NOTE_COUNT, LocalEvaluation, LocalRequest
 from parallax_walk.protocol.records import Record
-from parallax_walk.serving.step_store import StepStore, get_default_state_directory
+from parallax_walk.serving.step_store import StepStore
 from parallax_walk.serving.transport import SiteError, Transport, decode_json
 from parallax_walk.serving.wire import (
     DEFAULT_TIMEOUT_S,

@@ -1,6 +1,5 @@
 """The highest step that a reader has seen, shared by its processes and kept across runs."""
 
-import os
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -9,11 +8,6 @@ from parallax_walk.errors import StorageError
 
 LOCK_TIMEOUT_S = 60.0
 SCHEMA = "CREATE TABLE IF NOT EXISTS steps (genesis_hash TEXT PRIMARY KEY, step INTEGER NOT NULL)"
-
-
-def get_default_state_directory() -> Path:
-    state_home = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state"
-    return Path(state_home, "parallax-walk")
 
 
 class StepStore:
