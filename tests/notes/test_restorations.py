@@ -64,3 +64,14 @@ def test_retracted_note_hides_no_merge_in_a_new_directory(tmp_path):
     (tmp_path / "out").rename(tmp_path / "old")
     prepare_versions(tmp_path, [*((2, *row[1:]) for row in rows), (2, 4, "", VOID, 2)])
     assert run_remove(tmp_path, "--patient=1")["removed_count"] == 3
+
+
+def test_restoration_under_a_new_number_readmits_no_patient_with_its_templates(tmp_path):
+    rows = [(1, 1, "a"), (1, 2, "b"), (1, 3, "own")]
+    prepare_rows(tmp_path, *rows, (2, 4, "a"), (2, 5, "b"), (2, 6, "other"))
+    run_remove(tmp_path, "--patient=1", "--patient=2")
+    rows = [(7, *row[1:]) for row in rows]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows, options=[RESTORE])["error"]
+    prepare_rows(tmp_path, *rows, options=[RESTORE, "--moved-notes=same-patient"])
+    prepare_rows(tmp_path, (1, 7, "new"), (2, 8, "withdrawn"))
+    assert read_all_notes(tmp_path) == ["a", "b", "new", "own"]

@@ -272,15 +272,22 @@ class PatientTracker:
             return
         self._restored_hashes.add(text_hash)
         id_digest = self._tables.key.digest_note_id(record.note_id or "")
-        for digest, is_withdrawn in self._withdrawals.read_owner_states(text_hash).items():
-            if is_withdrawn and not self._withdrawals.is_misfiled(id_digest, digest):
-                owner = self._tables.find_unit("digest = ?", digest)
-                if owner and (patient := self.register_patient(record)):
-                    self._add_evidence("restoration", owner.unit_id, patient.unit_id, record)
-                    # This entry shows that a removal named the number before it had notes.
-                    entry = (Kind.UNMATCHED, patient.digest)
-                    if self._withdrawals.read_state(entry) is not None:
-                        self._doubtful_pairs.add((owner.unit_id, patient.unit_id))
+        owners = [
+            owner
+            for digest, is_withdrawn in self._withdrawals.read_owner_states(text_hash).items()
+            if is_withdrawn
+            and not self._withdrawals.is_misfiled(id_digest, digest)
+            and (owner := self._tables.find_unit("digest = ?", digest))
+        ]
+        # A text of several withdrawn patients is a template.
+        if len({self._get_survivor_id(owner.unit_id) for owner in owners}) > 1:
+            return
+        for owner in owners:
+            if patient := self.register_patient(record):
+                self._add_evidence("restoration", owner.unit_id, patient.unit_id, record)
+                # This entry shows that a removal named the number before it had notes.
+                if self._withdrawals.read_state((Kind.UNMATCHED, patient.digest)) is not None:
+                    self._doubtful_pairs.add((owner.unit_id, patient.unit_id))
 
     def compare_withdrawn_text(self, record: NoteRecord, text_hash: bytes) -> None:
         """Call it for a withdrawn patient's text that the patient did not have before."""
