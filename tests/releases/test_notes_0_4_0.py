@@ -1,5 +1,6 @@
 """The notes, answers, merges, retractions and withdrawals that release 0.4.0 stored."""
 
+import contextlib
 import json
 import shutil
 import tarfile
@@ -178,6 +179,20 @@ def test_removal_before_any_import_asks_about_short_binary_identifiers(sites):
     notes = set(read_all_notes(site))
     run_remove(site, *requests, "--earlier-id-type=binary")
     assert notes - set(read_all_notes(site)) == {"<note 31>", "<note 33>", "<note 4>"}
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the type of each column")
+def test_removal_in_a_store_of_both_column_types_erases_no_binary_identifier(sites):
+    with contextlib.suppress(UncertainSourcesError):
+        run_remove(sites["mixed_types"], "--patient=3132")
+    assert read_all_notes(sites["mixed_types"]) == ["<binary>", "<text>"]
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 listed the binary 12 like the number 3132")
+def test_list_alone_with_a_binary_identifier_keeps_out_no_other_patient(sites):
+    site, content = sites["short_binary"], b"mrn,text\n3132,long\n"
+    report = run_unanswered(site, "b.csv", content, "--no-previous", output="new")
+    assert report["error"] or report["added_count"]
 
 
 def test_numbers_that_equal_encoded_forms_need_no_answer(sites):

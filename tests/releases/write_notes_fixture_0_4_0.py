@@ -103,6 +103,10 @@ SITES = {
         {"a.parquet": ["mrn,text", "12,<removed>"]},
         ["prepare a.parquet -o out", "remove out --patient=3132"],
     ),
+    "mixed_types": (
+        {"a.parquet": ["mrn,text", "12,<binary>"], "b.csv": ["mrn,text", "3122,<text>"]},
+        ["prepare a.parquet b.csv -o out"],
+    ),
     "short_binary_range": (
         {"a.parquet": ["mrn,note_id,text", *(f"{i},{i},<note {i}>" for i in range(1, 41))]},
         ["prepare a.parquet -o out", "remove out --patient=32"],
