@@ -8,13 +8,15 @@ the lists above its configured directory.
 
 **Fix.** The site's list records the directory that the node or `doctor` last used. When it changes,
 the lists beside the former one are merged, once, because another site may use that volume later.
-For a directory that the site never used, `data remove` links its list from the user's state directory.
+For a directory that the site never used, `data remove` links its list from the user's state directory,
+and `data prepare` names that directory in the store. A first attempt used the node's own
+`XDG_STATE_HOME`, which differed from that of the commands.
 The node refuses a new directory on another volume if such a list removes one of its texts for the same
 patient. It does not apply that list, which may be another site's. Asking in `data prepare` instead
 would stop every trial import of the same export.
 
 **Cost.** A table in the site's list, and a link for each list. The removal is still lost if the old
-volume is gone. If the site never used the old directory, it is also lost if the node cannot see that
-user's links, or if the new directory is below `node.toml` and was prepared without a predecessor.
+volume is gone. If the site never used the old directory, it is also lost if another user prepares the
+new one, if the node cannot read the links, or if the new directory is below `node.toml` and was prepared without a predecessor.
 
 **Test.** `tests/notes/test_backups.py`.

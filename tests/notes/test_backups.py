@@ -173,9 +173,10 @@ def test_removal_from_a_directory_that_the_site_has_used_holds_under_another_par
 
 
 @pytest.mark.parametrize("answer", ["erase", "move", "unlink"])
-def test_removal_from_a_directory_that_the_site_has_never_used_asks(volumes, answer):
+def test_removal_from_a_directory_that_the_site_has_never_used_asks(volumes, monkeypatch, answer):
     site, old, new = volumes
     remove_and_relocate(old, new)
+    monkeypatch.setenv("XDG_STATE_HOME", str(site / "state"))
     for _ in range(2):
         with pytest.raises(ConfigurationError, match="data erase") as error:
             open_site_notes(site, new / "out")
@@ -206,7 +207,8 @@ def test_other_user_creates_no_list_that_the_node_cannot_open(volumes, monkeypat
 @pytest.mark.xfail(strict=True, reason="no file that the node reads names the first volume")
 def test_removal_by_another_user_holds_under_another_parent(volumes, monkeypatch):
     site, old, new = volumes
-    remove_and_relocate(old, new)
+    run_remove(old, "--patient=eAbC3")
     monkeypatch.setenv("XDG_STATE_HOME", str(site / "state"))
+    prepare_export(new)
     with suppress(ConfigurationError):
         assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]

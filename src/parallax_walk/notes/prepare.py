@@ -12,6 +12,7 @@ from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.insertion import InsertionCounts, NoteImporter
 from parallax_walk.notes.reading import ReadReport, SourceReader
+from parallax_walk.notes.relocation import record_registry
 from parallax_walk.notes.removal import complete_removal
 from parallax_walk.notes.site_files import (
     Site,
@@ -83,6 +84,7 @@ def prepare_notes(
                 ).import_records(records)
                 last_unit_id = writer.read_integer("SELECT max(unit_id) FROM units")
                 writer.write_setting("answers", answers.encode_answers(last_unit_id))
+                record_registry(writer)
                 writer.record_command()
         except UncertainSourcesError as error:
             report.error = str(error)

@@ -17,7 +17,9 @@ from parallax_walk.notes.withdrawal_list import (
     open_list,
 )
 from parallax_walk.notes.withdrawals import Kind
+from parallax_walk.notes.writer import StoreWriter
 
+_REGISTRY_SETTING = "registry_directory"
 # Of the site's list. Its only row is the notes directory that the site has last used.
 _DIRECTORY_TABLE = "CREATE TABLE IF NOT EXISTS notes_directory (path BLOB NOT NULL)"
 _SELECT_REMOVED_TEXTS = """
@@ -35,6 +37,12 @@ def register_local_list(path: Path) -> None:
         registry, path = _get_registry_directory(), path.resolve()
         registry.mkdir(mode=0o700, parents=True, exist_ok=True)
         (registry / blake3(os.fsencode(path)).hexdigest()).symlink_to(path)
+
+
+def record_registry(writer: StoreWriter) -> None:
+    """Name this user's registry in the store, because the node may have another environment."""
+    with contextlib.suppress(RuntimeError):
+        writer.write_setting(_REGISTRY_SETTING, os.fsencode(_get_registry_directory().absolute()))
 
 
 def merge_previous_lists(directory: Path, path: Path) -> bool:
@@ -59,7 +67,7 @@ def adopt_directory(store: NotesDatabase, path: Path) -> None:
     """
     directory = store.directory.resolve()
     ancestors = set(list_site_directories(directory))
-    for link in _list_registered_links():
+    for link in _list_registered_links(store):
         other_path = link.resolve()
         is_related = not ancestors.isdisjoint(list_site_directories(other_path))
         if is_related and _has_removed_note(store, other_path):
@@ -83,11 +91,11 @@ def _get_registry_directory() -> Path:
     return get_default_state_directory() / "withdrawal-lists"
 
 
-def _list_registered_links() -> list[Path]:
-    try:
-        return sorted(filter(os.path.isfile, _get_registry_directory().iterdir()))
-    except (OSError, RuntimeError):
-        return []
+def _list_registered_links(store: NotesDatabase) -> list[Path]:
+    with contextlib.suppress(OSError):
+        if registry := store.read_setting(_REGISTRY_SETTING):
+            return sorted(filter(os.path.isfile, Path(os.fsdecode(registry)).iterdir()))
+    return []
 
 
 def _read_directory(path: Path) -> Path | None:
