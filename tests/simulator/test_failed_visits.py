@@ -53,9 +53,9 @@ def test_trainer_that_stays_hung_rarely_holds_the_token():
     assert simulation.event_counts["visit_failed"] == 4
 
 
-def hang_periodically(success_count, duration_s):
+def hang_periodically(success_count, duration_s, **settings):
     """Return a simulation in which site 0 has hung after every `success_count` updates."""
-    simulation = ScriptedSimulation(SITE_COUNT, walk=WalkSettings())
+    simulation = ScriptedSimulation(SITE_COUNT, walk=WalkSettings(**settings))
     loop, machine, checker = simulation.loop, simulation.machines[0], simulation.checker
 
     def wait_for_change(get_value):
@@ -79,6 +79,13 @@ def test_trainer_that_hangs_at_every_second_visit_rarely_holds_the_token():
 def test_failure_after_sixteen_successes_costs_only_that_turn():
     simulation = hang_periodically(16, 80)
     assert simulation.event_counts["visit_failed"] == 2
+    assert count_updates_until_visit(simulation) <= get_max_gap_updates(SITE_COUNT)
+
+
+def test_failure_after_successes_that_outlast_the_previous_one_costs_only_that_turn():
+    simulation = hang_periodically(10, 85, visit_deadline_s=10)
+    assert simulation.event_counts["visit_failed"] >= 3
+    assert simulation.get_status(0).trainer_error is None
     assert count_updates_until_visit(simulation) <= get_max_gap_updates(SITE_COUNT)
 
 

@@ -137,10 +137,14 @@ def test_second_failed_visit_excuses_eight_rounds(simulation, round_count, promi
     assert list(history.violations) == promises
 
 
-@pytest.mark.parametrize(("success_count", "promises"), [(15, []), (16, ["P5"])])
-def test_sixteen_updates_reset_the_count_of_failed_visits(simulation, success_count, promises):
+@pytest.mark.parametrize(
+    ("success_times", "promises"),
+    [([-30] * 15, []), ([-30] * 16, ["P5"]), ([-59, -30], []), ([-60, -30], ["P5"])],
+)
+def test_updates_reset_the_count_of_failed_visits(simulation, success_times, promises):
     records, history = create_records(simulation, [1, 2, 3, 4] * 15), History()
-    times = [("visit_started", -60), ("visit_failed", -30), *[("proposed", -30)] * success_count]
+    times = [("visit_started", -90), ("visit_failed", -60)]
+    times += [(name, time) for time in success_times for name in ("visit_started", "proposed")]
     times += [("visit_started", -30), ("visit_failed", 0)]
     fields = {"site": "s000", "wait_s": 0, "kind": "update", "epoch": -1, "slot": 0, "step": 0}
     events = [{"event": name, "time": time, **fields} for name, time in times]

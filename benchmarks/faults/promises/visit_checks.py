@@ -76,12 +76,12 @@ def _list_penalties(
     events: Sequence[dict], site_id: str, turn_times: Sequence[float], site_count: int
 ) -> Iterator[tuple[float, float]]:
     """Yield the time off the route that docs/walk.md allows after each failed visit."""
-    started_at, durations_s, success_count = 0.0, [], 0
+    started_at, durations_s, success_times = 0.0, [], list[float]()
     for event in (item for item in events if item["site"] == site_id):
         if event["event"] == "visit_started":
             started_at = event["time"] - event["wait_s"]
         elif event["event"] == "visit_failed":
-            success_count = 0
+            success_times = []
             durations_s.append(event["time"] - started_at)
             turn_count = (PENALTY_ROUND_COUNTS[: len(durations_s)][-1] + 1) * site_count
             delays_s = [time - event["time"] for time in turn_times if time > event["time"]]
@@ -90,8 +90,9 @@ def _list_penalties(
             # The interval includes the record with which the site passes the token on.
             yield started_at, event["time"] + (penalty_s if durations_s[1:] else HANDOFF_DELAY_S)
         elif event["event"] == "proposed" and event["kind"] == "update":
-            success_count += 1
-            if success_count == RESET_SUCCESS_COUNT:
+            success_times.append(started_at)
+            span_s = started_at - success_times[0]
+            if len(success_times) == RESET_SUCCESS_COUNT or span_s >= sum(durations_s):
                 durations_s = []
 
 

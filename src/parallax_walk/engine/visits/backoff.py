@@ -6,7 +6,8 @@ from parallax_walk.config.manifest import Policy
 
 # The rounds that a site stays off the route after its first, second, ... failure.
 SUSPENSION_ROUND_COUNTS = (0, 8, 64, 512)
-# This many consecutive successes reset the count of failures.
+# This many consecutive successes reset the count of failures. So do fewer that span as much time
+# as the failures took, which leaves at least half of the walk's time to successful visits.
 RESET_SUCCESS_COUNT = 16
 # Without a sweep, neighboring hung sites would pass the token among themselves.
 MIN_BASELINE_ROUND_COUNT = 1
@@ -20,7 +21,7 @@ class VisitBackoff:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self._get_time = get_time
         self._failure_count = self._success_count = 0
-        self._lost_s = 0.0
+        self._lost_s = self._first_success_at = 0.0
         self._suspended_until = float("-inf")
         self._first_round: int | None = None
         self._remaining_round_count = 0
@@ -45,10 +46,13 @@ class VisitBackoff:
         suspension_s = min(self._lost_s + LAST_FAILURE_FACTOR * duration_s, MAX_SUSPENSION_S)
         self._suspended_until, self._first_round = self._get_time() + suspension_s, None
 
-    def record_success(self) -> None:
+    def record_success(self, turn_started_at: float) -> None:
+        if not self._success_count:
+            self._first_success_at = turn_started_at
         self._success_count += 1
         self._suspended_until = float("-inf")
-        if self._success_count >= RESET_SUCCESS_COUNT:
+        span_s = turn_started_at - self._first_success_at
+        if self._success_count >= RESET_SUCCESS_COUNT or span_s >= self._lost_s:
             self._failure_count, self._lost_s = 0, 0.0
 
     def observe_round(self, walk_round: int, policy: Policy, member_count: int) -> None:

@@ -303,7 +303,7 @@ class Turn:
 
     def _finish_visit(self, update: Update, visit: Visit, child: ChildWeights) -> None:
         self._meter.measure_update(update)
-        self._context.visit_backoff.record_success()
+        self._context.visit_backoff.record_success(self.received_at)
         self._context.suspensions.record_turn()
         self._outcome = Outcome(Kind.UPDATE, child, visit)
 

@@ -31,6 +31,7 @@ class Failures(NamedTuple):
     # In local time.
     penalty_ends_at: float = 0.0
     success_count: int = 0
+    first_success_at: float = math.inf
 
 
 class Eligibility:
@@ -59,13 +60,17 @@ class Eligibility:
             )
         elif event == "proposed" and fields["kind"] == "update":
             old = self._failures.pop(host.boot_id, Failures())
-            if old.success_count + 1 < RESET_SUCCESS_COUNT:
-                self._failures[host.boot_id] = old._replace(success_count=old.success_count + 1)
+            count, started_at = old.success_count + 1, self._turn_started_at[host.boot_id]
+            first_at = min(old.first_success_at, started_at)
+            if count < RESET_SUCCESS_COUNT and started_at - first_at < old.total_duration_s:
+                self._failures[host.boot_id] = old._replace(
+                    success_count=count, first_success_at=first_at
+                )
 
     def has_penalty(self, site: int) -> bool:
         """Return whether repeated failures entitle the walk to leave `site` out."""
         host = self._simulation.hosts[site]
-        count, walk_round, _, penalty_ends_at, _ = self._failures.get(host.boot_id, Failures())
+        count, walk_round, _, penalty_ends_at, *_ = self._failures.get(host.boot_id, Failures())
         return (
             count > 1
             and _get_round(host) <= walk_round + PENALTY_ROUND_COUNTS[:count][-1]
