@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes
+from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node import asyncio_host
@@ -15,10 +16,10 @@ from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Spending
+from parallax_walk.protocol.spending import Guarantee, Spending
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY
 from parallax_walk.storage.state_directory import ensure_store_id
-from parallax_walk.training.privacy.budget import Mechanism
+from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.node.budget_consortium import REPORT, SITE_COUNT, STEP, BudgetConsortium
 
 LAST_SITE = SITE_COUNT - 1
@@ -391,6 +392,16 @@ def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases
     assert consortium.release_result(STEP)
 
 
+def add_site_again(consortium):
+    manifest = consortium.manifest
+    site, *other_sites = manifest.sites
+    added = changes.add_site(manifest, replace(site, site_id="new"), ["s001"]).sites[-1]
+    sites = (replace(added, site_id=site.site_id), *other_sites)
+    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1, sites=sites))
+    consortium.install_newest_manifest(1)
+    consortium.start_node(12)
+
+
 def test_site_that_was_added_after_a_recovery_needs_no_declaration(tmp_path, monkeypatch):
     consortium = BudgetConsortium(tmp_path, monkeypatch)
     backup = consortium.back_up_machine()
@@ -400,14 +411,62 @@ def test_site_that_was_added_after_a_recovery_needs_no_declaration(tmp_path, mon
         path.unlink()
     consortium.start_sites(consortium.sites[1:])
     consortium.expect_recovery()
-    manifest = consortium.manifest
-    site, *other_sites = manifest.sites
-    added = changes.add_site(manifest, replace(site, site_id="new"), ["s001"]).sites[-1]
-    sites = (replace(added, site_id=site.site_id), *other_sites)
-    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1, sites=sites))
-    consortium.install_newest_manifest(1)
-    consortium.start_node(12)
+    add_site_again(consortium)
     assert consortium.release_result(STEP)
+
+
+def test_new_site_with_outdated_neighbors_needs_no_declaration(tmp_path):
+    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
+    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 0, True, *[False] * 3)
+    for generation in (0, 2**60):
+        request = request._replace(generation=generation, has_joined_later=True)
+        assert not exchange.exchange_spending(request, False).needs_declaration
+
+
+def test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration(consortium):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(LARGE_STEP)
+    consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
+    consortium.restore_machine(backup, "empty_state")
+    consortium.start_sites(consortium.sites[1:])
+    consortium.expect_recovery()
+    add_site_again(consortium)
+    assert not consortium.release_result(STEP)
+    assert "was recovered" in consortium.backup.get_status().error
+
+
+@pytest.mark.parametrize("is_enrolment_private", [False, True])
+def test_recovery_while_privacy_is_off_needs_a_declaration_after_a_private_enrolment(
+    tmp_path, monkeypatch, is_enrolment_private
+):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    guarantee = Guarantee(is_enrolment_private, 8.0, 1e-7)
+    consortium.hosts[0].engine.spendings.announce_spending(Spending(guarantee=guarantee))
+    consortium.set_privacy(enabled=False)
+    restore_all_sites(consortium, consortium.back_up_machine())
+    start_and_recover(consortium)
+    consortium.set_privacy(enabled=True)
+    assert consortium.release_result(STEP) != is_enrolment_private
+
+
+@pytest.mark.parametrize("evidence", [None, "reboot", "deleted_marker"])
+def test_new_declaration_in_a_disk_image_is_rejected(tmp_path, monkeypatch, evidence):
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
+    monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
+    config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
+    config.notes.privacy_budget_file = tmp_path / "budget"
+    asyncio_host.open_store(config, b"").close()
+    budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
+    budget.declare_spending({"training": 0.1}, settings, has_restore_marker=True)
+    if evidence == "reboot":
+        (path := tmp_path / "boot_id").write_text("another boot")
+        monkeypatch.setattr("parallax_walk.training.privacy.budget.KERNEL_BOOT_ID_PATH", path)
+    elif evidence == "deleted_marker":
+        (tmp_path / "state" / "restore-marker").unlink()
+    asyncio_host.open_store(config, b"").close()
+    history = budget.files.read_history()
+    budget.check_declaration(history, settings, is_restored=True)
+    assert history.has_rejected_declaration == bool(evidence)
 
 
 def test_restart_leaves_the_files_as_they_are(consortium):

@@ -105,6 +105,19 @@ def test_declaration_before_the_start_covers_the_steps_up_to_the_next_charge(bud
         budget.verify_history(43)
 
 
+@pytest.mark.parametrize("charge_count", [0, 20])
+def test_declaration_of_the_whole_budget_holds_under_every_limit(budget, charge_count):
+    mechanism, lowered = Mechanism("training", 2.0, 0.25), replace(LONG_PLAN, epsilon=3)
+    for _ in range(charge_count):
+        budget.charge_release(mechanism, LONG_PLAN)
+    assert (budget.read_status(lowered).spent_share > 1) == bool(charge_count)
+    budget.declare_spending({"training": 1.0}, lowered)
+    for settings in (LONG_PLAN, replace(LONG_PLAN, epsilon=1000)):
+        assert budget.read_status(settings).spent_share == pytest.approx(1)
+        with pytest.raises(PrivacyBudgetError, match="budget is spent"):
+            budget.charge_release(mechanism, settings)
+
+
 def test_declared_share_bounds_no_lower_epsilon(budget):
     budget.declare_spending({"training": 0.1}, LONG_PLAN)
     assert budget.read_status(replace(LONG_PLAN, epsilon=12)).spent_share < 0.1

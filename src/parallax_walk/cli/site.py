@@ -84,13 +84,15 @@ def declare_budget(
     """State what was spent, after the budget file and its copies were lost. It never refunds.
 
     Take the highest values of the metrics parallax_privacy_spent_share and
-    parallax_privacy_held_out_spent_share, and round them up. 100 is always safe.
+    parallax_privacy_held_out_spent_share, and round them up. 100 is always safe: it ends that
+    kind of release under every later epsilon.
     """
     import math
 
     from parallax_walk.admin.doctor import load_site_manifest
     from parallax_walk.admin.training_check import open_site_budget
     from parallax_walk.config.loading import load_node_config
+    from parallax_walk.storage.marker_files import MARKER_NAME
 
     if math.isnan(training_percent + held_out_percent):
         raise typer.BadParameter("--training-percent and --held-out-percent must be numbers")
@@ -98,7 +100,9 @@ def declare_budget(
     manifest = load_site_manifest(config)
     budget, privacy = open_site_budget(config, manifest), manifest.training.privacy
     budget.declare_spending(
-        {"training": training_percent / 100, "held_out": held_out_percent / 100}, privacy
+        {"training": training_percent / 100, "held_out": held_out_percent / 100},
+        privacy,
+        has_restore_marker=Path(config.state_directory, MARKER_NAME).exists(),
     )
     status = budget.read_status(privacy)
     print_result(as_json, status, f"{status.describe_spending()}.")

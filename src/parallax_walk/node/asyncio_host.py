@@ -5,6 +5,7 @@ import os
 import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,8 +23,10 @@ from parallax_walk.protocol.verification import verify_ed25519
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.last_run import get_last_run_name
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
+from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
 from parallax_walk.storage.store import Store
+from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.workers.inference_client import InferenceClient
 from parallax_walk.workers.trainer_client import TrainerClient
 
@@ -46,6 +49,10 @@ def open_store(config: NodeConfig, signed_manifest: bytes) -> StateDirectory:
     directory = Path(config.state_directory)
     # Enrolment creates the database, so a missing one was lost.
     is_database_lost = not os.path.exists(directory / DATABASE_NAME)
+    if not os.path.exists(directory / MARKER_NAME):
+        # The budget's first exchange reports a directory that cannot be used.
+        with suppress(OSError):
+            PrivacyBudget(Path(config.notes.privacy_budget_file)).record_missing_restore_marker()
     store = StateDirectory(directory, config.ledger_retention_slots, paths)
     if is_database_lost:
         store.write_batch({PENDING_RESTORE_KEY: RestoreEvidence.LOST_STATE.value}, ())

@@ -38,7 +38,14 @@ class BudgetBackup:
     Create it before `site` starts, whose first write replaces the evidence of a restore.
     """
 
-    def __init__(self, budget: PrivacyBudget, site: SiteEngine, run_job: JobRunner) -> None:
+    def __init__(
+        self,
+        budget: PrivacyBudget,
+        site: SiteEngine,
+        run_job: JobRunner,
+        requires_privacy: bool = False,
+    ) -> None:
+        self._requires_privacy = requires_privacy
         self._budget = budget
         self._context = site.context
         self._replica = site.replica
@@ -188,13 +195,15 @@ class BudgetBackup:
             self._table.get_own_spending(),
             self._context.manifest.training.privacy,
             self._context.manifest.genesis.hash,
-            anchor.step_offset if anchor.lossy_generation > joined_generation else 0,
+            anchor.step_offset if anchor.lossy_generation else 0,
             self._replica.is_caught_up,
             self._replica.has_rejoined
             and self._context.manifest.serial >= self._replica.anchor.manifest_serial,
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
             has_lost_state=self._has_lost_state,
+            has_joined_later=anchor.lossy_generation <= joined_generation,
+            requires_privacy=self._requires_privacy,
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

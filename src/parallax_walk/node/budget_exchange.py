@@ -17,7 +17,7 @@ class ExchangeRequest(NamedTuple):
     known: Spending
     settings: PrivacySettings
     genesis_hash: bytes
-    # The step offset of the last lossy recovery since the site was added, or 0.
+    # The step offset of the last lossy recovery, or 0.
     generation: int
     is_caught_up: bool
     has_rejoined: bool
@@ -27,6 +27,10 @@ class ExchangeRequest(NamedTuple):
     has_all_replies: bool
     # Whether the replica has lacked its own state, which a certificate can reveal after the start.
     has_lost_state: bool = False
+    # Whether the manifest added the site after the recovery of `generation`.
+    has_joined_later: bool = False
+    # Whether the site requires privacy, whatever the manifest says.
+    requires_privacy: bool = False
 
 
 class ExchangeResult(NamedTuple):
@@ -128,18 +132,28 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
         declared = Spending(declarations=history.declared_costs)
         history.spending = history.spending.merge_copy(declared)
         history.verified_run_id = history.run_id
-    if not history.needs_all_replies:
+    # A new site whose neighbors are outdated must not record that it preceded a recovery.
+    if not history.needs_all_replies and (request.generation or request.has_rejoined):
         generation = max(_get_generation(history, request), request.generation)
         history.generations[request.genesis_hash] = generation
 
 
 def _get_generation(history: History, request: ExchangeRequest) -> int:
-    return max(history.generations.get(request.genesis_hash, 0), request.known.generation)
+    """Files with an entry for this consortium belong to a site that was a member before."""
+    default = request.generation if request.has_joined_later else 0
+    return max(history.generations.get(request.genesis_hash, default), request.known.generation)
 
 
 def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
     """Return whether a recovery since the files were last complete may have lost a release."""
-    uses_privacy = request.settings.enabled or bool(history.charges or history.spending.runs)
+    # Privacy may have been on between the backup of the files and the current manifest.
+    guarantee = request.known.guarantee
+    uses_privacy = (
+        request.settings.enabled
+        or request.requires_privacy
+        or bool(guarantee and guarantee.is_private)
+        or bool(history.charges or history.spending.runs)
+    )
     return uses_privacy and _get_generation(history, request) < request.generation
 
 

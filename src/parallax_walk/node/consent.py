@@ -46,6 +46,13 @@ class Consent:
         has_own_limits = own.requires_privacy is False or bool(own.max_epsilon and own.max_delta)
         return self.enrolment.is_confirmed or has_own_limits
 
+    @property
+    def requires_privacy(self) -> bool:
+        own = self._config
+        if own.requires_privacy is not None:
+            return own.requires_privacy
+        return self.enrolment.is_private or bool(own.max_epsilon or own.max_delta)
+
     def get_privacy_objection(self, manifest: Manifest) -> str | None:
         """Return why nothing may be computed from the notes under `manifest`, or None."""
         own, enrolment, privacy = self._config, self.enrolment, manifest.training.privacy
@@ -57,10 +64,7 @@ class Consent:
                 "back privacy-budget.enrolment.toml, or set max_epsilon and max_delta, or "
                 "requires_privacy = false, under [participation] in node.toml, and restart the node"
             )
-        requires_privacy = own.requires_privacy
-        if requires_privacy is None:
-            requires_privacy = enrolment.is_private or bool(own.max_epsilon or own.max_delta)
-        if not requires_privacy:
+        if not self.requires_privacy:
             return None
         if not privacy.enabled:
             return _describe_objection(manifest, "turns privacy off", "requires_privacy = false")

@@ -12,15 +12,23 @@ from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.spending import Account
-from parallax_walk.storage.continuity import get_runtime_directory
+from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
 from parallax_walk.storage.files import write_file
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
-from parallax_walk.training.privacy.history import Declaration, DeclarationState, History, Mechanism
+from parallax_walk.training.privacy.history import (
+    UNBOUNDED_COST,
+    Declaration,
+    DeclarationState,
+    History,
+    Mechanism,
+)
 from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import create_budget_error
 
 STATE_COPY_NAME = "privacy-budget-copy"
+# A declaration's marker file has the kernel's boot id, and then this if `restore-marker` existed.
+_RESTORE_MARKER_FLAG = b"has_restore_marker"
 
 
 class PrivacyBudget:
@@ -100,8 +108,16 @@ class PrivacyBudget:
         self._check_complete(history)
         return history.committed_visit_count
 
-    def declare_spending(self, shares: Mapping[Split, float], settings: PrivacySettings) -> None:
-        """Raise each split's spent share to that in `shares`, which accounts for missing steps."""
+    def declare_spending(
+        self,
+        shares: Mapping[Split, float],
+        settings: PrivacySettings,
+        has_restore_marker: bool = False,
+    ) -> None:
+        """Raise each split's spent share to that in `shares`, which accounts for missing steps.
+
+        A share of 1 means that no bound is known, so it holds under every limit.
+        """
         accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
             if history.has_pending_declaration and not self._is_declaration_valid(
@@ -110,12 +126,16 @@ class PrivacyBudget:
                 history.declaration = Declaration()
             run_id = history.start_run()
             declarations = {
-                (run_id, Account(accountant.order, split)): share * accountant.limit
+                (run_id, Account(accountant.order, split)): (
+                    UNBOUNDED_COST if share >= 1 else share * accountant.limit
+                )
                 for split, share in shares.items()
-                if share * accountant.limit > history.compute_cost(split, accountant)
+                if share >= 1
+                or share * accountant.limit > history.compute_cost(split, accountant)
                 or history.select_filter(split, accountant) != accountant
             }
-            write_file(self._marker_path, b"")
+            flag = _RESTORE_MARKER_FLAG * has_restore_marker
+            write_file(self._marker_path, KERNEL_BOOT_ID_PATH.read_bytes() + flag)
             history.declaration = Declaration(
                 run_id,
                 DeclarationState.NEW,
@@ -139,10 +159,21 @@ class PrivacyBudget:
             self._marker_path.unlink(missing_ok=True)
             return
         state = DeclarationState.SEEN_BY_NODE
-        predates_restore = is_restored and history.declaration.state is state
+        predates_restore = is_restored and (
+            history.declaration.state is state
+            or not self._read_marker().startswith(KERNEL_BOOT_ID_PATH.read_bytes())
+        )
         if predates_restore or not self._is_declaration_valid(history, settings):
             state = DeclarationState.REJECTED
         history.declaration = history.declaration._replace(state=state)
+
+    def record_missing_restore_marker(self) -> None:
+        """Invalidate a declaration after which `restore-marker` was deleted."""
+        if self._read_marker().endswith(_RESTORE_MARKER_FLAG):
+            write_file(self._marker_path, b"")
+
+    def _read_marker(self) -> bytes:
+        return self._marker_path.read_bytes() if self._marker_path.exists() else b""
 
     def _is_declaration_valid(self, history: History, settings: PrivacySettings) -> bool:
         declaration, path = history.declaration, self._marker_path

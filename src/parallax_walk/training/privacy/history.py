@@ -15,6 +15,8 @@ from parallax_walk.training.privacy.accountant import RenyiFilter
 
 # A smaller difference is an error of rounding between two sums of the same costs.
 _COST_TOLERANCE = 1e-9
+# A declared cost that exhausts every limit. It is finite because `Spending` must be.
+UNBOUNDED_COST = 1e9
 
 
 class Mechanism(NamedTuple):
@@ -232,4 +234,5 @@ class History(msgspec.Struct):
 
 def _get_bound(cost: float, account: Account, accountant: RenyiFilter) -> float:
     """A cost bounds the divergence at lower orders, and not at higher ones."""
-    return cost if accountant.order <= account.order else accountant.limit
+    is_bound = accountant.order <= account.order and cost < UNBOUNDED_COST
+    return cost if is_bound else accountant.limit
