@@ -16,9 +16,10 @@ from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Guarantee, Spending
+from parallax_walk.protocol.spending import Account, Guarantee, Spending
 from parallax_walk.storage.layout import PENDING_RESTORE_KEY
 from parallax_walk.storage.state_directory import ensure_store_id
+from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.node.budget_consortium import REPORT, SITE_COUNT, STEP, BudgetConsortium
 
@@ -467,6 +468,38 @@ def test_new_declaration_in_a_disk_image_is_rejected(tmp_path, monkeypatch, evid
     history = budget.files.read_history()
     budget.check_declaration(history, settings, is_restored=True)
     assert history.has_rejected_declaration == bool(evidence)
+
+
+def test_generation_is_announced_only_with_the_declared_cost(tmp_path):
+    budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
+    budget.declare_spending({"training": 0.6}, settings)
+    exchange = BudgetExchange(budget, Continuity.REBOOTED, None)
+    for has_quorum in (False, True):
+        request = ExchangeRequest(Spending(), settings, b"a", 2**60, True, *[has_quorum] * 3)
+        announced = exchange.exchange_spending(request, False).changes
+        assert bool(announced.generation) == bool(announced.declarations) == has_quorum
+
+
+def test_files_have_the_last_plain_step_before_a_private_visit_starts(consortium):
+    positions = []
+    consortium.loop.run_until(lambda: consortium.backup._started_at is None, 2)
+    consortium.backup.announce_plain_steps(5)
+    consortium.backup.call_when_exchanged(
+        lambda: positions.append(consortium.budget.files.read_history().data_position)
+    )
+    consortium.loop.run_for(0.1)
+    assert positions == [5]
+
+
+@pytest.mark.xfail(strict=True, reason="the totals of 0.4.0 do not show which order is the newest")
+def test_total_that_0_4_0_announced_under_a_lowered_epsilon_is_restored_exactly(tmp_path):
+    settings, costs = PrivacySettings(epsilon=6.0), {}
+    for epsilon, share in ((8.0, 0.03), (6.0, 0.46)):
+        accountant = create_filter(epsilon, settings.delta)
+        costs[1, Account(accountant.order, "training")] = share * accountant.limit
+    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
+    request = ExchangeRequest(Spending(costs=costs), settings, b"a", 0, *[True] * 4)
+    assert exchange.exchange_spending(request, False).status.spent_share == pytest.approx(0.46)
 
 
 def test_restart_leaves_the_files_as_they_are(consortium):

@@ -70,6 +70,8 @@ class BudgetBackup:
         self._queued_callbacks: list[Callable[[], None]] = []
         self._is_exchange_requested = False
         self._was_confirmed_at_exchange = False
+        # Whether steps without privacy were announced since the last exchange started.
+        self._has_new_plain_steps = False
         self._has_lost_state = self._replica.state.identity.has_lost_state
         self._replica.add_commit_listener(lambda records: self._record_lost_state())
         self._table.own_change_listeners.append(self.request_exchange)
@@ -116,7 +118,7 @@ class BudgetBackup:
 
     def call_when_exchanged(self, callback: Callable[[], None]) -> None:
         """Call `callback` once the files have all that the other sites have reported."""
-        if self._started_at is None:
+        if self._started_at is None and not self._has_new_plain_steps:
             callback()
         else:
             self.request_exchange(callback)
@@ -155,6 +157,7 @@ class BudgetBackup:
         """Steps without privacy advance the data position, and need no budget file."""
         if self._result is None or not self._result.has_missing_steps:
             self._table.announce_spending(Spending(end_position))
+            self._has_new_plain_steps = True
 
     def _record_lost_state(self) -> None:
         """The replica clears its flag when it rejoins, which can precede the next exchange."""
@@ -189,6 +192,7 @@ class BudgetBackup:
         self._started_at, self._is_exchange_requested = self._context.get_time(), False
         self._running_callbacks, self._queued_callbacks = self._queued_callbacks, []
         self._was_confirmed_at_exchange = self._quorum.is_confirmed
+        self._has_new_plain_steps = False
         anchor = self._replica.anchor
         joined_generation = self._context.manifest.sites[self._context.site].joined_generation
         request = ExchangeRequest(

@@ -132,8 +132,10 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
         declared = Spending(declarations=history.declared_costs)
         history.spending = history.spending.merge_copy(declared)
         history.verified_run_id = history.run_id
+    if history.needs_all_replies or history.has_pending_declaration:
+        return
     # A new site whose neighbors are outdated must not record that it preceded a recovery.
-    if not history.needs_all_replies and (request.generation or request.has_rejoined):
+    if request.generation or request.has_rejoined:
         generation = max(_get_generation(history, request), request.generation)
         history.generations[request.genesis_hash] = generation
 
