@@ -271,3 +271,13 @@ def test_removed_text_erases_no_other_stored_note_unasked(tmp_path, row, answer,
     for options in ([f"--double-entries={answer}"], []):
         assert prepare_rows(tmp_path, (1, 2, "a"), options=options)["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["other"]), ("erase", [])])
+def test_identifier_of_a_removal_by_text_asks_for_another_patient(tmp_path, answer, expected_notes):
+    prepare_rows(tmp_path, (1, "", "a"))
+    remove_records(tmp_path, {"mrn": 1, "note_id": 57, "text": "a"})
+    assert "--double-entries" in prepare_rows(tmp_path, (3, 57, "other"))["error"]
+    for options in ([f"--double-entries={answer}"], []):
+        assert prepare_rows(tmp_path, (3, 57, "other"), options=options)["error"] is None
+        assert read_all_notes(tmp_path) == expected_notes

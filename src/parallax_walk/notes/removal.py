@@ -224,7 +224,11 @@ def _withdraw_record(withdrawals: Withdrawals, record: NoteRecord) -> bool:
         elif record.text:
             _withdraw_unidentified_copy(withdrawals, record)
         return _withdraw_note_id(withdrawals, record.note_id)
-    return _withdraw_text(withdrawals, record) | _withdraw_note_id(withdrawals, record.note_id)
+    is_matched = _withdraw_text(withdrawals, record)
+    if is_matched and record.patient_id and not withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
+        value = id_digest + tables.key.digest_patient_id(record.patient_id)
+        withdrawals.record_entries([(Kind.UNCONFIRMED_NOTE_ID, value)])
+    return _withdraw_note_id(withdrawals, record.note_id) or is_matched
 
 
 def _withdraw_unidentified_copy(withdrawals: Withdrawals, record: NoteRecord) -> None:

@@ -1,12 +1,12 @@
 """Keeps withdrawn records out of an import, and follows their patients to other numbers."""
 
 from parallax_walk.notes.answers import require_answer
-from parallax_walk.notes.digests import hash_text
+from parallax_walk.notes.digests import DIGEST_BYTES, hash_text
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import DeletedNotes, Question
-from parallax_walk.notes.tables import StoredNote
+from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 
 
@@ -92,6 +92,13 @@ class WithdrawalFilter:
         if kinds == {Kind.TEXT_OF_PATIENT} and self._is_original_kept(record, entries[0], stored):
             withdrawals.clear_entries(entries)
             return False
+        if (
+            kinds == {Kind.NOTE_ID}
+            and not withdrawals.is_withdrawn(text)
+            and self._is_other_note(record, entries[0][1], patient)
+        ):
+            withdrawals.clear_entries(entries)
+            return False
         if kinds == {Kind.PATIENT} and record.note_id is not None:
             # A restored store may still have the note under another of its former patients.
             numbers = [entries[0][1], *([tables.get_unit(stored.unit_id).digest] if stored else ())]
@@ -149,6 +156,24 @@ class WithdrawalFilter:
         ):
             self._patients.add_shared_note(record, patient, id_digest, total_count=0)
 
+    def _is_other_note(self, record: NoteRecord, id_digest: bytes, patient: Unit | None) -> bool:
+        """Ask if a removal matched by text, and gave `id_digest` to another patient's note."""
+        tables = self._tables
+        query = """SELECT kind, value FROM withdrawal_entries
+            WHERE kind = ? AND value BETWEEN ? AND ? AND is_withdrawn"""
+        parameters = (Kind.UNCONFIRMED_NOTE_ID, id_digest, id_digest + b"\xff" * DIGEST_BYTES)
+        entry = tables.execute(query, parameters).fetchone()
+        if entry is None or record.patient_id is None:
+            return False
+        entries = self._withdrawals.list_patient_entries(record.patient_id)
+        entries += self._withdrawals.list_unit_entries(patient.unit_id) if patient else []
+        if (Kind.PATIENT, entry[1][DIGEST_BYTES:]) in entries:
+            return False
+        self._withdrawals.clear_entries([entry])
+        return is_double_entry_kept(
+            record, "a removal gave this note identifier another patient and another text"
+        )
+
     def _is_restored(self, note: StoredNote) -> bool:
         return self._withdrawals.read_state((Kind.PATIENT_NOTE_ID, note.id_digest or b"")) == 0
 
@@ -191,12 +216,15 @@ class WithdrawalFilter:
             self._patients.compare_withdrawn_text(record, text_hash)
 
 
-def is_double_entry_kept(record: NoteRecord) -> bool:
+def is_double_entry_kept(
+    record: NoteRecord,
+    cause: str = "this patient's text was removed or retracted under another identifier or none",
+) -> bool:
     answer = require_answer(
         record.answers,
         Question.DOUBLE_ENTRIES,
         record.format_location(),
-        "this patient's text was removed or retracted under another note identifier or none; pass "
-        "--double-entries keep if that did not mean such notes, or else --double-entries erase",
+        f"{cause}; pass --double-entries keep if that did not mean such notes, or else "
+        "--double-entries erase",
     )
     return answer == DeletedNotes.KEEP

@@ -42,6 +42,8 @@ class Kind(StrEnum):
     # Not a withdrawal: a note's identifier, then the number of an unconfirmed merge that its latest
     # row named.
     RETURNED_NOTE = "returned_note"
+    # Not a withdrawal: a note's identifier, then the patient of a request that matched by text.
+    UNCONFIRMED_NOTE_ID = "unconfirmed_note_id"
     # Not a withdrawal: the value of an entry that has matched no note so far.
     UNMATCHED = "unmatched"
     # Not a withdrawal: the entries that are older than this one are from format version 3.
