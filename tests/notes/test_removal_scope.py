@@ -281,3 +281,18 @@ def test_identifier_of_a_removal_by_text_asks_for_another_patient(tmp_path, answ
     for options in ([f"--double-entries={answer}"], []):
         assert prepare_rows(tmp_path, (3, 57, "other"), options=options)["error"] is None
         assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("patient_id", [2, ""])
+@pytest.mark.parametrize(("answer", "expected_notes"), [("same", []), ("other", ["b"])])
+def test_retraction_hides_no_move_to_a_removed_patient(
+    tmp_path, patient_id, answer, expected_notes
+):
+    prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"), (2, 3, "c"))
+    run_remove(tmp_path, "--patient=2")
+    rows = [(2, 1, "a", "final"), (patient_id, 1, "", "entered-in-error")]
+    header, options = (*HEADER, "state"), ["--status-column=state"]
+    assert "--moved-notes" in prepare_rows(tmp_path, *rows, header=header, options=options)["error"]
+    options.append(f"--moved-notes={answer}-patient")
+    assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

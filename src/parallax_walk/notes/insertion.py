@@ -163,6 +163,7 @@ class NoteImporter:
             self._deletions.add_deletion(record, id_digest)
         elif record.status in RETRACTED_STATUSES:
             if id_digest is None or self._deletions.confirm_retraction(record, id_digest, stored):
+                stored = stored and self._withdrawal_filter.apply_preceding_moves(record, stored)
                 self._retract_note(record, stored, id_digest, text_digest)
         elif self._withdrawal_filter.exclude_record(record, text_hash, stored):
             counts.withdrawn_count += 1

@@ -47,10 +47,21 @@ class WithdrawalFilter:
 
     def apply_deferred_records(self) -> None:
         """Call it after the last row."""
-        for id_digest, records in self._deferred_records.items():
-            for record in records:
-                stored = self._tables.find_note("id_digest = ?", id_digest)
-                self._apply_entries(record, hash_text(record.text), stored)
+        for id_digest in list(self._deferred_records):
+            self._apply_deferred_moves(id_digest)
+
+    def apply_preceding_moves(self, record: NoteRecord, stored: StoredNote) -> StoredNote | None:
+        """Call it before `record` retracts `stored`. Return that note if it is still stored."""
+        records = self._deferred_records.get(stored.id_digest, ())
+        if not any(record.patient_id in (None, other.patient_id) for other in records):
+            return stored
+        self._apply_deferred_moves(stored.id_digest)
+        return self._tables.find_note("id_digest = ?", stored.id_digest)
+
+    def _apply_deferred_moves(self, id_digest: bytes | None) -> None:
+        for record in self._deferred_records.pop(id_digest):
+            stored = self._tables.find_note("id_digest = ?", id_digest)
+            self._apply_entries(record, hash_text(record.text), stored)
 
     def _apply_entries(
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
