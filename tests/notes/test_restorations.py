@@ -1,6 +1,5 @@
 """Restoring a patient or a note affects no other, and holds in later exports."""
 
-
 from tests.notes.note_files import read_all_notes, run_remove
 from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
 from tests.notes.test_retractions import REPLACEMENT, build_version
@@ -76,3 +75,12 @@ def test_restoration_under_a_new_number_readmits_no_patient_with_its_templates(t
     prepare_rows(tmp_path, *rows, options=[RESTORE, "--moved-notes=same-patient"])
     prepare_rows(tmp_path, (1, 7, "new"), (2, 8, "withdrawn"))
     assert read_all_notes(tmp_path) == ["a", "b", "new", "own"]
+
+
+@pytest.mark.xfail(strict=True, reason="the list does not link a note identifier to its patient")
+def test_restored_patient_with_a_retraction_of_another_removed_patient_asks(tmp_path):
+    rows = [(1, 1, "a", "final", 1), (2, 2, "b", "final", 1)]
+    prepare_versions(tmp_path, rows)
+    run_remove(tmp_path, "--patient=1", "--patient=2")
+    prepare_versions(tmp_path, rows[:1], RESTORE)
+    assert prepare_versions(tmp_path, [(1, 2, "", VOID, 2), (1, 3, "new", "final", 1)])["error"]
