@@ -1,5 +1,7 @@
 """Restoring a patient or a note affects no other, and holds in later exports."""
 
+import pytest
+
 from tests.notes.note_files import read_all_notes, run_remove
 from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
 from tests.notes.test_retractions import REPLACEMENT, build_version
