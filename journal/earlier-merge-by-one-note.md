@@ -13,7 +13,8 @@ others. The fixtures `partial_move` and `changed_number` have the same rows apar
 until an export names the former number, only a question about every changed number would catch it.
 Amending the moved note before the upgrade can also make a merge look like a changed number.
 
-**Cost.** Removing a patient asks once after most true merges of two known patients by 0.4.0. The
+**Cost.** Removing a patient asks once after most true merges of two known patients by 0.4.0, because
+a deletion also reorders notes: only those that are older than every deleted note count as moved. The
 answer `other-patient` separates only the notes that were imported since the upgrade.
 
 **Test.** `tests/releases/test_notes_0_4_0.py`.

@@ -247,6 +247,10 @@ def test_earlier_merge_of_several_notes_needs_no_answer(sites, name, removed_cou
     assert report["removed_count"] == removed_count
 
 
+def test_deletion_of_another_patient_makes_no_earlier_merge_ambiguous(sites):
+    assert run_remove(sites["merge_beside_removal"], "--patient=1")["removed_count"] == 3
+
+
 def test_row_under_the_former_number_makes_an_earlier_merge_ambiguous(sites):
     site = sites["partial_move"]
     shutil.copytree(site / "out", site / "backup/out")

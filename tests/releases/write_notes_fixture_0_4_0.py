@@ -141,6 +141,14 @@ SITES = {
     ),
     "merge_into_older": build_move_site(["2.00", "2.00", "1.00"], [2], "2.00"),
     "two_note_merge": build_move_site([1, 1, 2], [0, 1], 2),
+    "merge_beside_removal": (
+        build_move_site([1, 1, 3, 2], [0, 1], 2)[0],
+        [
+            "prepare a.csv -o out --held-out-fraction=0",
+            "prepare b.csv -o out",
+            "remove out --patient=3",
+        ],
+    ),
     "partial_move": build_move_site([1, 1, 1], [0], 2),
     "changed_number": build_move_site([1, 1, 1], [0, 1, 2], 2),
     "short_numbers": (

@@ -39,7 +39,12 @@ def convert_merges(writer: StoreWriter, origin: NotesDatabase) -> None:
 
 
 def _count_moved_notes(note_ids: list[int], first_unused_id: int) -> int:
-    """Count the notes that follow a newer one. Deletions reorder those after `first_unused_id`."""
-    note_ids = [note_id for note_id in note_ids if note_id < first_unused_id]
+    """Count the notes that follow a newer one.
+
+    A deletion puts a newer note only before those with an id above `first_unused_id`.
+    """
     maxima = itertools.accumulate(note_ids, max)
-    return sum(note_id < maximum for note_id, maximum in zip(note_ids, maxima, strict=True))
+    return sum(
+        note_id < min(maximum, first_unused_id)
+        for note_id, maximum in zip(note_ids, maxima, strict=True)
+    )
