@@ -12,4 +12,7 @@ counts against the text's previous holder, and the changes are resolved in the o
 **Cost.** The run names that holder, so it asks for `--same-text`. Patients with the same templates
 in consecutive files may be asked about once.
 
+**Not fixed.** An old export with some of the texts, under a former number that the directory never saw,
+adds a unit if the run also names the current number. It equals a new patient with templates.
+
 **Test.** `tests/notes/test_misfiled_notes.py`.

@@ -356,6 +356,7 @@ def test_later_number_does_not_cancel_a_merge_into_a_removed_one(tmp_path):
     [
         [(7, "ab"), (8, "ab"), (9, "ab")],
         [(1, "ab"), (8, "ab"), (9, "ab")],
+        [(8, "ab"), (2, "abcd")],
         [(2, "ab"), (9, "abcd")],
     ],
 )
@@ -368,5 +369,14 @@ def test_further_change_of_a_number_without_note_identifiers_asks(tmp_path, nigh
     assert "--same-text" in run_unanswered(tmp_path, "exports", None)["error"]
     run_unanswered(tmp_path, "exports", None, "--same-text=same-patient")
     assert read_all_notes(tmp_path) == list("abcd")
-    run_remove(tmp_path, "--patient=9")
+    run_remove(tmp_path, f"--patient={number}")
     assert read_all_notes(tmp_path) == sorted(set("abcd") - set(texts))
+
+
+@pytest.mark.xfail(strict=True, reason="some texts of a patient whom the run names are templates")
+def test_old_export_under_an_unknown_former_number_adds_no_unit(tmp_path):
+    (tmp_path / "exports").mkdir()
+    prepare_rows(tmp_path, *((9, "", text) for text in "abcd"))
+    (tmp_path / "exports/1.csv").write_bytes(encode_rows(HEADER, (5, "", "a"), (5, "", "b")))
+    (tmp_path / "exports/2.csv").write_bytes(encode_rows(HEADER, (9, "", "e")))
+    assert run_unanswered(tmp_path, "exports", None)["error"] or len(list_units(tmp_path)) == 1
