@@ -115,8 +115,7 @@ def test_two_recoveries_of_one_generation_are_fenced(authorities):
         check_successor(parents[1], replace(merged, generation=1))
 
 
-@pytest.mark.parametrize("generations", [(1, 2), (2, 1)])
-def test_unrelated_recoveries_of_different_generations_are_fenced(authorities, generations):
+def sign_recoveries(authorities, generations):
     parents = []
     for generation, authority in zip(generations, authorities, strict=True):
         manifest = replace(authority.load_manifest(), generation=generation)
@@ -124,9 +123,23 @@ def test_unrelated_recoveries_of_different_generations_are_fenced(authorities, g
         parents.append(
             authority.sign_successor(changes.start_generation(manifest, Entry(record, b"")))
         )
+    return parents
+
+
+@pytest.mark.parametrize("generations", [(1, 2), (2, 1)])
+def test_unrelated_recoveries_of_different_generations_are_fenced(authorities, generations):
+    parents = sign_recoveries(authorities, generations)
     merged, warnings = sign_reconciliation(authorities[0], parents)
     assert merged.generation == 3
     assert any("parallax recover" in warning for warning in warnings)
+    assert any("more recoveries" in warning for warning in warnings) == (generations == (1, 2))
+
+
+@pytest.mark.xfail(strict=True, reason="a site cannot return to a lower generation")
+def test_history_of_the_copy_with_fewer_recoveries_is_kept(authorities):
+    parents = sign_recoveries(authorities, (1, 2))
+    merged, _ = sign_reconciliation(authorities[0], parents)
+    assert merged.recovery != parents[1].recovery
 
 
 def sign_random_edit(authority, generator):

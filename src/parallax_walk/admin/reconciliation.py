@@ -58,6 +58,12 @@ def sign_reconciliation(
                     "each copy signed its own recovery, so the walk stays stopped after the push; "
                     "then run `parallax recover` with the --url of a site that has this copy's"
                 )
+                if merged.recovery != kept.recovery:
+                    warnings.append(
+                        "the other copy has more recoveries, so `parallax recover` keeps the "
+                        "history that was recovered last, whatever its --url; before the push, "
+                        "copy a state directory of this copy's history and export its best version"
+                    )
             for parent in (kept, incoming):
                 warnings += _describe_moved_sites(merged, parent)
         for site_id in sorted(revoked_ids):
