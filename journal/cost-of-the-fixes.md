@@ -12,4 +12,7 @@ sites and no privacy, in three alternating runs on 32 cores of an AMD EPYC virtu
 The overhead is 1 to 8 ms higher in each pair, which is less than the spread between runs; other tenants
 disturbed the second pair. A bisection traced the CPU time to the [fix of seeded answers](seeded-answer-changed-under-load.md),
 under which the publication check drew its 16 seeded samples one at a time. They share a batch again.
-The 600-site scenarios were not run.
+
+The quorum for each privacy cost and the labels in file names were measured in the same way, on that scenario with
+privacy and visits of 500 ms. The share was 93.3%, 95.0% and 95.0% at 7d71d98, and 95.0% three times at 0161b77. One
+update is 1.7 points.
