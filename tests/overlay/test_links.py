@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.overlay import link_messages, links
+from parallax_walk.overlay import link_messages, links, liveness
 from parallax_walk.overlay.connection import Connection, ConnectionHandler
 from parallax_walk.overlay.framing import (
     LINK_CHANNEL,
@@ -204,6 +204,22 @@ def test_silent_cut_is_detected_and_the_link_returns(network):
         proxy.is_cut = False
         await wait_until(lambda: first.is_up(1) and second.is_up(0))
         await verify_delivery(first, second)
+
+    network.run_scenario(scenario)
+
+
+def test_site_learns_that_its_outgoing_traffic_does_not_arrive(network, monkeypatch):
+    monkeypatch.setattr(liveness, "BASE_TIMEOUT_S", 600)
+
+    async def scenario():
+        first, second = await network.start_pair()
+        outages, connection = [], first.layer._neighbors[1].link.connection
+        first.layer._on_outage_change = outages.append
+        connection.pause_writing()
+        await wait_until(lambda: outages[-1:] == [True])
+        connection.resume_writing()
+        await wait_until(lambda: outages[-1] is False)
+        assert second.changes == [(0, True)]
 
     network.run_scenario(scenario)
 

@@ -69,3 +69,22 @@ def test_outage_needs_a_first_link_and_five_silent_ticks():
     assert detector.has_outage
     assert detector.record_tick(TICK_INTERVAL_S, True)
     assert not detector.has_outage
+
+
+@pytest.mark.parametrize(
+    ("elapsed_s", "silence_reports", "has_outage"),
+    [
+        (TICK_INTERVAL_S, [True, True], True),
+        (TICK_INTERVAL_S, [True, False], False),
+        pytest.param(TICK_INTERVAL_S, [], False, id="neighbors_restart"),
+        pytest.param(2.0, [True, True], False, id="process_was_suspended"),
+    ],
+)
+def test_outbound_outage_needs_a_report_on_every_link(elapsed_s, silence_reports, has_outage):
+    detector = OutageDetector()
+    assert not any(detector.record_tick(TICK_INTERVAL_S, True, [False] * 2) for _ in range(10))
+    assert detector.record_tick(elapsed_s, True, silence_reports) == has_outage
+    # The loss of the links changes nothing, and a new link ends the outage.
+    assert not detector.record_tick(TICK_INTERVAL_S, False, [])
+    detector.record_tick(TICK_INTERVAL_S, True, [False])
+    assert not detector.has_outage

@@ -110,6 +110,19 @@ def test_walk_avoids_a_site_whose_links_stall_repeatedly(stall_s, up_s):
     assert simulation.get_status(1).is_trainer_ready
 
 
+def test_walk_avoids_a_site_whose_outgoing_traffic_stalls_repeatedly():
+    simulation = ScriptedSimulation(8, walk=WalkSettings())
+    steps = []
+    for _ in range(13):
+        for is_cut, duration_s in ((True, 1.85), (False, 0.1)):
+            simulation.links.set_cut(simulation.links.list_crossing([1]), is_cut)
+            simulation.loop.run_for(duration_s)
+        steps.append(simulation.checker.chosen[-1].step)
+    # 15.6 s hold 39 visits.
+    assert steps[-1] - steps[4] >= 35
+    assert "links stall repeatedly" in simulation.get_status(1).trainer_error
+
+
 def test_one_late_holder_does_not_lengthen_the_timeout_for_others():
     silence_timeouts = SilenceTimeouts()
     for _ in range(3):

@@ -45,7 +45,13 @@ class Refusal(msgspec.Struct, frozen=True, tag="refusal"):
     cause: str
 
 
-LinkMessage = LinkHello | Accept | Refusal
+class SilenceReport(msgspec.Struct, frozen=True, tag="silence"):
+    """The sender has received nothing on this link for MIN_OUTAGE_S, or receives again."""
+
+    is_silent: bool
+
+
+LinkMessage = LinkHello | Accept | Refusal | SilenceReport
 
 _decoder: msgspec.msgpack.Decoder[LinkMessage] = msgspec.msgpack.Decoder(LinkMessage)
 

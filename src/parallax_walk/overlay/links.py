@@ -18,7 +18,13 @@ from parallax_walk.errors import ConfigurationError, InvalidMessageError, Parall
 from parallax_walk.overlay.connection import Connection, ConnectionHandler, LinkLostError
 from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.handshake import Handshake
-from parallax_walk.overlay.link_messages import Accept, LinkHello, create_hello
+from parallax_walk.overlay.link_messages import (
+    Accept,
+    LinkHello,
+    LinkMessage,
+    SilenceReport,
+    create_hello,
+)
 from parallax_walk.overlay.liveness import (
     HEARTBEAT_TICK_COUNT,
     TICK_INTERVAL_S,
@@ -75,6 +81,14 @@ class _Link(ConnectionHandler):
         self.queue = SendQueue(self.connection, neighbor.rate)
         self._layer = layer
         self._neighbor = neighbor
+        # The values of the last SilenceReport that was sent, and of the last that was received.
+        self.is_inbound_silent = self.is_outbound_silent = False
+
+    def handle_link_message(self, message: LinkMessage) -> None:
+        if isinstance(message, SilenceReport):
+            self.is_outbound_silent = message.is_silent
+        else:
+            super().handle_link_message(message)
 
     def handle_frame(self, frame: bytes) -> None:
         self._layer._deliver_frame(self._neighbor.spec.site, frame)
@@ -282,7 +296,8 @@ class LinkLayer:
         self._tick_timer = self._call_later(TICK_INTERVAL_S, functools.partial(self._run_tick, now))
         links = [item.link for item in self._neighbors.values() if item.link]
         has_received = any(link.connection.has_received for link in links)
-        if self._outages.record_tick(now - previous_tick_at, has_received):
+        silence_reports = [link.is_outbound_silent for link in links]
+        if self._outages.record_tick(now - previous_tick_at, has_received, silence_reports):
             self._on_outage_change(self._outages.has_outage)
         limit_outliers([item.detector for item in self._neighbors.values() if item.link])
         for neighbor in list(self._neighbors.values()):
@@ -302,6 +317,9 @@ class LinkLayer:
             connection.close_connection(
                 LinkRefusedError(f"certificate {link.identity.serial} has expired")
             )
+        elif detector.is_silent != link.is_inbound_silent and connection.is_writable:
+            link.is_inbound_silent = detector.is_silent
+            connection.send_link_message(SilenceReport(detector.is_silent))
         elif connection.idle_tick_count >= HEARTBEAT_TICK_COUNT and connection.is_writable:
             connection.send_heartbeat()
 

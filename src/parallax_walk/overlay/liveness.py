@@ -29,6 +29,10 @@ class FailureDetector:
         self.max_timeout_s = float("inf")
 
     @property
+    def is_silent(self) -> bool:
+        return self._silence_s >= MIN_OUTAGE_S
+
+    @property
     def timeout_s(self) -> float:
         return min(self.adaptive_timeout_s, self.max_timeout_s + 2 * self._round_trip_s)
 
@@ -68,20 +72,32 @@ class FailureDetector:
 
 
 class OutageDetector:
-    """Notices that no link of a site carries anything, whether or not the links time out."""
+    """Notices that all links of a site stall in either direction, whether or not they time out."""
 
     def __init__(self) -> None:
         # The wait for the first link is no outage.
         self._silence_s = float("-inf")
+        self._has_outbound_outage = False
+        # The time since the last missed tick.
+        self._run_s = 0.0
 
     @property
     def has_outage(self) -> bool:
-        return self._silence_s >= MIN_OUTAGE_S
+        return self._silence_s >= MIN_OUTAGE_S or self._has_outbound_outage
 
-    def record_tick(self, elapsed_s: float, has_received: bool) -> bool:
-        """Return whether `has_outage` has changed."""
+    def record_tick(
+        self, elapsed_s: float, has_received: bool, silence_reports: Sequence[bool] = ()
+    ) -> bool:
+        """Return whether `has_outage` has changed.
+
+        `silence_reports` says for each link whether its peer reports that it receives nothing.
+        """
         had_outage, tick_s = self.has_outage, min(elapsed_s, _MAX_TICK_DURATION_S)
         self._silence_s = 0.0 if has_received else self._silence_s + tick_s
+        self._run_s = self._run_s + tick_s if elapsed_s < 2 * TICK_INTERVAL_S else 0.0
+        if silence_reports:
+            # Earlier reports can result from a suspension, which the engine has already counted.
+            self._has_outbound_outage = all(silence_reports) and self._run_s >= MIN_OUTAGE_S
         return self.has_outage != had_outage
 
 

@@ -68,7 +68,7 @@ class SimulatedLinks:
         self.hosts: dict[int, SimulatedHost] = {}
         self.message_faults: dict[int, MessageFaults] = {}
         self.sent_bytes = 0
-        # By site: since when no heartbeat reaches it, and when its last outage ended.
+        # By site: since when no link works in both directions, and when its last outage ended.
         self._silent_since: dict[int, float] = {}
         self.outage_ended_at: dict[int, float] = {}
         self.endpoints = [
@@ -176,7 +176,7 @@ class SimulatedLinks:
         now, is_running = self._loop.now, self._is_running(site)
         if is_running and not any(
             end.connection_id is not None
-            and not end.peer.cut_count
+            and not (end.cut_count or end.peer.cut_count)
             and self._is_running(end.peer.site)
             for end in self.endpoints[site].values()
         ):
