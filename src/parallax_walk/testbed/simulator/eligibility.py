@@ -60,8 +60,9 @@ class Eligibility:
             )
         elif event == "proposed" and fields["kind"] == "update":
             old = self._failures.pop(host.boot_id, Failures())
-            count, started_at = old.success_count + 1, self._turn_started_at[host.boot_id]
-            first_at = min(old.first_success_at, started_at)
+            # A candidate that repeats another site's update may have had no turn.
+            started_at = self._turn_started_at.get(host.boot_id, 0.0)
+            count, first_at = old.success_count + 1, min(old.first_success_at, started_at)
             if count < RESET_SUCCESS_COUNT and started_at - first_at < old.total_duration_s:
                 self._failures[host.boot_id] = old._replace(
                     success_count=count, first_success_at=first_at
