@@ -2,7 +2,8 @@
 
 import pytest
 
-from parallax_walk.engine.messages import DiffChunk, WeightsChunk
+from parallax_walk.engine.messages import DiffChunk, WeightsChunk, WeightsRequest
+from parallax_walk.overlay.router import TOKEN_PRIORITY
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -68,3 +69,23 @@ def test_acceptor_that_cannot_send_weights_gives_way():
                 for handler in handlers
             ]
     simulation.wait_for_saves(200, timeout_s=300)
+
+
+def test_request_for_a_discarded_update_does_not_delay_the_next_fetch(monkeypatch):
+    simulation = ScriptedSimulation(7)
+    simulation.hosts[1].engine.context.network._handlers[WeightsRequest].clear()
+    weights, requests = simulation.hosts[0].engine.weights, []
+    discarded_hash, next_hash, parent_hash = (bytes([value]) * 32 for value in range(3))
+    lineages = {item: [item, parent_hash] for item in (discarded_hash, next_hash)}
+    get_lineage = weights._inbox.get_lineage
+    monkeypatch.setattr(
+        weights._inbox, "get_lineage", lambda item: lineages.get(item) or get_lineage(item)
+    )
+    simulation.hosts[2].engine.context.network.subscribe(
+        WeightsRequest, lambda _, request: requests.append(request)
+    )
+    for weights_hash, sources, poll_count in ((discarded_hash, [1], 200), (next_hash, [2], 5)):
+        for _ in range(poll_count):
+            weights.require("test", weights_hash, [sources].copy, TOKEN_PRIORITY)
+            simulation.loop.run_for(0.1)
+    assert any(next_hash in request.weights_hashes for request in requests)

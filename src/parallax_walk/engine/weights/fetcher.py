@@ -175,9 +175,11 @@ class Fetcher:
             if idle_s > LOST_SITE_TIMEOUT_S and not request.path_sites <= reachable:
                 fetch.request = None
                 return False
-            if idle_s < self.get_stall_timeout_s(request.source) * 1.5 ** min(
-                fetch.timeout_count, 5
-            ):
+            timeout_s = self.get_stall_timeout_s(request.source)
+            # The token does not wait out the backoff of a request for a discarded update.
+            if request.weights_hashes[0] in lineage or request.priority >= PUBLICATION_PRIORITY:
+                timeout_s *= 1.5 ** min(fetch.timeout_count, 5)
+            if idle_s < timeout_s:
                 return True
             fetch.timeout_count += 1
             self._context.log_event(
