@@ -58,9 +58,7 @@ def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another():
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].rollback_serial, 60)
 
 
-def test_acceptor_that_cannot_send_weights_gives_way():
-    simulation = ScriptedSimulation(7)
-    site = simulation.list_acceptors()[0]
+def drop_sent_weights(simulation, site):
     for other in simulation.list_others([site]):
         for message_type in (DiffChunk, WeightsChunk):
             handlers = simulation.hosts[other].engine.context.network._handlers[message_type]
@@ -68,6 +66,11 @@ def test_acceptor_that_cannot_send_weights_gives_way():
                 lambda origin, message, handler=handler: origin == site or handler(origin, message)
                 for handler in handlers
             ]
+
+
+def test_acceptor_that_cannot_send_weights_gives_way():
+    simulation = ScriptedSimulation(7)
+    drop_sent_weights(simulation, simulation.list_acceptors()[0])
     simulation.wait_for_saves(200, timeout_s=300)
 
 
@@ -89,3 +92,13 @@ def test_request_for_a_discarded_update_does_not_delay_the_next_fetch(monkeypatc
             weights.require("test", weights_hash, [sources].copy, TOKEN_PRIORITY)
             simulation.loop.run_for(0.1)
     assert any(next_hash in request.weights_hashes for request in requests)
+
+
+@pytest.mark.xfail(strict=True, reason="the election can return the token to that acceptor")
+def test_acceptor_that_gives_way_is_no_receiver_in_that_election():
+    simulation = ScriptedSimulation(7)
+    site = simulation.list_acceptors()[0]
+    drop_sent_weights(simulation, site)
+    assert simulation.loop.run_until(lambda: simulation.event_counts["visit_failed"], 60)
+    simulation.loop.run_for(0.5)
+    assert site not in simulation.hosts[site].engine.context.topology.get_view().trainable
