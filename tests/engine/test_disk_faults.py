@@ -12,7 +12,7 @@ from parallax_walk.engine.versions.review import is_verdict_pending
 from parallax_walk.errors import StorageError
 from parallax_walk.node import backend
 from parallax_walk.status import PauseCause
-from parallax_walk.storage.layout import find_snapshot_name
+from parallax_walk.storage.layout import find_snapshot_name, get_blob_name, parse_blob_name
 from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -258,3 +258,14 @@ def test_site_without_room_for_weights_keeps_serving_its_newest_version():
         simulation.hosts[2].engine.reads.resolve_version(0, lambda item: steps.append(item.step))
         simulation.loop.run_for(2)
     assert steps == sorted(steps) and len(steps) == 20
+
+
+def test_torn_snapshot_does_not_delete_the_diff_of_the_same_weights():
+    simulation = ScriptedSimulation(3, walk=WalkSettings(publish_interval_s=120.0))
+    simulation.stop_sites(simulation.sites)
+    for machine in simulation.machines:
+        for weights_hash, base_hash in map(parse_blob_name, list(machine.disk.blobs)):
+            if base_hash is not None:
+                machine.disk.blobs[get_blob_name(weights_hash, None)] = b"torn"
+    simulation.start_sites(simulation.sites)
+    simulation.expect_resumption()

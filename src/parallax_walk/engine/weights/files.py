@@ -61,6 +61,9 @@ class WeightFiles:
         self._last_write_size = 1
         self._is_probing = False
         self._reread_at = -math.inf
+        # Further files that the disk had at the start, with their hash and base. One replaces the
+        # indexed file of its hash if that is corrupt, so it stays until that is verified.
+        self._duplicates: dict[str, tuple[bytes, bytes | None]] = {}
         self._index_stored_files()
         self._update_unusable()
 
@@ -190,12 +193,17 @@ class WeightFiles:
         if now - self._collected_at < COLLECTION_INTERVAL_S:
             return
         self._collected_at = now
+        for name, (weights_hash, _) in list(self._duplicates.items()):
+            if weights_hash in self._verified or weights_hash not in self._bases:
+                del self._duplicates[name]
+                self._garbage.append(name)
         needed: set[bytes] = set()
         unreadable = [item for item in self._bases if item not in self and self._get_lineage(item)]
         for item in {
             *get_pinned_hashes(),
             *self._pins_of_write,
             *unreadable[:MAX_UNREADABLE_COUNT],
+            *(base for _, base in self._duplicates.values()),
         }:
             while item is not None and item not in needed:
                 needed.add(item)
@@ -219,6 +227,10 @@ class WeightFiles:
         self._context.log_event(events.WeightsUnreadable(cause=str(error)))
         if isinstance(error, CorruptDataError | MissingBlobError):
             self._remove_from_index(weights_hash)
+            for duplicate, (item, _) in self._duplicates.items():
+                if item == weights_hash:
+                    self._add_to_index(duplicate, *self._duplicates.pop(duplicate))
+                    break
         else:
             self._unreadable_since.setdefault(weights_hash, self._context.get_time())
         self._update_unusable()
@@ -377,6 +389,8 @@ class WeightFiles:
                 self._add_to_index(name, *remaining.pop(name))
         # In the order of writing.
         self._bases = {item: self._bases[item] for item in hashes}
+        garbage, self._garbage = self._garbage, []
+        self._duplicates = {name: parsed for name in garbage if (parsed := parse_blob_name(name))}
 
     def _add_to_index(self, name: str, weights_hash: bytes, base_hash: bytes | None) -> None:
         """Index one file. Of two files for the same weights, a snapshot is kept."""
