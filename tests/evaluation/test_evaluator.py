@@ -12,7 +12,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
-from parallax_walk.evaluation.types import EvaluationPlan, EvaluationTask
+from parallax_walk.evaluation.types import UNKNOWN_EXAMPLE_SHARE, EvaluationPlan, EvaluationTask
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.node.consent import Consent, Enrolment
 from parallax_walk.node.evaluator import MAX_EXAMPLE_RELEASE_COUNT, WorkerEvaluator
@@ -161,6 +161,47 @@ def test_unconfirmed_report_is_kept_unless_its_budget_was_outdated(restore_count
         create_counting_client(), [PLAN] * 3, PrivacySettings(), steps=[2] * 3, backup=backup
     )
     assert results[:2] == [error, error] and results[2].comparison.loss.value == expected_loss
+
+
+def create_share_client(charged_shares):
+    """Append each charged release to `charged_shares`. The notes' `command_id` is always 1."""
+
+    async def measure_version(versions, request):
+        if request.command_id == 1:
+            return Measurement(example_share=request.example_share, command_id=1)
+        if not request.may_release_example_share:
+            return Measurement(example_share=UNKNOWN_EXAMPLE_SHARE)
+        charged_shares.append(Estimate(len(charged_shares) / 100, 0.1))
+        return Measurement(example_share=charged_shares[-1], command_id=1)
+
+    return SimpleNamespace(measure_version=measure_version)
+
+
+@pytest.mark.parametrize("restore_count", [0, 1])
+def test_unconfirmed_example_share_is_kept_unless_its_budget_was_outdated(restore_count):
+    error, charged_shares = WorkerError("no quorum"), []
+    errors = iter([None, *[error] * 15])
+
+    def announce_spending(_, callback):
+        if result := next(errors, None):
+            backup.restore_count = restore_count
+        callback(result)
+
+    backup = SimpleNamespace(
+        restore_count=0, announce_spending=announce_spending, get_refusal=lambda: None
+    )
+    client, plans = create_share_client(charged_shares), [replace(PLAN, measures_loss=False)] * 10
+    results = evaluate_plans(client, plans, PrivacySettings(), steps=[2] * 10, backup=backup)
+    assert len(charged_shares) == 1 + restore_count
+    assert results == [error] * 8 + [Measurement(example_share=charged_shares[-1])] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="a restart resets the count of example share releases")
+def test_limit_on_example_share_releases_holds_across_restarts():
+    charged_shares, plan = [], replace(PLAN, measures_loss=False)
+    for _ in range(MAX_EXAMPLE_RELEASE_COUNT + 1):
+        evaluate_version(create_share_client(charged_shares), PrivacySettings(), plan=plan)
+    assert len(charged_shares) <= MAX_EXAMPLE_RELEASE_COUNT
 
 
 def test_repetition_counts_only_beyond_that_of_the_base_model():

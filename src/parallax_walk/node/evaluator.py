@@ -52,6 +52,8 @@ class WorkerEvaluator:
         # The last private release whose cost the acceptors have stored.
         self._last_release = Measurement()
         self._charged_report: ChargedReport | None = None
+        # A charged `example_share` whose cost is unconfirmed, with `restore_count` at its charge.
+        self._unconfirmed_share: tuple[Measurement, int] | None = None
         self._example_release_count = 0
 
     def start_evaluation(
@@ -100,6 +102,11 @@ class WorkerEvaluator:
             await self._announce_spending(self._backup.restore_count)
             if self._backup.get_refusal():
                 request = replace(request, abstention_cause=AbstentionCause.UNREADABLE)
+            elif (pending := self._unconfirmed_share) and pending[1] == self._backup.restore_count:
+                release = await self._confirm_release(*pending)
+                request = replace(
+                    request, example_share=release.example_share, command_id=pending[0].command_id
+                )
         restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)
         if measurement.abstention_cause == AbstentionCause.UNREADABLE:
@@ -108,6 +115,7 @@ class WorkerEvaluator:
         comparison = measurement.comparison
         if _is_charged(request, measurement):
             self._example_release_count = 0 if comparison else self._example_release_count + 1
+            self._unconfirmed_share = None if comparison else (measurement, restore_count)
             if comparison:
                 self._charged_report = ChargedReport(key, measurement, restore_count)
             return await self._confirm_release(measurement, restore_count)
@@ -118,7 +126,7 @@ class WorkerEvaluator:
     async def _confirm_release(self, measurement: Measurement, restore_count: int) -> Measurement:
         if budget_error := await self._announce_spending(restore_count):
             raise budget_error
-        self._last_release = measurement
+        self._last_release, self._unconfirmed_share = measurement, None
         return replace(measurement, command_id=0)
 
     async def _announce_spending(self, restore_count: int) -> ParallaxError | None:
