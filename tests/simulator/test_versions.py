@@ -408,3 +408,36 @@ def test_status_names_the_step_to_return_to_if_damage_leaves_no_trainer(monkeypa
         )
 
     simulation.wait_until(has_advice, 300)
+
+
+@pytest.mark.parametrize("is_idle", [True, False])
+def test_close_version_is_published_after_a_site_with_notes_restarts(monkeypatch, is_idle):
+    share = Estimate(0.0, 0.05)
+    loss, change = Estimate(4.0, 0.01), Estimate(-1.0, 0.01)
+    comparison = Comparison(loss, change, Estimate(5.0, 0.01), None, share, budget_share=1 / 6)
+
+    def measure_version(self, task):
+        if self._host.site > 1:
+            return Measurement(abstention_cause=AbstentionCause.NO_NOTES, distance=0.0)
+        result = comparison if task.plan.measures_loss else None
+        return Measurement(result, distance=0.0, example_share=share)
+
+    package = "parallax_walk.engine.versions"
+    monkeypatch.setattr(f"{package}.review.get_loss_source", lambda _: "private notes/16")
+    monkeypatch.setattr(f"{package}.verdict.compute_next_measurement_step", lambda *_: 10**6)
+    monkeypatch.setattr(evaluator.SimulatedEvaluator, "measure_version", measure_version)
+    simulation = VersionSimulation(monkeypatch, site_count=5)
+    simulation.wait_until(lambda: simulation.head.published.distance is not None)
+    simulation.stop_sites([1])
+    simulation.wait_until(lambda: simulation.hosts[0].engine.replica.anchor.review.held)
+    notice, published = simulation.get_status(0).publication_notice, simulation.head.published
+    if is_idle:
+        simulation.authority.pause_walk()
+    simulation.loop.run_for(15)
+    assert simulation.head.published == published
+    step = simulation.head.step
+    simulation.start_sites([1])
+    simulation.wait_until(lambda: simulation.head.published.step >= step)
+    simulation.wait_until(lambda: simulation.get_status(0).publication_notice is None)
+    assert f"{simulation.manifest.sites[1].site_id} sent no report" in notice
+    assert "pin-texts" not in notice

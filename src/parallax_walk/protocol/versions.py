@@ -78,6 +78,8 @@ class HeldVersion(Extensible, frozen=True):
     error: float | None = None
     # The site at which `value` was measured, if it is not a mean over sites.
     site: int | None = None
+    # Whether its distance is within the limit, but too few sites gave an `example_share`.
+    is_close: bool = False
 
 
 class AbstentionCause(StrEnum):
@@ -88,6 +90,7 @@ class AbstentionCause(StrEnum):
     TOO_FEW_UNITS = "too_few_units"
     UNREADABLE = "unreadable"
     FAILED = "failed"
+    NO_REPORT = "no_report"
 
 
 class Abstention(Extensible, frozen=True):

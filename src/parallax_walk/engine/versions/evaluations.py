@@ -112,6 +112,14 @@ class Evaluations:
         deadline_s = max(min_wait_s, spread_s + STRAGGLER_FACTOR * times_s[count - 1])
         return reports if waited_s >= deadline_s else None
 
+    def list_missing_sites(self) -> list[int]:
+        """Return the members without a report, unless the limit on answers was reached."""
+        current = self._current
+        if not current or len(current.reports) >= MAX_ANSWER_FACTOR * current.plan.evaluator_count:
+            return []
+        sites = enumerate(self._context.manifest.sites)
+        return [index for index, site in sites if not site.removed and index not in current.reports]
+
     def poll(self) -> None:
         context, anchor, current = self._context, self._replica.anchor, self._current
         is_pending = is_verdict_pending(anchor) and self._replica.is_caught_up

@@ -34,6 +34,7 @@ _ABSTENTION_TEXTS: dict[str, str] = {
         "cannot use its notes or its budget file (run `parallax doctor` there)"
     ),
     AbstentionCause.FAILED: "failed to evaluate (see `parallax status` there)",
+    AbstentionCause.NO_REPORT: "sent no report (check that its node is running and reachable)",
 }
 _EVIDENCE_ADVICE = (
     "for more evidence, add held-out patients with `parallax data prepare`, or pin public "
@@ -47,6 +48,8 @@ IMPORT_PAUSE_REASON = (
 
 
 def explain_hold(manifest: Manifest, held: HeldVersion) -> str:
+    if held.is_close:
+        return "too few sites confirmed that their notes are still plain text"
     if held.cause == HoldCause.UNVERIFIED and held.error is None:
         return "it is not verified by its distance, and too few sites measured its loss"
     site_id = None if held.site is None else manifest.sites[held.site].site_id
@@ -82,7 +85,7 @@ def explain_publication(manifest: Manifest, record: Record) -> str | None:
         parts.append("a site may have added examples, so publication requires a measurement")
     is_waiting = (
         is_private_source(review.loss_source)
-        and (held is not None or not review.is_plain_text)
+        and ((held is not None and not held.is_close) or not review.is_plain_text)
         and record.step < review.next_measurement_step
         and record.step > record.staged.step
         and not is_verdict_pending(record)
@@ -96,6 +99,8 @@ def explain_publication(manifest: Manifest, record: Record) -> str | None:
         explain_abstention(manifest.sites[item.site].site_id, item.cause)
         for item in review.abstentions
     ]
-    if is_waiting or is_evidence_missing(record):
+    causes = {item.cause for item in review.abstentions}
+    needs_only_reports = held and held.is_close and causes == {AbstentionCause.NO_REPORT}
+    if is_waiting or (is_evidence_missing(record) and not needs_only_reports):
         parts.append(_EVIDENCE_ADVICE)
     return "; ".join(parts) or None

@@ -42,7 +42,12 @@ HELD_INTERVAL_SHARE = 0.25
 # An idle walk may have made its last version, which is measured up to this much earlier than due.
 IDLE_STEP_FACTOR = 1.25
 # Operators can end these abstentions, so an idle walk evaluates again, with exponential backoff.
-RETRIED_CAUSES = (AbstentionCause.UNREADABLE, AbstentionCause.NO_CONSENT, AbstentionCause.FAILED)
+RETRIED_CAUSES = (
+    AbstentionCause.UNREADABLE,
+    AbstentionCause.NO_CONSENT,
+    AbstentionCause.FAILED,
+    AbstentionCause.NO_REPORT,
+)
 MAX_RETRY_DELAY_S = 600.0
 
 
@@ -109,7 +114,13 @@ class Publisher:
                 min_age_s = min(spread_s + self.archive.get_stagger_s(), interval_s / 2)
                 if reports is None or age_s < min_age_s:
                     return fields
-                review, published = judge_version(manifest, parent, reports, trainable_count)
+                review, published = judge_version(
+                    manifest,
+                    parent,
+                    reports,
+                    trainable_count,
+                    self.evaluations.list_missing_sites(),
+                )
                 return VersionFields(parent.staged, published or parent.published, review)
             # Every copy of the staged version may have been lost before it spread.
             spreading_s = min(age_s, self._context.get_time() - self._staged_at)
@@ -131,7 +142,8 @@ class Publisher:
             if is_idle and current.update_count * IDLE_STEP_FACTOR >= due_count:
                 review = replace(review, next_measurement_step=0)
             share = HELD_INTERVAL_SHARE if review.consecutive_held_count else 1
-            may_be_close = review.is_plain_text and get_current_hold(parent) is None
+            held = get_current_hold(parent)
+            may_be_close = review.is_plain_text and (held is None or held.is_close)
             is_due = (age_s >= share * interval_s or is_idle) and (
                 may_be_close or current.step >= review.next_measurement_step
             )

@@ -71,10 +71,12 @@ def judge_version(
     record: Record,
     reports: Sequence[EvaluationReport],
     trainable_count: int = 0,
+    missing_sites: Sequence[int] = (),
 ) -> PublicationDecision:
     """Decide on `record.staged`. At least one of `reports` must have a measurement.
 
     The evaluators were drawn from `trainable_count` sites, or from all members if that is 0.
+    `missing_sites` sent no report, and are recorded as abstentions if too few sites contributed.
     """
     review = _record_costs(manifest, record, reports, trainable_count or count_members(manifest))
     review, reports, evidence = select_reference(manifest, review, record.published, reports)
@@ -117,7 +119,19 @@ def judge_version(
     if distance <= get_max_distance(manifest, review):
         version = replace(version, compared_step=baseline_step)
         return _publish_close_version(review, version, distance)
+    if evidence is None and has_examples is None:
+        review = _record_missing_sites(review, missing_sites)
+        if distances and statistics.median_high(distances) <= get_max_distance(manifest, review):
+            held = replace(held, is_close=True)
     return _hold_version(review, held)
+
+
+def _record_missing_sites(review: Review, sites: Sequence[int]) -> Review:
+    """At least one of `sites` is listed, because an idle walk's retry depends on that."""
+    missing = [Abstention(site, AbstentionCause.NO_REPORT) for site in sites]
+    others = [item for item in review.abstentions if item.cause != AbstentionCause.NO_REPORT]
+    abstentions = (*others[: MAX_LISTED_COUNT - bool(missing)], *missing)
+    return replace(review, abstentions=abstentions[:MAX_LISTED_COUNT])
 
 
 def _compute_publication_margin(review: Review) -> float:
