@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
+**Open.** While no other site can train, the holder keeps the token.
+
 **Test.** `test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another` in `tests/engine/test_failing_candidate.py`.

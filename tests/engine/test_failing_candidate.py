@@ -47,10 +47,24 @@ def test_acceptor_without_weights_does_not_delay_a_regeneration():
     simulation.wait_for_saves(2, timeout_s=5)
 
 
-def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another():
+@pytest.mark.parametrize(
+    "has_trainers",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="only a site that can train gets the token"
+            ),
+        ),
+    ],
+)
+def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another(has_trainers):
     simulation = ScriptedSimulation(7)
     simulation.wait_for_saves(10)
     simulation.authority.pause_walk()
+    for host in () if has_trainers else simulation.hosts.values():
+        host.trainer.is_ready = lambda: False
     simulation.loop.run_for(30)
     holder = simulation.checker.chosen[-1].next_holder.site
     simulation.hosts[holder].engine.publisher.archive.require_weights = lambda _: None
