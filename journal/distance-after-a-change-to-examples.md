@@ -10,8 +10,8 @@ the id of its last data command is unchanged. Otherwise it releases that one sta
 The id changes with every command, whether or not a note changed, so the occasion of a release depends on no note. Shares that show examples hold versions until a
 measurement. One site's share above four errors suffices, and all evaluators are asked instead of three.
 
-**Cost.** At most 1/24 of a report after a data command or a restart, and at most six times between two reports, so a quarter more at worst. After the sixth, versions wait for
-a measurement. The count is in memory, and a restart resets it. Up to 48 sites compute the distance. Members can tell that a data command or a restart took place.
+**Cost.** At most 1/24 of a report after a data command, and at most six times between two reports, so a quarter more at worst. After the sixth, versions wait for
+a measurement. Up to 48 sites compute the distance. Members can tell that a data command took place.
 Reports have two appended fields, and records one.
 
 **What remains.** A share within the noise passes as plain text, in a measurement too.

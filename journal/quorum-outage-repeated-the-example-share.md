@@ -5,11 +5,6 @@ It reached the limit of six releases, and the version was then held as if the si
 
 **Cause.** The node kept a paid comparison until a quorum had stored its cost, but dropped a paid share.
 
-**Fix.** The node keeps the share, and confirms its cost before it reads notes again. It drops the share if the budget was restored since the charge.
-No format changes.
+**Fix.** A paid share is kept, [now in the budget file](restarts-repeated-the-example-share.md), and sent once a quorum has its cost.
 
-**What remains.** The share and the count of releases are in memory. Each restart costs one release, charged to the budget, and resets the count.
-Storing them was not attempted.
-
-**Tests:** `test_unconfirmed_example_share_is_kept_unless_its_budget_was_outdated`, and the expected failure
-`test_limit_on_example_share_releases_holds_across_restarts`.
+**Tests:** `test_example_share_leaves_only_once_its_cost_is_confirmed` and `test_example_share_is_released_once_after_each_data_command`.

@@ -12,10 +12,10 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.errors import WorkerError
-from parallax_walk.evaluation.types import UNKNOWN_EXAMPLE_SHARE, EvaluationPlan, EvaluationTask
+from parallax_walk.evaluation.types import EvaluationPlan, EvaluationTask
 from parallax_walk.inference.types import GenerationChunk
 from parallax_walk.node.consent import Consent, Enrolment
-from parallax_walk.node.evaluator import MAX_EXAMPLE_RELEASE_COUNT, WorkerEvaluator
+from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.protocol.versions import (
     MAX_LOSS,
@@ -106,25 +106,38 @@ def test_notes_are_read_only_on_the_terms_that_the_site_agreed_to(options, expec
 
 def test_private_report_is_dropped_if_its_cost_cannot_be_announced():
     error = WorkerError("unreadable")
-    assert evaluate_version(RecordingClient(), PrivacySettings(), budget_error=error) is error
+    backup = create_failing_backup([None, error])
+    assert evaluate_version(RecordingClient(), PrivacySettings(), backup=backup) is error
     assert evaluate_version(RecordingClient(), budget_error=error).comparison
 
 
-def test_example_shares_are_announced_remembered_and_limited_between_comparisons():
-    requests, share = [], Estimate(0.01, 0.1)
+def create_failing_backup(errors):
+    """Each announcement fails with the next of `errors`, and all later ones succeed."""
+    errors = iter(errors)
+    return SimpleNamespace(
+        restore_count=0,
+        announce_spending=lambda _, callback: callback(next(errors, None)),
+        get_refusal=lambda: None,
+    )
+
+
+def test_example_share_leaves_only_once_its_cost_is_confirmed():
+    expected, error = Measurement(example_share=Estimate(0.01, 0.1)), WorkerError("no quorum")
 
     async def measure_version(versions, request):
-        requests.append(request)
-        comparison = Comparison(share, share) if request.plan.measures_loss else None
-        return Measurement(comparison, example_share=share, command_id=len(requests))
+        return expected
 
-    client, error = SimpleNamespace(measure_version=measure_version), WorkerError("no quorum")
-    plan, count = replace(PLAN, measures_loss=False), MAX_EXAMPLE_RELEASE_COUNT
-    results = evaluate_plans(client, [plan] * count + [PLAN, plan], PrivacySettings())
-    assert {(item.example_share, item.command_id) for item in results} == {(share, 0)}
-    assert [item.command_id for item in requests] == list(range(count + 2))
-    assert [item.may_release_example_share for item in requests] == [True] * count + [False, True]
-    assert evaluate_version(client, PrivacySettings(), plan=plan, budget_error=error) is error
+    client = SimpleNamespace(measure_version=measure_version)
+    backup = create_failing_backup([None, error] * 2)
+    results = evaluate_plans(client, [PLAN] * 3, PrivacySettings(), backup=backup)
+    assert results == [error, error, expected]
+
+
+def test_restarts_without_a_quorum_charge_no_report():
+    client, error = create_counting_client(), WorkerError("no quorum")
+    for _ in range(3):
+        assert evaluate_version(client, PrivacySettings(), budget_error=error) is error
+    assert evaluate_version(client, PrivacySettings()).comparison.loss.value == 1
 
 
 def create_counting_client():
@@ -147,7 +160,7 @@ def test_retry_repeats_the_report_that_the_site_has_paid_for():
 @pytest.mark.parametrize(("restore_count", "expected_loss"), [(0, 1.0), (1, 2.0)])
 def test_unconfirmed_report_is_kept_unless_its_budget_was_outdated(restore_count, expected_loss):
     error = WorkerError("no quorum")
-    errors = iter([None, error, error, *[error] * restore_count])
+    errors = iter([None, error, error])
 
     def announce_spending(_, callback):
         if result := next(errors, None):
@@ -161,47 +174,6 @@ def test_unconfirmed_report_is_kept_unless_its_budget_was_outdated(restore_count
         create_counting_client(), [PLAN] * 3, PrivacySettings(), steps=[2] * 3, backup=backup
     )
     assert results[:2] == [error, error] and results[2].comparison.loss.value == expected_loss
-
-
-def create_share_client(charged_shares):
-    """Append each charged release to `charged_shares`. The notes' `command_id` is always 1."""
-
-    async def measure_version(versions, request):
-        if request.command_id == 1:
-            return Measurement(example_share=request.example_share, command_id=1)
-        if not request.may_release_example_share:
-            return Measurement(example_share=UNKNOWN_EXAMPLE_SHARE)
-        charged_shares.append(Estimate(len(charged_shares) / 100, 0.1))
-        return Measurement(example_share=charged_shares[-1], command_id=1)
-
-    return SimpleNamespace(measure_version=measure_version)
-
-
-@pytest.mark.parametrize("restore_count", [0, 1])
-def test_unconfirmed_example_share_is_kept_unless_its_budget_was_outdated(restore_count):
-    error, charged_shares = WorkerError("no quorum"), []
-    errors = iter([None, *[error] * 15])
-
-    def announce_spending(_, callback):
-        if result := next(errors, None):
-            backup.restore_count = restore_count
-        callback(result)
-
-    backup = SimpleNamespace(
-        restore_count=0, announce_spending=announce_spending, get_refusal=lambda: None
-    )
-    client, plans = create_share_client(charged_shares), [replace(PLAN, measures_loss=False)] * 10
-    results = evaluate_plans(client, plans, PrivacySettings(), steps=[2] * 10, backup=backup)
-    assert len(charged_shares) == 1 + restore_count
-    assert results == [error] * 8 + [Measurement(example_share=charged_shares[-1])] * 2
-
-
-@pytest.mark.xfail(strict=True, reason="a restart resets the count of example share releases")
-def test_limit_on_example_share_releases_holds_across_restarts():
-    charged_shares, plan = [], replace(PLAN, measures_loss=False)
-    for _ in range(MAX_EXAMPLE_RELEASE_COUNT + 1):
-        evaluate_version(create_share_client(charged_shares), PrivacySettings(), plan=plan)
-    assert len(charged_shares) <= MAX_EXAMPLE_RELEASE_COUNT
 
 
 def test_repetition_counts_only_beyond_that_of_the_base_model():

@@ -17,7 +17,7 @@ from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.chat import ChatMessage
 from parallax_walk.model.spec import create_tiny_model_spec
 from parallax_walk.notes.note import Conversation, PromptCompletion
-from parallax_walk.protocol.versions import AbstentionCause, Measurement
+from parallax_walk.protocol.versions import AbstentionCause
 from parallax_walk.training.batches import IGNORED_LABEL
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 from tests.admin.consortia import run_command
@@ -26,6 +26,7 @@ from tests.evaluation.test_scoring import run_steps
 PRIVATE = TrainingSettings(sequence_length=32)
 PLAIN = replace(PRIVATE, privacy=PrivacySettings(enabled=False))
 PLAN = EvaluationPlan(7, True, True, loss_cap=12, target_noise=0.1, max_budget_share=0.1)
+SHARE_PLAN = replace(PLAN, measures_loss=False, is_plain_text=True)
 
 
 @pytest.fixture(scope="module")
@@ -134,26 +135,50 @@ def test_example_share_is_released_once_after_each_data_command(model, tmp_path)
         source.write_text("".join(template % index + "\n" for index in range(2000)))
         run_command("data", "prepare", source, "--output", directory, "--held-out-fraction", 0.3)
 
-    def measure_share(last, **changes):
-        changes |= {"example_share": last.example_share, "command_id": last.command_id}
-        request = MeasurementRequest(plan, b"initial", None, None, 0, PRIVATE, 0.0, **changes)
+    def measure_share():
+        request = MeasurementRequest(plan, b"initial", None, None, 0, PRIVATE, 0.0)
         result = run_steps(measurer.measure_version(request))
         assert result.comparison is None
         return result, PrivacyBudget(budget_path).get_spent_cost("held_out", PRIVATE.privacy)
 
     prepare_rows('{"text": "note %d"}')
-    first, first_cost = measure_share(Measurement())
+    first, first_cost = measure_share()
     assert first_cost > 0 and abs(first.example_share.value) < 6 * first.example_share.error
-    assert measure_share(first) == (first, first_cost)
+    assert measure_share() == (first, first_cost)
     # This command changes no note, which the site must not reveal.
     prepare_rows('{"text": "note %d"}')
-    unknown, cost = measure_share(first, may_release_example_share=False)
-    assert (unknown.example_share, cost) == (UNKNOWN_EXAMPLE_SHARE, first_cost)
-    second, cost = measure_share(first)
-    assert cost > first_cost
+    assert measure_share()[1] > first_cost
     for prefix in "abc":
         prepare_rows(f'{{"prompt": "{prefix} %d", "completion": "yes"}}')
-    assert measure_share(second)[0].example_share.value > 0.3
+    assert measure_share()[0].example_share.value > 0.3
+
+
+def count_charges(tmp_path):
+    return sum(PrivacyBudget(tmp_path / "budget").files.read_history().charges.values())
+
+
+@pytest.mark.parametrize("plan", [PLAN, SHARE_PLAN])
+def test_restart_repeats_the_example_share_at_no_cost(measure, tmp_path, plan):
+    """Each call of `measure` creates a new measurer, as a restart does."""
+    expected = measure(PRIVATE, plan=plan).example_share
+    assert measure(PRIVATE, plan=SHARE_PLAN).example_share == expected
+    assert count_charges(tmp_path) == 1
+
+
+def test_limit_on_example_share_releases_holds_across_restarts(measure, tmp_path):
+    shares = [measure(PRIVATE, seed=seed, plan=SHARE_PLAN).example_share for seed in range(7)]
+    assert count_charges(tmp_path) == 6 == shares.index(UNKNOWN_EXAMPLE_SHARE)
+    assert measure(PRIVATE).comparison
+    assert measure(PRIVATE, seed=1, plan=SHARE_PLAN).example_share != UNKNOWN_EXAMPLE_SHARE
+    assert count_charges(tmp_path) == 8
+
+
+def test_stored_example_share_is_withheld_if_a_lost_cost_exceeds_the_limit(measure, tmp_path):
+    stored = measure(PRIVATE, plan=SHARE_PLAN).example_share
+    with PrivacyBudget(tmp_path / "budget").files.edit_history() as history:
+        [(_, mechanism)] = history.charges
+        history.charges[1, Mechanism(mechanism.split, 0.5, 1.0)] = 1
+    assert measure(PRIVATE, plan=SHARE_PLAN).example_share != stored
 
 
 def test_pinned_texts_and_examples_are_exact_and_cost_no_budget(measure, tmp_path):

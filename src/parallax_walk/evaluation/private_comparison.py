@@ -4,6 +4,7 @@ Units are read in a reserved time and scored in batches of one shape, so neither
 unit's score depends on another note.
 """
 
+import msgspec
 import numpy as np
 import torch
 
@@ -25,6 +26,7 @@ from parallax_walk.evaluation.types import (
 )
 from parallax_walk.notes.corpus import Split
 from parallax_walk.notes.dataset import NoteDataset
+from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.versions import AbstentionCause, Measurement
 from parallax_walk.training.batches import IGNORED_LABEL, Batch
 from parallax_walk.training.padding import sleep_until
@@ -38,6 +40,8 @@ from parallax_walk.training.privacy.sampling import UnitSampler
 # Beyond this count, no training unit is read that is newer than all held-out units. Bad notes that
 # were added for training alone then cannot vouch for what they taught.
 MIN_TRAINING_UNIT_COUNT = 64
+# The releases of `example_share` between two comparisons. Each costs at most 1/24 of a comparison.
+MAX_EXAMPLE_RELEASE_COUNT = 6
 
 
 def compare_privately(
@@ -60,12 +64,14 @@ def compare_privately(
     batch_size = 1 if is_routed else scorer.get_batch_size(length)
     budget = open_budget(notes_config)
     with notes.hold_snapshot():
-        command_id = notes.command_id
-        if not measures_loss and request.example_share and request.command_id == command_id:
-            return Measurement(example_share=request.example_share, command_id=command_id)
-        if not measures_loss and not request.may_release_example_share:
-            return Measurement(example_share=UNKNOWN_EXAMPLE_SHARE)
         budget.verify_history(request.data_position)
+        notes_key = _compute_notes_key(notes_config, notes)
+        if not measures_loss:
+            stored = budget.read_example_share(privacy)
+            if stored.notes_key == notes_key:
+                return Measurement(example_share=stored.estimate)
+            if stored.release_count >= MAX_EXAMPLE_RELEASE_COUNT:
+                return Measurement(example_share=UNKNOWN_EXAMPLE_SHARE)
         accountant = create_filter(privacy.epsilon, privacy.delta)
         oldest_count = max(MIN_TRAINING_UNIT_COUNT, notes.count_early_training_units())
         unit_counts: dict[Split, int] = {
@@ -94,9 +100,10 @@ def compare_privately(
     columns = {"example_share": np.array(is_example, np.float64)}
     noise = sample_gaussian_noise(len(release.statistics), torch.device("cpu")).tolist()
     if not measures_loss:
-        budget.charge_release(release.mechanism, privacy)
         share = release_mean(release, "example_share", columns["example_share"], noise[0])
-        return Measurement(example_share=share, command_id=command_id)
+        measurement = Measurement(example_share=share)
+        budget.charge_report(release.mechanism, privacy, measurement, notes_key)
+        return measurement
     losses = {}
     for weights_hash in request.list_scored_hashes():
         steps = scorer.score_batches(weights_hash, batches)
@@ -113,6 +120,14 @@ def compare_privately(
         columns["base_loss"] = losses[None]
     if request.plan.measures_best_change:
         columns["best_change"] = losses[request.version_hash] - losses[request.best_hash]
-    budget.charge_release(release.mechanism, privacy)
     comparison = release_comparison(release, columns, noise)
-    return Measurement(comparison, example_share=comparison.example_share, command_id=command_id)
+    measurement = Measurement(comparison, example_share=comparison.example_share)
+    budget.charge_report(release.mechanism, privacy, measurement, notes_key)
+    return measurement
+
+
+def _compute_notes_key(config: NotesConfig, notes: NoteDataset) -> bytes:
+    """`command_id` is 0 for synthetic notes and for a store that release 0.4.0 last wrote."""
+    unit_counts = notes.training_unit_count, notes.held_out_unit_count
+    fields = notes.command_id, config.directory, config.synthetic, unit_counts
+    return compute_hash(msgspec.msgpack.encode(fields))

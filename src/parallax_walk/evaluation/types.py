@@ -81,11 +81,6 @@ class MeasurementRequest(msgspec.Struct, frozen=True):
     repetition: float = 0.0
     repeated_string: str | None = None
     best_hash: bytes | None = None
-    # The last released `Measurement.example_share`, and its `Measurement.command_id`.
-    example_share: Estimate | None = None
-    command_id: int = 0
-    # Whether the site may pay for a new `example_share` without a comparison.
-    may_release_example_share: bool = True
 
     def list_scored_hashes(self) -> list[bytes | None]:
         hashes = [self.version_hash, self.baseline_hash]

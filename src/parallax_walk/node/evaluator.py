@@ -10,7 +10,7 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, WorkerError
 from parallax_walk.evaluation.repetition import SAMPLE_COUNT, SAMPLE_TOKEN_COUNT, measure_repetition
-from parallax_walk.evaluation.types import UNKNOWN_EXAMPLE_SHARE, EvaluationTask, MeasurementRequest
+from parallax_walk.evaluation.types import EvaluationTask, MeasurementRequest
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.consent import Consent
@@ -24,8 +24,6 @@ from parallax_walk.workers.inference_client import InferenceClient
 MAX_INTERVAL_SHARE, OVERHEAD_S, MIN_INTERVAL_SHARE = 0.5, 5.0, 0.125
 # The worker's scheduler treats the samples as the requests of one more client.
 CLIENT_ID = -1
-# The releases of `example_share` between two comparisons. Each costs at most 1/24 of a comparison.
-MAX_EXAMPLE_RELEASE_COUNT = 6
 
 
 class ChargedReport(NamedTuple):
@@ -49,12 +47,7 @@ class WorkerEvaluator:
         # The samples of the last reference, by its hash. None stands for the base model.
         self._reference_samples: dict[bytes | None, list[str]] = {}
         self._prompt = ""
-        # The last private release whose cost the acceptors have stored.
-        self._last_release = Measurement()
         self._charged_report: ChargedReport | None = None
-        # A charged `example_share` whose cost is unconfirmed, with `restore_count` at its charge.
-        self._unconfirmed_share: tuple[Measurement, int] | None = None
-        self._example_release_count = 0
 
     def start_evaluation(
         self,
@@ -96,38 +89,33 @@ class WorkerEvaluator:
             except WorkerError as error:
                 sampling_error = error
         weights = [task.version, *filter(None, [task.baseline, task.verified, task.best])]
-        privacy = manifest.training.privacy
-        if privacy.enabled and not request.pinned_texts and request.abstention_cause is None:
+        is_private = manifest.training.privacy.enabled and not request.pinned_texts
+        if is_private and request.abstention_cause is None:
             # The worker also serves analysts, so it must not meet a budget file that hangs.
-            await self._announce_spending(self._backup.restore_count)
+            budget_error = await self._announce_spending(self._backup.restore_count)
             if self._backup.get_refusal():
                 request = replace(request, abstention_cause=AbstentionCause.UNREADABLE)
-            elif (pending := self._unconfirmed_share) and pending[1] == self._backup.restore_count:
-                release = await self._confirm_release(*pending)
-                request = replace(
-                    request, example_share=release.example_share, command_id=pending[0].command_id
-                )
+            elif budget_error:
+                # A comparison could not leave the site now, and a restart would discard it.
+                raise budget_error
         restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)
         if measurement.abstention_cause == AbstentionCause.UNREADABLE:
             self._backup.request_write_test()
         # Weights whose logits overflow cannot be sampled, and their loss is the evidence.
         comparison = measurement.comparison
-        if _is_charged(request, measurement):
-            self._example_release_count = 0 if comparison else self._example_release_count + 1
-            self._unconfirmed_share = None if comparison else (measurement, restore_count)
+        if is_private and (comparison or measurement.example_share):
             if comparison:
                 self._charged_report = ChargedReport(key, measurement, restore_count)
             return await self._confirm_release(measurement, restore_count)
         if sampling_error is not None and not (comparison and comparison.loss.value >= MAX_LOSS):
             raise sampling_error
-        return replace(measurement, command_id=0)
+        return measurement
 
     async def _confirm_release(self, measurement: Measurement, restore_count: int) -> Measurement:
         if budget_error := await self._announce_spending(restore_count):
             raise budget_error
-        self._last_release, self._unconfirmed_share = measurement, None
-        return replace(measurement, command_id=0)
+        return measurement
 
     async def _announce_spending(self, restore_count: int) -> ParallaxError | None:
         errors: asyncio.Queue[ParallaxError | None] = asyncio.Queue()
@@ -153,9 +141,6 @@ class WorkerEvaluator:
             ),
             pinned_texts=tuple(decode_note(text.encode()) for text in manifest.evaluation_texts),
             abstention_cause=cause,
-            example_share=self._last_release.example_share,
-            command_id=self._last_release.command_id,
-            may_release_example_share=self._example_release_count < MAX_EXAMPLE_RELEASE_COUNT,
         )
 
     async def _measure_repetition(
@@ -197,11 +182,3 @@ class WorkerEvaluator:
             # A model without a start token cannot continue an empty prompt.
             self._prompt = "The"
             return await self._draw_samples(weights)
-
-
-def _is_charged(request: MeasurementRequest, measurement: Measurement) -> bool:
-    if measurement.comparison:
-        return request.settings.privacy.enabled and not request.pinned_texts
-    share = measurement.example_share
-    is_reused = (share, measurement.command_id) == (request.example_share, request.command_id)
-    return share not in (None, UNKNOWN_EXAMPLE_SHARE) and not is_reused

@@ -12,6 +12,7 @@ from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.notes.corpus import SPLITS, Split
 from parallax_walk.protocol.records import compute_hash
 from parallax_walk.protocol.spending import Account
+from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
 from parallax_walk.storage.files import write_file
 from parallax_walk.training.contribution import BudgetStatus
@@ -20,6 +21,7 @@ from parallax_walk.training.privacy.history import (
     UNBOUNDED_COST,
     Declaration,
     DeclarationState,
+    ExampleShare,
     History,
     Mechanism,
 )
@@ -83,19 +85,43 @@ class PrivacyBudget:
 
         `end_position` is the site's data position once this release is committed.
         """
-        accountant = create_filter(settings.epsilon, settings.delta)
         with self.files.edit_history() as history:
-            self._check_complete(history)
-            # The checksum covers the types, and the file's columns hold floats.
-            split, noise_multiplier, sample_rate = mechanism
-            key = history.run_id, Mechanism(split, float(noise_multiplier), float(sample_rate))
-            history.charges[key] = history.charges.get(key, 0) + 1
-            spent = history.compute_cost(mechanism.split, accountant)
-            if not spent <= accountant.limit:
-                raise create_budget_error(accountant)
+            spent = self._add_charge(history, mechanism, settings)
             if end_position is not None:
                 history.record_step(end_position)
         return spent
+
+    def charge_report(
+        self,
+        mechanism: Mechanism,
+        settings: PrivacySettings,
+        measurement: Measurement,
+        notes_key: bytes,
+    ) -> None:
+        """As `charge_release`, and store `measurement.example_share` in the same write."""
+        assert measurement.example_share is not None
+        with self.files.edit_history() as history:
+            self._add_charge(history, mechanism, settings)
+            previous = history.example_share
+            history.example_share = ExampleShare(
+                history.run_id,
+                previous.serial + 1,
+                0 if measurement.comparison else previous.release_count + 1,
+                notes_key,
+                mechanism.split,
+                measurement.example_share,
+            )
+
+    def read_example_share(self, settings: PrivacySettings) -> ExampleShare:
+        """The result matches no `notes_key` while its split exceeds the limit.
+
+        The share may not have left the site yet, and its charge may have ignored a lost release.
+        """
+        accountant = create_filter(settings.epsilon, settings.delta)
+        with self.files.edit_history() as history:
+            share = history.example_share
+            is_within_limit = history.compute_cost(share.split, accountant) <= accountant.limit
+        return share if is_within_limit else share._replace(notes_key=b"")
 
     def verify_history(self, data_position: int) -> int:
         """Return the number of committed private visits, given the token's `data_position`.
@@ -171,6 +197,20 @@ class PrivacyBudget:
         """Invalidate a declaration after which `restore-marker` was deleted."""
         if self._read_marker().endswith(_RESTORE_MARKER_FLAG):
             write_file(self._marker_path, b"")
+
+    def _add_charge(
+        self, history: History, mechanism: Mechanism, settings: PrivacySettings
+    ) -> float:
+        self._check_complete(history)
+        accountant = create_filter(settings.epsilon, settings.delta)
+        # The checksum covers the types, and the file's columns hold floats.
+        split, noise_multiplier, sample_rate = mechanism
+        key = history.run_id, Mechanism(split, float(noise_multiplier), float(sample_rate))
+        history.charges[key] = history.charges.get(key, 0) + 1
+        spent = history.compute_cost(split, accountant)
+        if not spent <= accountant.limit:
+            raise create_budget_error(accountant)
+        return spent
 
     def _read_marker(self) -> bytes:
         return self._marker_path.read_bytes() if self._marker_path.exists() else b""

@@ -11,6 +11,7 @@ import msgspec
 
 from parallax_walk.notes.corpus import Split
 from parallax_walk.protocol.spending import Account, Spending
+from parallax_walk.protocol.versions import Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter
 
 # A smaller difference is an error of rounding between two sums of the same costs.
@@ -52,6 +53,19 @@ class Declaration(NamedTuple):
     costs: tuple[tuple[tuple[int, Account], float], ...] = ()
 
 
+class ExampleShare(NamedTuple):
+    """The last noisy share of examples that was charged. The first two fields order its copies."""
+
+    run_id: int = 0
+    serial: int = 0
+    # The releases of this statistic alone since the last comparison.
+    release_count: int = 0
+    # Identifies the notes that it describes, and depends on no note's content.
+    notes_key: bytes = b""
+    split: Split = "held_out"
+    estimate: Estimate = Estimate(0.0, 0.0)
+
+
 class History(msgspec.Struct):
     """Every value only grows, so the greatest one in any copy is the newest.
 
@@ -82,6 +96,7 @@ class History(msgspec.Struct):
     declaration: Declaration = Declaration()
     # `Spending.generation` by genesis hash, because the files outlive a consortium.
     generations: dict[bytes, int] = {}
+    example_share: ExampleShare = ExampleShare()
 
     @property
     def data_position(self) -> int:
