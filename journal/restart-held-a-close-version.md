@@ -9,6 +9,6 @@ and a running walk treated the hold like one for too large a distance.
 **Fix.** If too few sites contribute, the verdict records the members without a report. The status names them, and an idle walk retries with backoff,
 also for a measurement. A hold that lacks only shares is marked `is_close`, and a running walk keeps staging after it.
 
-**Cost.** Held versions have one appended field. An idle walk publishes up to 10 minutes, or one publication interval if that is longer, after the site returns.
+**Cost.** Held versions have one appended field.
 
 **Test:** `test_close_version_is_published_after_a_site_with_notes_restarts`.

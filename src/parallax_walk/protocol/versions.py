@@ -160,6 +160,8 @@ class Review(Extensible, frozen=True):
     charged_step: int | None = None
     # The only comparison of `charged_step`, if it has no other. Its site does not pay for a retry.
     unpooled_report: "EvaluationReport | None" = None
+    # How often an idle walk has repeated the evaluation of the staged version.
+    retry_count: int = 0
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""
@@ -206,8 +208,6 @@ class Measurement(Extensible, frozen=True):
     repetition: float = 0.0
     # With privacy: the site's last release of `Comparison.example_share` for its current notes.
     example_share: Estimate | None = None
-    # `NoteDataset.command_id` at that release. The node sets it to 0 in its report.
-    command_id: int = 0
 
 
 class EvaluationReport(Extensible, frozen=True):

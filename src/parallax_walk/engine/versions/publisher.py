@@ -132,10 +132,11 @@ class Publisher:
         elif is_damage_lasting(manifest, parent):
             is_due = False
         elif current.step == parent.staged.step and is_evidence_missing(parent):
-            if source == review.loss_source and not _is_retry_due(parent, age_s, interval_s):
+            if source == review.loss_source and not self._is_retry_due(parent, current):
                 return fields
             # The last version of an idle walk gets another verdict.
-            return fields._replace(review=replace(review, held=review.held[:-1]))
+            review = replace(review, held=review.held[:-1], retry_count=review.retry_count + 1)
+            return fields._replace(review=review)
         else:
             is_idle = is_walk_paused(manifest, parent) or not trainable_count
             due_count = get_update_count(review.next_measurement_step, parent.step_offset)
@@ -148,12 +149,12 @@ class Publisher:
                 may_be_close or current.step >= review.next_measurement_step
             )
         if is_due and current.step > parent.staged.step:
-            return VersionFields(current, parent.published, review)
+            return VersionFields(current, parent.published, replace(review, retry_count=0))
         return fields
 
     def choose_rollback_versions(self, parent: Record, current: Version) -> VersionFields:
         """Later versions are compared with the restored one, not with those that it replaces."""
-        review = get_review(self._context.manifest, parent)
+        review = replace(get_review(self._context.manifest, parent), retry_count=0)
         if current.weights_hash == self._context.manifest.genesis.weights_hash:
             source = review.initial or self._context.manifest.genesis.published
         else:
@@ -181,6 +182,18 @@ class Publisher:
         self.archive.poll()
         self.evaluations.poll()
 
+    def _is_retry_due(self, parent: Record, current: Version) -> bool:
+        """The delay doubles with each retry, unless a site that sent no report has returned."""
+        review, delay_s = parent.review, self._context.manifest.walk.publish_interval_s
+        retried = [item for item in review.abstentions if item.cause in RETRIED_CAUSES]
+        if review.held[-1].error is not None or not retried:
+            return False
+        missing_sites = {item.site for item in retried if item.cause == AbstentionCause.NO_REPORT}
+        if missing_sites.isdisjoint(self._context.topology.get_view().durable):
+            backoff_s = delay_s * min(2**review.retry_count, MAX_RETRY_DELAY_S / delay_s)
+            delay_s = max(delay_s, backoff_s)
+        return (current.walk_time_ms - parent.walk_time_ms) / 1000 >= delay_s
+
     def _log_decisions(self, records: list[Record]) -> None:
         context = self._context
         for record in records:
@@ -201,15 +214,6 @@ class Publisher:
                 if is_damage_lasting(context.manifest, record):
                     cause = explain_damage_pause(context.manifest, record)
                     context.log_event(events.WalkPausedByDamage(cause=cause))
-
-
-def _is_retry_due(parent: Record, age_s: float, interval_s: float) -> bool:
-    review, held_age_s = parent.review, (parent.walk_time_ms - parent.staged.walk_time_ms) / 1000
-    return (
-        review.held[-1].error is None
-        and any(item.cause in RETRIED_CAUSES for item in review.abstentions)
-        and age_s - held_age_s >= max(interval_s, min(held_age_s, MAX_RETRY_DELAY_S))
-    )
 
 
 def get_version_fields(record: Record) -> VersionFields:
