@@ -79,7 +79,6 @@ def test_table_of_sites_with_500_reboots_each_fits_in_frames(consortium):
     assert dict(item for message in messages for item in message.spendings.items()) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the costs of a site's runs are never combined")
 def test_number_of_stored_runs_does_not_grow_with_each_reboot(consortium):
     reboot_count = 3
     for _ in range(reboot_count):

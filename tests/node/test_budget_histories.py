@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.status import PauseCause
 from parallax_walk.training.privacy.budget import Mechanism
 from tests.node.budget_consortium import SITE_COUNT, BudgetConsortium
@@ -47,6 +48,13 @@ class RandomHistory:
     def reboot_machine(self):
         self.consortium.reboot_machine()
         self.consortium.start_node()
+
+    def add_run(self):
+        """Small releases leave budget for many runs, which the site then combines."""
+        for split in SPLITS:
+            if self.consortium.release_result(Mechanism(split, self.random.uniform(20, 40), 1.0)):
+                assert self.consortium.compute_true_shares()[split] <= 1
+        self.reboot_machine()
 
     def restore_machine(self):
         method = self.random.choice([*EVIDENT_RESTORE_METHODS, "block_and_reboot"])
@@ -105,8 +113,10 @@ class RandomHistory:
                 consortium.loop.run_for(2)
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_true_spending_stays_within_the_limit_and_is_recorded(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize(("seed", "reboot_count"), [*((seed, 0) for seed in range(8)), (8, 1)])
+def test_true_spending_stays_within_the_limit_and_is_recorded(
+    tmp_path, monkeypatch, seed, reboot_count
+):
     consortium = BudgetConsortium(tmp_path, monkeypatch, has_share=seed % 2)
     history = RandomHistory(consortium, seed)
     operations = [
@@ -121,6 +131,8 @@ def test_true_spending_stays_within_the_limit_and_is_recorded(tmp_path, monkeypa
         history.return_absent_member,
     ]
     for run_operation in history.random.choices(operations, k=10):
+        for _ in range(reboot_count):
+            history.add_run()
         history.release_results()
         run_operation()
     history.return_absent_member()

@@ -177,6 +177,8 @@ class BudgetBackup:
         self._context.host.clock.call_later(POLL_INTERVAL_S, self._poll_files)
         if self._result is not None and self._result.needs_all_replies:
             self._quorum.request_replies()
+        elif self._result is not None and self._result.has_combinable_runs:
+            self._quorum.request_next_reply()
         if self._started_at is None:
             self._start_exchange()
         elif self._context.get_time() - self._started_at > EXCHANGE_TIMEOUT_S:

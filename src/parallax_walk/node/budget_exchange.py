@@ -10,7 +10,12 @@ from parallax_walk.storage.layout import RestoreEvidence
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.training.privacy.history import History
-from parallax_walk.training.privacy.lost_costs import describe_spending, restore_costs
+from parallax_walk.training.privacy.lost_costs import (
+    combine_runs,
+    describe_spending,
+    find_combinable_runs,
+    restore_costs,
+)
 
 
 class ExchangeRequest(NamedTuple):
@@ -41,6 +46,7 @@ class ExchangeResult(NamedTuple):
     has_missing_steps: bool
     needs_declaration: bool
     needs_all_replies: bool
+    has_combinable_runs: bool
     # If this is set, the other fields describe a history that could not be stored.
     write_error: str | None
 
@@ -78,6 +84,9 @@ class BudgetExchange:
             self._has_started, has_restored_costs = True, lacked_costs
             generation = _get_generation(history, request)
             changes = describe_spending(history, request.known, request.settings, generation)
+            # Otherwise a member may know of a release that the combined entry would erase.
+            if request.has_all_replies and history.run_id == history.verified_run_id:
+                changes = changes.merge_copy(combine_runs(history, request.known, request.settings))
             self._key = request._replace(known=request.known.merge_copy(changes)), revisions
         self._result = ExchangeResult(
             self._budget.describe_history(history, request.settings),
@@ -86,6 +95,7 @@ class BudgetExchange:
             history.missing_step_count > 0,
             _needs_declaration(history, request) and not history.has_rejected_declaration,
             history.needs_all_replies and not history.has_rejected_declaration,
+            bool(find_combinable_runs(history, request.known)),
             write_error,
         )
         return self._result

@@ -10,6 +10,7 @@ Order = Annotated[int, msgspec.Meta(ge=2, le=256)]
 SplitName = Literal["training", "held_out"]
 # The bound leaves room for later ids in a 64-bit column.
 RunId = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+RunKey = tuple[RunId, SplitName]
 
 
 class Account(NamedTuple):
@@ -40,6 +41,12 @@ class RunCost(msgspec.Struct, frozen=True, array_like=True):
 
     release_count: int
     costs: Annotated[dict[Order, float], msgspec.Meta(min_length=1)]
+    # If this is not 0, the value combines all runs from that of its key to this one.
+    last_run_id: RunId = 0
+
+    @property
+    def revision(self) -> tuple[int, int]:
+        return self.last_run_id, self.release_count
 
     def compute_bound(self, order: int) -> float | None:
         """Return the cost at `order`, an upper bound of it, or None above the highest order."""
@@ -54,11 +61,11 @@ class RunCost(msgspec.Struct, frozen=True, array_like=True):
         return (low + (high - low) * (order - lower) / (upper - lower)) / (order - 1)
 
     def merge_copy(self, other: "RunCost | None") -> "RunCost":
-        if other is None or other.release_count < self.release_count:
+        if other is None or other.revision < self.revision:
             return self
-        if other.release_count > self.release_count:
+        if other.revision > self.revision:
             return other
-        return RunCost(self.release_count, self.costs | other.costs)
+        return RunCost(self.release_count, self.costs | other.costs, self.last_run_id)
 
 
 class Spending(msgspec.Struct, frozen=True, array_like=True):
@@ -66,13 +73,14 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
 
     A run is a sequence of releases during which the site's budget files cannot have gone back. Runs
     add up, so a release that a restored site hears of late is added to those it has made since.
+    A combined entry of `runs` replaces the entries that it contains.
     """
 
     # The site's data position up to which the costs cover every private step.
     data_position: int = 0
     # What release 0.4.0 announced, by the boot id of the process. It describes run 0.
     costs: dict[tuple[int, Account], float] = {}
-    runs: dict[tuple[RunId, SplitName], RunCost] = {}
+    runs: dict[RunKey, RunCost] = {}
     # An operator's upper bound of all runs with a lower id. Those of run 0 come from a file of
     # release 0.4.0, and add to that run's cost instead.
     declarations: dict[tuple[RunId, Account], float] = {}
@@ -95,6 +103,9 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
             for account in dict.fromkeys(account for _, account in self.costs)
         }
 
+    def select_combined_runs(self) -> dict[RunKey, RunCost]:
+        return {key: run for key, run in self.runs.items() if run.last_run_id}
+
     def select_newest_run(self) -> "Spending":
         run_id = max((run_id for run_id, _ in self.runs), default=0)
         runs = {key: run for key, run in self.runs.items() if key[0] == run_id}
@@ -108,7 +119,7 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
             _select_greater(other.costs, self.costs),
             {
                 key: merged
-                for key, run in other.runs.items()
+                for key, run in _omit_contained_runs(other.runs, self).items()
                 if (merged := run.merge_copy(self.runs.get(key))) != self.runs.get(key)
             },
             _select_greater(other.declarations, self.declarations),
@@ -122,12 +133,25 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
         return Spending(
             changes.data_position or self.data_position,
             self.costs | changes.costs,
-            self.runs | changes.runs,
+            _omit_contained_runs(self.runs | changes.runs, changes),
             self.declarations | changes.declarations,
             changes.generation or self.generation,
             changes.guarantee or self.guarantee,
             changes.visit_count or self.visit_count,
         )
+
+
+def _omit_contained_runs(runs: dict[RunKey, RunCost], other: Spending) -> dict[RunKey, RunCost]:
+    """Return `runs` without those that a combined entry of `other` contains under another key."""
+    for (first_id, split), combined in other.select_combined_runs().items():
+        runs = {
+            (run_id, run_split): run
+            for (run_id, run_split), run in runs.items()
+            if run_split != split
+            or run_id <= first_id
+            or max(run_id, run.last_run_id) > combined.last_run_id
+        }
+    return runs
 
 
 def _select_greater(costs: dict[K, float], known: dict[K, float]) -> dict[K, float]:

@@ -34,6 +34,7 @@ class SpendingQuorum:
         self._sent_at, self._sent_term = -math.inf, get_term_id(replica.anchor)
         # The members that have replied since this process started.
         self._answered_sites = {context.site}
+        self._asked_site = context.site
         # The newest request of each site whose spending is not on this site's disk yet.
         self._pending_requests: dict[int, SpendingRequest] = {}
         context.network.subscribe(SpendingRequest, self._receive_request)
@@ -51,6 +52,12 @@ class SpendingQuorum:
     def request_replies(self) -> None:
         if sites := self.list_unanswered():
             self._send_request(sites)
+
+    def request_next_reply(self) -> None:
+        """Ask one unanswered member, in rotation, so that simultaneous reboots cause no burst."""
+        if sites := self.list_unanswered():
+            self._asked_site = next((site for site in sites if site > self._asked_site), sites[0])
+            self._send_request([self._asked_site])
 
     def poll(self) -> None:
         if self._request_id is None or self.is_confirmed or not self._replica.is_active:

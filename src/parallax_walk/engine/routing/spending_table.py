@@ -17,7 +17,7 @@ from parallax_walk.protocol.spending import Spending
 from parallax_walk.storage.layout import get_spending_key
 from parallax_walk.walk.state import MAX_SITE_COUNT
 
-# A site's entry grows by about 400 bytes with each reboot, and a frame's size is limited.
+# An entry has about 400 bytes for each run that is not combined, and a frame's size is limited.
 MAX_SITES_PER_MESSAGE = 2
 
 

@@ -4,13 +4,14 @@ import functools
 import math
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
 import msgspec
 
 from parallax_walk.notes.corpus import Split
-from parallax_walk.protocol.spending import Account, Spending
+from parallax_walk.protocol.spending import Account, RunCost, RunKey, Spending
 from parallax_walk.protocol.versions import Estimate
 from parallax_walk.training.privacy.accountant import RenyiFilter
 
@@ -163,6 +164,7 @@ class History(msgspec.Struct):
     def start_run(self) -> int:
         """The time makes the id differ from that of any run that the files have lost."""
         known_ids = [run_id for run_id, _ in (*self.spending.runs, *self.spending.declarations)]
+        known_ids += [run.last_run_id for run in self.spending.runs.values()]
         now_us = time.time_ns() // 1000
         self.run_id = max(now_us, max([self.run_id, *known_ids]) + 1 + now_us % 1_000_000)
         return self.run_id
@@ -173,6 +175,32 @@ class History(msgspec.Struct):
         for (run_id, mechanism), count in self.charges.items():
             counts[run_id, mechanism.split] += count
         return counts
+
+    def sum_charges(self, key: RunKey, last_run_id: int, orders: Iterable[int]) -> RunCost:
+        """Return the cost of the run of `key`, and of all later runs up to `last_run_id`."""
+        first_id, split = key
+        charges = [
+            (mechanism, count)
+            for (run_id, mechanism), count in self.charges.items()
+            if first_id <= run_id <= (last_run_id or first_id) and mechanism.split == split
+        ]
+        costs = {
+            order: math.fsum(count * compute_release_cost(item, order) for item, count in charges)
+            for order in orders
+        }
+        return RunCost(sum(count for _, count in charges), costs, last_run_id)
+
+    def has_charges(self, key: RunKey, run: RunCost) -> bool:
+        """Return whether `charges` has every release of `run`.
+
+        In a combined entry, one run's unannounced charges could offset another's in a count.
+        """
+        if not run.last_run_id:
+            return self.sum_charges(key, 0, ()).release_count >= run.release_count
+        recorded = self.sum_charges(key, run.last_run_id, run.costs)
+        return recorded.release_count == run.release_count and all(
+            math.isclose(cost, recorded.costs[order]) for order, cost in run.costs.items()
+        )
 
     def select_filter(self, split: Split, accountant: RenyiFilter) -> RenyiFilter:
         """Return the filter that enforces the epsilon and delta of `accountant` for `split`.
@@ -236,11 +264,13 @@ class History(msgspec.Struct):
         for (run_id, mechanism), count in self.charges.items():
             if mechanism.split == split:
                 costs[run_id] += count * compute_release_cost(mechanism, accountant.order)
-        release_counts = self.count_releases()
-        for (run_id, run_split), run in self.spending.runs.items():
-            if run_split == split and run.release_count > release_counts[run_id, split]:
+        for key, run in self.spending.runs.items():
+            if key[1] == split and not self.has_charges(key, run):
                 bound = run.compute_bound(accountant.order)
-                costs[run_id] = accountant.limit if bound is None else bound
+                bound = accountant.limit if bound is None else bound
+                recorded = self.sum_charges(key, run.last_run_id, [accountant.order])
+                missing_cost = bound - recorded.costs[accountant.order]
+                costs[run.last_run_id or key[0]] += max(0.0, missing_cost)
         for (run_id, account), cost in self.spending.declarations.items():
             if not run_id and account.split == split:
                 costs[0] += _get_bound(cost, account, accountant)
