@@ -490,7 +490,6 @@ def test_files_have_the_last_plain_step_before_a_private_visit_starts(consortium
     assert positions == [5]
 
 
-@pytest.mark.xfail(strict=True, reason="the totals of 0.4.0 do not show which order is the newest")
 def test_total_that_0_4_0_announced_under_a_lowered_epsilon_is_restored_exactly(tmp_path):
     settings, costs = PrivacySettings(epsilon=6.0), {}
     for epsilon, share in ((8.0, 0.03), (6.0, 0.46)):
@@ -499,6 +498,35 @@ def test_total_that_0_4_0_announced_under_a_lowered_epsilon_is_restored_exactly(
     exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
     request = ExchangeRequest(Spending(costs=costs), settings, b"a", 0, *[True] * 4)
     assert exchange.exchange_spending(request, False).status.spent_share == pytest.approx(0.46)
+
+
+def restore_totals_of_0_4_0(tmp_path, phases):
+    """Return the restored and the true share at epsilon 6, given (epsilon, mechanism, count)."""
+    settings, costs = PrivacySettings(epsilon=6.0), {}
+
+    def compute_total(accountant, charges):
+        return sum(count * accountant.compute_cost(item[2], item[1]) for _, item, count in charges)
+
+    for index, (epsilon, _, _) in enumerate(phases):
+        accountant = create_filter(epsilon, settings.delta)
+        total = compute_total(accountant, phases[: index + 1])
+        costs[1, Account(accountant.order, "training")] = total
+    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
+    request = ExchangeRequest(Spending(costs=costs), settings, b"a", 0, *[True] * 4)
+    accountant = create_filter(settings.epsilon, settings.delta)
+    true_share = compute_total(accountant, phases) / accountant.limit
+    return exchange.exchange_spending(request, False).status.spent_share, true_share
+
+
+def test_outdated_total_of_0_4_0_at_the_current_order_refunds_nothing(tmp_path):
+    share, true_share = restore_totals_of_0_4_0(tmp_path, [(6.0, STEP, 1), (8.0, LARGE_STEP, 3)])
+    assert share >= true_share > 1
+
+
+@pytest.mark.xfail(strict=True, reason="the totals of 0.4.0 do not show which order is the newest")
+def test_large_total_of_0_4_0_from_before_a_lowered_epsilon_is_restored_exactly(tmp_path):
+    share, true_share = restore_totals_of_0_4_0(tmp_path, [(8.0, LARGE_STEP, 1), (6.0, STEP, 1)])
+    assert share == pytest.approx(true_share)
 
 
 def test_restart_leaves_the_files_as_they_are(consortium):

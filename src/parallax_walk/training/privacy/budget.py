@@ -69,11 +69,11 @@ class PrivacyBudget:
             return BudgetStatus(None, None, None, settings.epsilon, error)
         accountant = create_filter(settings.epsilon, settings.delta)
         training, held_out = (history.compute_cost(split, accountant) for split in SPLITS)
-        selected = history.select_filter("training", accountant)
+        filter_costs = history.list_filter_costs("training", accountant)
         return BudgetStatus(
             training / accountant.limit,
             held_out / accountant.limit,
-            selected.convert_to_epsilon(training * (selected.limit / accountant.limit)),
+            max(selected.convert_to_epsilon(cost) for selected, cost in filter_costs),
             settings.epsilon,
             error,
         )
@@ -158,7 +158,8 @@ class PrivacyBudget:
                 for split, share in shares.items()
                 if share >= 1
                 or share * accountant.limit > history.compute_cost(split, accountant)
-                or history.select_filter(split, accountant) != accountant
+                or {item for item, _ in history.list_filter_costs(split, accountant)}
+                != {accountant}
             }
             flag = _RESTORE_MARKER_FLAG * has_restore_marker
             write_file(self._marker_path, KERNEL_BOOT_ID_PATH.read_bytes() + flag)

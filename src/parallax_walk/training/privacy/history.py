@@ -202,26 +202,37 @@ class History(msgspec.Struct):
             math.isclose(cost, recorded.costs[order]) for order, cost in run.costs.items()
         )
 
-    def select_filter(self, split: Split, accountant: RenyiFilter) -> RenyiFilter:
-        """Return the filter that enforces the epsilon and delta of `accountant` for `split`.
+    def list_filter_costs(
+        self, split: Split, accountant: RenyiFilter
+    ) -> list[tuple[RenyiFilter, float]]:
+        """Return the filters that together enforce the limit of `accountant`, with their costs.
 
-        A cost that is known at one order bounds no higher one, so the filter stays at that order.
+        A cost that is known at one order bounds no higher one, so its filter stays at that order.
+        Only the newest total of release 0.4.0 is complete, and it may be any, so each has a filter.
         """
-        accounts = [account for _, account in self.declared_costs]
-        accounts += self.compute_missing_legacy_costs()
-        orders = [order for order, other_split in accounts if other_split == split]
-        if not orders or min(orders) >= accountant.order:
-            return accountant
-        converted = accountant.convert_to_order(min(orders))
-        return converted if converted.limit > 0 else accountant
+        declared_orders = [item.order for _, item in self.declared_costs if item.split == split]
+        missing_costs = {
+            account: cost
+            for account, cost in self.compute_missing_legacy_costs().items()
+            if account.split == split
+        }
+        filter_costs = []
+        for account, cost in (missing_costs or {Account(accountant.order, split): 0.0}).items():
+            selected = _select_filter(accountant, min([account.order, *declared_orders]))
+            total = self._compute_total_cost(split, selected, _get_bound(cost, account, selected))
+            filter_costs.append((selected, total))
+        return filter_costs
 
     def compute_cost(self, split: Split, accountant: RenyiFilter) -> float:
-        """Return the spent share of the selected filter, times `accountant.limit`."""
-        selected = self.select_filter(split, accountant)
-        return self._compute_total_cost(split, selected) * (accountant.limit / selected.limit)
+        """Return the highest spent share of any filter, times `accountant.limit`."""
+        filter_costs = self.list_filter_costs(split, accountant)
+        return max(cost * (accountant.limit / selected.limit) for selected, cost in filter_costs)
 
-    def _compute_total_cost(self, split: Split, accountant: RenyiFilter) -> float:
-        run_costs = self.compute_run_costs(split, accountant)
+    def _compute_total_cost(
+        self, split: Split, accountant: RenyiFilter, missing_legacy_cost: float
+    ) -> float:
+        run_costs = self._compute_recorded_costs(split, accountant)
+        run_costs[0] += missing_legacy_cost
         declared_totals = [
             _get_bound(cost, account, accountant)
             + math.fsum(later for other_id, later in run_costs.items() if other_id >= run_id)
@@ -229,16 +240,6 @@ class History(msgspec.Struct):
             if run_id and account.split == split
         ]
         return max([math.fsum(run_costs.values()), *declared_totals])
-
-    def compute_run_costs(self, split: Split, accountant: RenyiFilter) -> dict[int, float]:
-        costs = self._compute_recorded_costs(split, accountant)
-        missing_costs = [
-            _get_bound(cost, account, accountant)
-            for account, cost in self.compute_missing_legacy_costs().items()
-            if account.split == split
-        ]
-        costs[0] += max(missing_costs, default=0.0)
-        return costs
 
     def compute_missing_legacy_costs(self) -> dict[Account, float]:
         """Return what run 0 lacks of the totals that release 0.4.0 announced."""
@@ -275,6 +276,13 @@ class History(msgspec.Struct):
             if not run_id and account.split == split:
                 costs[0] += _get_bound(cost, account, accountant)
         return costs
+
+
+def _select_filter(accountant: RenyiFilter, max_order: int) -> RenyiFilter:
+    if max_order >= accountant.order:
+        return accountant
+    converted = accountant.convert_to_order(max_order)
+    return converted if converted.limit > 0 else accountant
 
 
 def _get_bound(cost: float, account: Account, accountant: RenyiFilter) -> float:
