@@ -13,8 +13,4 @@ The repeated retraction asks. Skipped rows count as seen, and default ports are 
 
 **Cost.** An export that repeats such a retraction needs `--deleted-notes` in each run.
 
-**Not fixed.** A retracted row under a restored patient counts as their own, even if its identifier was
-another removed patient's. The list does not say whose it was, and the answer to the former question
-withdrew restored patients again.
-
 **Test.** `tests/notes/test_restorations.py`.

@@ -79,10 +79,20 @@ def test_restoration_under_a_new_number_readmits_no_patient_with_its_templates(t
     assert read_all_notes(tmp_path) == ["a", "b", "new", "own"]
 
 
-@pytest.mark.xfail(strict=True, reason="the list does not link a note identifier to its patient")
-def test_restored_patient_with_a_retraction_of_another_removed_patient_asks(tmp_path):
+@pytest.mark.parametrize("note_id", [2, 4])
+@pytest.mark.parametrize(
+    ("answer", "expected_notes"), [("same-patient", []), ("other-patient", ["a", "new"])]
+)
+def test_restored_patient_with_a_retraction_of_another_removed_patient_asks(
+    tmp_path, note_id, answer, expected_notes
+):
     rows = [(1, 1, "a", "final", 1), (2, 2, "b", "final", 1)]
     prepare_versions(tmp_path, rows)
     run_remove(tmp_path, "--patient=1", "--patient=2")
     prepare_versions(tmp_path, rows[:1], RESTORE)
-    assert prepare_versions(tmp_path, [(1, 2, "", VOID, 2), (1, 3, "new", "final", 1)])["error"]
+    prepare_versions(tmp_path, [(2, 4, "skipped", "final", 1)])
+    rows = [(1, note_id, "", VOID, 2), (1, 3, "new", "final", 1)]
+    assert "--moved-notes" in (prepare_versions(tmp_path, rows)["error"] or "")
+    for options in ([f"--moved-notes={answer}"], []):
+        assert prepare_versions(tmp_path, rows, *options)["error"] is None
+        assert read_all_notes(tmp_path) == expected_notes

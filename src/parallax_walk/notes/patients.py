@@ -506,15 +506,17 @@ class PatientTracker:
         ask_question = (
             self._questions.is_move_a_merge if shared_count else self._questions.is_same_patient
         )
-        # Without `total_count`, a restored patient's note is one that the restoration omitted.
+        query = "SELECT id_digest FROM shared_notes WHERE unit_id = ? AND id_digest IS NOT NULL"
+        id_digests = [id_digest for (id_digest,) in self._tables.execute(query, (unit_id,))]
+        # Without `total_count`, a restored patient's note may be one that the restoration omitted.
         states = map(withdrawals.read_state, withdrawals.list_unit_entries(survivor_id))
-        is_own_note = total_count == 0 and 0 in states
+        has_other_owner = any(map(withdrawals.is_owner_withdrawn, id_digests))
+        is_own_note = total_count == 0 and 0 in states and not has_other_owner
         if is_merge or (not is_own_note and ask_question(location)):
             withdrawals.withdraw_unit(self._tables.get_unit(survivor_id))
             return
         self._tables.release_notes(survivor_id)
-        query = "SELECT id_digest FROM shared_notes WHERE unit_id = ? AND id_digest IS NOT NULL"
-        for (id_digest,) in self._tables.execute(query, (unit_id,)):
+        for id_digest in id_digests:
             if withdrawals.is_withdrawn((Kind.PATIENT_NOTE_ID, id_digest)):
                 withdrawals.record_entries([(Kind.NOTE_ID, id_digest)])
             if withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):

@@ -142,7 +142,7 @@ class WithdrawalFilter:
         return True
 
     def review_patient(self, record: NoteRecord, text_hash: bytes) -> None:
-        """Ask if the skipped `record` has a withdrawn patient's note and a new number."""
+        """Ask if the skipped `record` has a withdrawn patient's note and an admitted number."""
         withdrawals, key = self._withdrawals, self._tables.key
         if withdrawals.is_empty or record.note_id is None or record.patient_id is None:
             return
@@ -158,9 +158,11 @@ class WithdrawalFilter:
             # The note may have been removed before its patient.
             state = set(withdrawals.read_owner_states(text_hash).values()) == {1}
         digest = key.digest_patient_id(record.patient_id)
+        patient_state = withdrawals.read_state((Kind.PATIENT, digest))
         if (
             state
-            and withdrawals.read_state((Kind.PATIENT, digest)) is None
+            and patient_state != 1
+            and (patient_state is None or withdrawals.is_owner_withdrawn(id_digest))
             and withdrawals.is_evidence_of_withdrawal(id_digest, text_hash, digest)
             and not self._retractions.precedes_withdrawn_version(record)
             and (patient := self._patients.register_patient(record))
@@ -215,7 +217,9 @@ class WithdrawalFilter:
         patient_digest = key.digest_patient_id(record.patient_id or "")
         id_digest = None if record.note_id is None else key.digest_note_id(record.note_id)
         if id_digest is not None and not withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
-            withdrawals.record_entries([(Kind.PATIENT_NOTE_ID, id_digest)])
+            withdrawals.record_entries(
+                [(Kind.PATIENT_NOTE_ID, id_digest), (Kind.NOTE_OWNER, id_digest + patient_digest)]
+            )
         if id_digest is not None and not self._retractions.precedes_withdrawn_version(record):
             self._retractions.write_withdrawn_version(id_digest, record.version)
         entry = (Kind.TEXT_OF_PATIENT, key.encrypt_hashes(text_hash) + patient_digest)

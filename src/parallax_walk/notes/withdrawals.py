@@ -44,6 +44,8 @@ class Kind(StrEnum):
     RETURNED_NOTE = "returned_note"
     # Not a withdrawal: a note's identifier, then the patient of a request that matched by text.
     UNCONFIRMED_NOTE_ID = "unconfirmed_note_id"
+    # Not a withdrawal: the value of a PATIENT_NOTE_ID entry, then a patient who had that note.
+    NOTE_OWNER = "note_owner"
     # Not a withdrawal: the value of an entry that has matched no note so far.
     UNMATCHED = "unmatched"
     # Not a withdrawal: the entries that are older than this one are from format version 3.
@@ -84,17 +86,22 @@ class Withdrawals:
         states = set(self.read_owner_states(text_hash).values()) | {
             self.read_state((Kind.PATIENT, patient_digest))
         }
-        is_owner_restored = 0 in states and 1 not in states
+        is_owner_restored = 0 in states and not (1 in states or self.is_owner_withdrawn(id_digest))
         return not (is_owner_restored or self.is_misfiled(id_digest, patient_digest))
 
     def read_owner_states(self, text_hash: bytes) -> dict[bytes, int | None]:
         """Return `is_withdrawn` of the entry of each patient for whom the text is withdrawn."""
-        text = self._key.encrypt_hashes(text_hash)
+        return self._read_patient_states(Kind.TEXT_OF_PATIENT, self._key.encrypt_hashes(text_hash))
+
+    def is_owner_withdrawn(self, id_digest: bytes) -> bool:
+        """Whether `id_digest` has a NOTE_OWNER entry, and every such patient is still withdrawn."""
+        return set(self._read_patient_states(Kind.NOTE_OWNER, id_digest).values()) == {1}
+
+    def _read_patient_states(self, kind: Kind, prefix: bytes) -> dict[bytes, int | None]:
+        """The values of `kind` are a `prefix` and a patient digest."""
         query = "SELECT value FROM withdrawal_entries WHERE kind = ? AND value BETWEEN ? AND ?"
-        rows = self.tables.execute(
-            query, (Kind.TEXT_OF_PATIENT, text, text + b"\xff" * DIGEST_BYTES)
-        )
-        digests = [value[len(text) :] for (value,) in rows]
+        rows = self.tables.execute(query, (kind, prefix, prefix + b"\xff" * DIGEST_BYTES))
+        digests = [value[len(prefix) :] for (value,) in rows]
         return {digest: self.read_state((Kind.PATIENT, digest)) for digest in digests}
 
     def has_matched(self, entry: Entry) -> bool:
@@ -287,6 +294,8 @@ class Withdrawals:
             entries = []
         if note.id_digest is not None:
             entries.append((id_kind, note.id_digest))
+            if id_kind == Kind.PATIENT_NOTE_ID and unit.digest != unit.folded_digest:
+                entries.append((Kind.NOTE_OWNER, note.id_digest + unit.digest))
             Retractions(self.tables).write_withdrawn_version(note.id_digest, note.version)
         self.record_entries(entries)
         self.delete_note(note)
