@@ -373,10 +373,28 @@ def test_further_change_of_a_number_without_note_identifiers_asks(tmp_path, nigh
     assert read_all_notes(tmp_path) == sorted(set("abcd") - set(texts))
 
 
-@pytest.mark.xfail(strict=True, reason="some texts of a patient whom the run names are templates")
-def test_old_export_under_an_unknown_former_number_adds_no_unit(tmp_path):
+@pytest.mark.parametrize("old_name", ["1.csv", "3.csv"])
+@pytest.mark.parametrize(
+    ("answer", "expected_units"), [("same-patient", ["abcde"]), ("other-patient", ["ab", "abcde"])]
+)
+def test_old_export_under_an_unknown_former_number_adds_no_unit(
+    tmp_path, old_name, answer, expected_units
+):
     (tmp_path / "exports").mkdir()
     prepare_rows(tmp_path, *((9, "", text) for text in "abcd"))
-    (tmp_path / "exports/1.csv").write_bytes(encode_rows(HEADER, (5, "", "a"), (5, "", "b")))
+    (tmp_path / "exports" / old_name).write_bytes(encode_rows(HEADER, (5, "", "a"), (5, "", "b")))
     (tmp_path / "exports/2.csv").write_bytes(encode_rows(HEADER, (9, "", "e")))
-    assert run_unanswered(tmp_path, "exports", None)["error"] or len(list_units(tmp_path)) == 1
+    assert "--same-text" in (run_unanswered(tmp_path, "exports", None)["error"] or "")
+    for options in ([f"--same-text={answer}"], []):
+        assert run_unanswered(tmp_path, "exports", None, *options)["error"] is None
+        assert list_units(tmp_path) == list(map(list, expected_units))
+
+
+def test_templates_of_two_patients_in_one_of_several_files_ask_nothing(tmp_path):
+    (tmp_path / "exports").mkdir()
+    prepare_rows(tmp_path, *((9, "", text) for text in "abc"))
+    rows = [(5, "", "a"), (5, "", "b"), (9, "", "d")]
+    (tmp_path / "exports/1.csv").write_bytes(encode_rows(HEADER, *rows))
+    (tmp_path / "exports/2.csv").write_bytes(encode_rows(HEADER, (9, "", "e")))
+    assert run_unanswered(tmp_path, "exports", None)["error"] is None
+    assert list_units(tmp_path) == [list("ab"), list("abcde")]

@@ -27,8 +27,8 @@ _WITHDRAWN_UNIT_ID = 0
 _CACHED_PATIENT_COUNT = 1 << 16
 
 _TEMPORARY_TABLES = (
-    # The patients that this import names, with the last file that does.
-    "named (unit_id INTEGER PRIMARY KEY, file_index)",
+    # The patients that this import names, with each file that does.
+    "named (unit_id, file_index, PRIMARY KEY (unit_id, file_index)) WITHOUT ROWID",
     "moved_notes (id_digest, source, target, UNIQUE (source, id_digest, target))",
     # What suggests that patient `source` is now `target`: a note that has moved, a text that only
     # `source` had, or a note identifier that has both another text and another patient.
@@ -47,6 +47,15 @@ _THIRD_HOLDER = """
 SELECT 1 FROM notes AS own CROSS JOIN notes AS other USING (text_digest)
 WHERE own.unit_id = ?1 AND other.unit_id NOT IN (?1, ?2)
     AND own.text_digest NOT IN (SELECT text_digest FROM copies)"""
+_COMMON_FILE = """
+SELECT file_index FROM named WHERE unit_id = ?
+INTERSECT SELECT file_index FROM named WHERE unit_id = ?"""
+# The notes of unit ?2 without an identifier whose text has the unit ?1 as its only other holder.
+_EXCLUSIVE_COPY_COUNT = """
+SELECT count(*) FROM notes AS own WHERE unit_id = ?2 AND +id_digest IS NULL
+    AND EXISTS (SELECT 1 FROM notes WHERE text_digest = own.text_digest AND unit_id = ?1)
+    AND NOT EXISTS (
+        SELECT 1 FROM notes WHERE text_digest = own.text_digest AND unit_id NOT IN (?1, ?2))"""
 # The last holder of a text, if they have copied several texts in an earlier file.
 _LATEST_HOLDER = """
 SELECT target FROM copies CROSS JOIN evidence USING (source, target)
@@ -164,11 +173,7 @@ class PatientTracker:
                 if self._withdrawals.is_withdrawn((kind, digest)):
                     is_held_out = split
             unit = tables.add_unit(digest, True, is_held_out, folded_digest)
-        tables.execute(
-            """INSERT INTO named VALUES (?, ?) ON CONFLICT (unit_id)
-            DO UPDATE SET file_index = max(file_index, excluded.file_index)""",
-            (unit.unit_id, file_index),
-        )
+        tables.execute("INSERT OR IGNORE INTO named VALUES (?, ?)", (unit.unit_id, file_index))
         return unit
 
     def add_text_unit(self, text_hash: bytes, text_digest: bytes) -> Unit:
@@ -478,7 +483,11 @@ class PatientTracker:
         has_most_texts = any(is_certain_merge(match_count, count) for count in text_counts)
         is_complete = is_complete and has_most_texts
         # Two patients of one import may share templates, so only a full and exclusive copy counts.
-        if is_named and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target)):
+        if (
+            is_named
+            and (not is_complete or self._read_integer(_THIRD_HOLDER, source, target))
+            and not self._may_be_former_number(source, target)
+        ):
             return False
         is_denied = self._answers.given.get(Question.SAME_TEXT) == SameText.OTHER_PATIENT
         is_in_doubt = is_named or (source, target) in self._doubtful_pairs
@@ -495,6 +504,15 @@ class PatientTracker:
             self._withdrawals.withdraw_unit(self._tables.get_unit(target))
             return False
         return self._merge_units(source, target, has_copies=True)
+
+    def _may_be_former_number(self, source: int, target: int) -> bool:
+        """Whether the new `target` has mostly texts of `source`, and no file names both."""
+        if target <= self._last_old_unit_id:
+            return False
+        if self._tables.execute(_COMMON_FILE, (source, target)).fetchone():
+            return False
+        copy_count = self._read_integer(_EXCLUSIVE_COPY_COUNT, source, target)
+        return is_certain_merge(copy_count, self._count_notes(target))
 
     def _resolve_shared_notes(
         self, unit_id: int, shared_count: int, total_count: int, location: str
