@@ -292,6 +292,46 @@ def test_padded_note_id_is_removed_as_exported_or_after_an_import(sites):
     assert run_remove(site, "--note-id=70005", option)["removed_count"] == 1
 
 
+def prepare_subjects(site, subject_form, indices, *options):
+    """Import a Patient resource and a new document for each index."""
+    resources = []
+    for index in indices:
+        identifier = {"system": "urn:mrn", "value": f"4821{index}"}
+        value = identifier if subject_form == "identifier" else f"Patient/{index}"
+        resources += [
+            build_document(f"new {index}", id=f"n{index}", subject={subject_form: value}),
+            {"resourceType": "Patient", "id": str(index), "identifier": [identifier]},
+        ]
+    content = encode_json_lines(resources)
+    return run_unanswered(site, "b.ndjson", content, "--held-out-fraction=0", *options)["error"]
+
+
+@pytest.mark.parametrize(
+    ("name", "subject_form", "options"),
+    [
+        ("fhir_ids", "identifier", []),
+        ("fhir_ids", "reference", ["--patient-system=urn:mrn"]),
+        ("fhir_identifiers", "reference", []),
+    ],
+)
+def test_changed_subject_form_asks_once_if_the_export_has_both(sites, name, subject_form, options):
+    site, answer = sites[name], "--moved-notes=same-patient"
+    assert "--moved-notes" in (prepare_subjects(site, subject_form, [1], *options) or "")
+    assert prepare_subjects(site, subject_form, [1], *options, answer) is None
+    assert prepare_subjects(site, subject_form, [2, 3, 4]) is None
+    assert list_units(site) == [["a", "new 1"], ["a", "new 2"], ["new 4"]]
+
+
+def test_unchanged_subject_form_asks_nothing_about_an_equal_identifier(sites):
+    site = sites["fhir_ids"]
+    for indices in ([4], [1, 3]):
+        assert prepare_subjects(site, "reference", indices) is None
+    subject = {"reference": "Patient/5", "identifier": {"value": "2"}}
+    content = encode_json_lines([build_document("b", subject=subject)])
+    assert run_unanswered(site, "b.ndjson", content)["error"] is None
+    assert list_units(site) == [["a"], ["a", "new 1"], ["b"], ["new 4"]]
+
+
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the form of FHIR subjects")
 def test_first_export_with_another_subject_form_splits_no_patient(sites):
     document = build_document("b", subject={"identifier": {"value": "48210"}})

@@ -48,6 +48,16 @@ def build_move_site(patient_ids, moved_indices, target_id):
     }, ["prepare a.csv -o out --held-out-fraction=0", "prepare b.csv -o out"]
 
 
+def build_subject_site(build_subject):
+    """Patients 1 to 3 each have one FHIR document, and patient 3 is removed."""
+    documents = [DOCUMENT | {"id": str(i), "subject": build_subject(i)} for i in (1, 2, 3)]
+    patient_id = build_subject(3).get("reference") or build_subject(3)["identifier"]["value"]
+    return {"a.ndjson": list(map(json.dumps, documents))}, [
+        "prepare a.ndjson -o out --held-out-fraction=0",
+        f"remove out --patient={patient_id}",
+    ]
+
+
 HEADER = "PAT,DOC,STATE,EDITED,WARD,BODY"
 PREFIX_COUNTS = {"clinic10": 5, "clinic1": 3, "lab0": 5, "lab": 3}
 DOCUMENT = {
@@ -106,6 +116,20 @@ SITES = {
     "mixed_types": (
         {"a.parquet": ["mrn,text", "12,<binary>"], "b.csv": ["mrn,text", "3122,<text>"]},
         ["prepare a.parquet b.csv -o out"],
+    ),
+    "mixed_type_ranges": (
+        {
+            "a.parquet": ["mrn,text", *(f"{i},<binary {i}>" for i in range(100, 120))],
+            "b.csv": ["mrn,text", *(f"{i},<text {i}>" for i in range(1, 60))],
+        },
+        ["prepare a.parquet b.csv -o out"],
+    ),
+    "removed_binary_range": (
+        {"a.parquet": ["mrn,text", *(f"{i},<binary {i}>" for i in range(10, 30))]},
+        [
+            "prepare a.parquet -o out",
+            "remove out " + " ".join(f"--patient={str(i).encode().hex()}" for i in range(10, 30)),
+        ],
     ),
     "short_binary_range": (
         {"a.parquet": ["mrn,note_id,text", *(f"{i},{i},<note {i}>" for i in range(1, 41))]},
@@ -167,6 +191,12 @@ SITES = {
         {"a.csv": ["mrn,note_id,text", "1,1,<note>"]},
         ["prepare a.csv -o out", UNMATCHED_REMOVAL],
     ),
+    "partly_matched_note_ids": (
+        {"a.csv": ["mrn,note_id,text", "1,1,<note>"]},
+        ["prepare a.csv -o out", "remove out --note-id=1 --note-id=404"],
+    ),
+    "fhir_ids": build_subject_site(lambda i: {"reference": f"Patient/{i}"}),
+    "fhir_identifiers": build_subject_site(lambda i: {"identifier": {"value": f"4821{i}"}}),
     "fhir": ({"a.ndjson": [json.dumps(DOCUMENT)]}, ["prepare a.ndjson -o out"]),
     "remaining_log": (
         {
@@ -212,7 +242,7 @@ def write_site(directory, sources, commands):
         try:
             run_data_command(directory, *shlex.split(command))
         except subprocess.CalledProcessError:
-            if command != UNMATCHED_REMOVAL:
+            if not command.endswith("--note-id=404"):
                 raise
     if sources is SITES["remaining_log"][0]:
         write_remaining_log(directory)

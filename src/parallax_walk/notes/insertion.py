@@ -6,13 +6,16 @@ from dataclasses import dataclass
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
+from parallax_walk.notes.earlier_subjects import EarlierSubjects
 from parallax_walk.notes.identifier_systems import check_identifier_systems, confirm_link
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     RETRACTED_STATUSES,
     NoteRecord,
     NoteStatus,
+    PatientForms,
     PatientLink,
+    SourceRecord,
     is_example,
 )
 from parallax_walk.notes.patients import PatientTracker
@@ -70,6 +73,7 @@ class NoteImporter:
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
+        self._earlier_subjects = EarlierSubjects(withdrawals, self._patients)
         # By identifier, the location of each superseded text that is not the stored one.
         self._unmatched_supersessions: dict[bytes | None, str] = {}
         # The stored notes that a row has repeated, with the last file that did.
@@ -80,9 +84,12 @@ class NoteImporter:
         self._file: str | None = None
         self._last_note_id_before_file = self._last_old_note_id = self._tables.last_note_id
 
-    def import_records(self, records: Iterable[NoteRecord | PatientLink]) -> InsertionCounts:
+    def import_records(self, records: Iterable[SourceRecord]) -> InsertionCounts:
         """Raise UncertainSourcesError if a note or a patient cannot be identified."""
         for record in records:
+            if isinstance(record, PatientForms):
+                self._earlier_subjects.record_forms(record)
+                continue
             if isinstance(record, PatientLink):
                 self._converter.convert_patient(record.former_patient_id)
                 self._converter.convert_patient(record.patient_id)
@@ -91,6 +98,7 @@ class NoteImporter:
                 continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
+            self._earlier_subjects.record_subject(record)
             self._import_record(record)
         self._withdrawal_filter.apply_deferred_records()
         self._deletions.check_answers()
@@ -105,7 +113,9 @@ class NoteImporter:
                 "successor after it, erase the stored note with `parallax data remove --note-id`, "
                 "or keep it with --skip-bad-rows",
             )
+        self._earlier_subjects.link_patients(self._answers.given.get(Question.MOVED_NOTES))
         self._counts.merged_patient_count = self._patients.resolve_patients()
+        self._earlier_subjects.check_answers()
         self._check_merged_identifiers()
         self._counts.withheld_count = self._tables.publish_changes()
         self._counts.removed_count = self._withdrawals.removed_count

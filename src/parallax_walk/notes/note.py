@@ -101,6 +101,17 @@ class PatientLink(msgspec.Struct, gc=False):
     file: str = ""
 
 
+class PatientForms(msgspec.Struct, gc=False):
+    """The values that name one FHIR patient, by their form: `id`, `identifier` or a system."""
+
+    values: dict[str, str]
+    note_id_prefix: str
+    position: str
+    file: str = ""
+
+
+SourceRecord = NoteRecord | PatientLink | PatientForms
+
 # A stored note is UTF-8 text, which never contains NUL, or this prefix and an example as JSON.
 _EXAMPLE_PREFIX = b"\0"
 _EXAMPLE_DECODER = msgspec.json.Decoder(SupervisedExample)

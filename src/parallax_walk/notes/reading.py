@@ -26,7 +26,9 @@ from parallax_walk.notes.note import (
     RETRACTED_STATUSES,
     NoteRecord,
     NoteStatus,
+    PatientForms,
     PatientLink,
+    SourceRecord,
     encode_note,
     get_note_text,
 )
@@ -95,7 +97,7 @@ class SourceReader:
         # Files with one note each count as one export.
         self._single_note_sources: set[SourceAnswers] = set()
 
-    def read_records(self) -> Generator[NoteRecord | PatientLink, None, None]:
+    def read_records(self) -> Generator[SourceRecord, None, None]:
         """Raise UncertainSourcesError after the last file, once every problem is listed."""
         report = self.report
         sizes = [path.stat().st_size if path.is_file() else 0 for path in self._paths]
@@ -156,7 +158,7 @@ class SourceReader:
 
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
-    ) -> Iterator[NoteRecord | PatientLink]:
+    ) -> Iterator[SourceRecord]:
         position, note_count = None, 0
         sources: set[SourceAnswers] = set()
         try:
@@ -169,6 +171,7 @@ class SourceReader:
                         continue
                     if isinstance(row, PatientLink):
                         self.report.patient_link_count += row.resource_id is None
+                    if isinstance(row, (PatientLink, PatientForms)):
                         row.file = str(path)
                         yield row
                         continue

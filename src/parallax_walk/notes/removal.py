@@ -11,7 +11,7 @@ from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import PATIENT_ID_KIND, hash_folded_patient_id, hash_text
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
-from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.note import NoteRecord, SourceRecord
 from parallax_walk.notes.relocation import register_local_list
 from parallax_walk.notes.site_files import find_site
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers, StoredSource
@@ -44,7 +44,7 @@ def remove_notes(
     directory: Path,
     patient_ids: Sequence[str],
     note_ids: Sequence[str],
-    records: Iterable[NoteRecord | PatientLink],
+    records: Iterable[SourceRecord],
     config_file: Path | None = None,
     answers: Answers | None = None,
 ) -> RemovalReport:
@@ -112,7 +112,7 @@ def _apply_requests(
     withdrawals: Withdrawals,
     patient_ids: Sequence[str],
     note_ids: Sequence[str],
-    records: Iterable[NoteRecord | PatientLink],
+    records: Iterable[SourceRecord],
     answers: SourceAnswers,
     hints: set[str],
 ) -> dict[str, Iterable[bool | None]]:

@@ -20,7 +20,7 @@ from parallax_walk.notes.formats.rows import (
 )
 from parallax_walk.notes.formats.values import read_version
 from parallax_walk.notes.identifiers import normalize_identifier
-from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientLink
+from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import Question, SourceAnswers, SourceKey
 
 MAX_BUNDLE_DEPTH = 4
@@ -190,6 +190,7 @@ def read_resource(
             if patient.id and context.depth == 0:
                 options.fhir_patients[normalize_identifier(patient.id)] = patient
             yield from _read_links(position, patient, options, context)
+            yield from _read_forms(position, patient, options)
             if (system := get_patient_system(options)) is not None:
                 with contextlib.suppress(ValueError):
                     patient_id = _select_patient_id(patient, system)
@@ -359,6 +360,7 @@ def _read_document(
             row.patient_id = _get_patient_id(patient, options)
             row.patient_system = _find_identifier_system(patient, row.patient_id)
             yield from _link_earlier_forms(patient, row.patient_id, options)
+            yield from _read_forms(position, patient, options)
             if (document.subject.reference or "").startswith("#"):
                 yield from _read_links(position, patient, options, context)
     except ValueError as error:
@@ -451,6 +453,15 @@ def _get_patient_id(patient: Patient, options: ReadOptions) -> str:
         )
     source.used_subject_forms.add(form)
     return patient_id
+
+
+def _read_forms(position: str, patient: Patient, options: ReadOptions) -> Iterator[Row]:
+    values = {"id": patient.id} if patient.id else {}
+    for item in patient.identifier:
+        if item.value and item.use != "old":
+            values[item.system or "identifier"] = item.value
+    if len(values) > 1:
+        yield PatientForms(values, options.note_id_prefix, position)
 
 
 def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions) -> Iterator[Row]:

@@ -11,7 +11,7 @@ import msgspec
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.answers import Answers
-from parallax_walk.notes.note import Note, NoteStatus, PatientLink
+from parallax_walk.notes.note import Note, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
@@ -77,7 +77,7 @@ class Notice(NamedTuple):
     text: str
 
 
-Row = SourceNote | PatientLink | BadRow | Notice
+Row = SourceNote | PatientLink | PatientForms | BadRow | Notice
 
 
 class SourceFormat(StrEnum):
