@@ -181,6 +181,22 @@ def test_removal_before_any_import_asks_about_short_binary_identifiers(sites):
     assert notes - set(read_all_notes(site)) == {"<note 31>", "<note 33>", "<note 4>"}
 
 
+def test_removal_asks_about_many_binary_identifiers_beside_a_text_column(sites):
+    with pytest.raises(UncertainSourcesError, match="--earlier-id-type"):
+        run_remove(sites["mixed_type_ranges"], "--patient=313030")
+    notes = set(read_all_notes(sites["mixed_type_ranges"]))
+    run_remove(sites["mixed_type_ranges"], "--patient=101", "--earlier-id-type=binary")
+    assert notes - set(read_all_notes(sites["mixed_type_ranges"])) == {"<binary 101>"}
+
+
+def test_list_alone_with_many_binary_identifiers_asks(sites):
+    site, content = sites["removed_binary_range"], b"mrn,text\n3132,long\n12,short\n"
+    arguments = (site, "b.csv", content, "--no-previous")
+    assert "--earlier-id-type" in (run_unanswered(*arguments, output="new")["error"] or "")
+    run_unanswered(*arguments, "--earlier-id-type=binary", output="new")
+    assert list(read_splits(site, "new")) == ["long"]
+
+
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the type of each column")
 def test_removal_in_a_store_of_both_column_types_erases_no_binary_identifier(sites):
     with contextlib.suppress(UncertainSourcesError):

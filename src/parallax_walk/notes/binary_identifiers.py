@@ -14,18 +14,23 @@ from parallax_walk.notes.identifiers import (
 )
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.source_answers import EarlierIdType, Question
-from parallax_walk.notes.tables import NoteTables
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 _SETTING_NAMES = {PATIENT_ID_KIND: "earlier_patient_id_type", NOTE_ID_KIND: "earlier_note_id_type"}
+_SELECT_EARLIER_ENTRIES = "SELECT value, 0 FROM withdrawal_entries WHERE changed_ms < ?"
+# Each digest of an earlier format, and whether it is from the store and not only from the list.
 _SELECT_EARLIER_DIGESTS = {
-    PATIENT_ID_KIND: """SELECT digest FROM units WHERE is_patient
-        AND unit_id <= (SELECT value FROM settings WHERE name = 'last_version_3_unit_id')""",
-    NOTE_ID_KIND: """SELECT id_digest FROM notes WHERE id_digest IS NOT NULL
-        AND note_id <= (SELECT value FROM settings WHERE name = 'last_version_3_note_id')""",
+    PATIENT_ID_KIND: f"""SELECT digest, 1 FROM units WHERE is_patient
+        AND unit_id <= (SELECT value FROM settings WHERE name = 'last_version_3_unit_id')
+        UNION ALL {_SELECT_EARLIER_ENTRIES} AND kind = '{Kind.PATIENT}'""",
+    NOTE_ID_KIND: f"""SELECT id_digest, 1 FROM notes WHERE id_digest IS NOT NULL
+        AND note_id <= (SELECT value FROM settings WHERE name = 'last_version_3_note_id')
+        UNION ALL {_SELECT_EARLIER_ENTRIES}
+            AND kind IN ('{Kind.NOTE_ID}', '{Kind.PATIENT_NOTE_ID}')""",
 }
 _ENCODED_SHORT_NUMBER = re.compile(r"(3[0-9]){1,4}")
 _AMBIGUOUS_NUMBER = re.compile(r"[0-9]{1,4}|(3[0-9]){1,4}")
-# A column of numbers has this many encoded forms and no neighbor with probability 3^-16.
+# A column of numbers has this many more encoded forms than neighbors with probability below 2^-16.
 _MIN_ENCODED_FORM_COUNT = 16
 
 
@@ -36,7 +41,8 @@ class BinaryIdentifiers:
     be another system.
     """
 
-    def __init__(self, tables: NoteTables, kind: bytes, prefix: str) -> None:
+    def __init__(self, withdrawals: Withdrawals, kind: bytes, prefix: str) -> None:
+        tables, self._entry_end_ms = withdrawals.tables, withdrawals.read_version_4_start_ms()
         self._tables, self._kind, self._prefix = tables, kind, prefix
         self._setting_name = _SETTING_NAMES[kind] + (prefix and repr(prefix))
         self._settings = dict(tables.writer.read_rows("SELECT * FROM settings"))
@@ -100,13 +106,15 @@ class BinaryIdentifiers:
         forms = [int(str(number).encode().hex()) for number in range(10_000)]
         form_digests = self._digest_numbers(forms)
         neighbors = self._digest_numbers([form + offset for form in forms for offset in (-10, 10)])
-        total_count = form_count = 0
-        for (digest,) in self._tables.execute(_SELECT_EARLIER_DIGESTS[self._kind]):
-            if digest in neighbors:
-                return False
-            total_count += 1
-            form_count += digest in form_digests
-        return form_count >= min(total_count, _MIN_ENCODED_FORM_COUNT) > 0
+        matches, stored_count, stored_form_count = set(), 0, 0
+        query = _SELECT_EARLIER_DIGESTS[self._kind]
+        for digest, is_stored in self._tables.execute(query, (self._entry_end_ms,)):
+            if digest in neighbors or digest in form_digests:
+                matches.add(digest)
+            stored_count += is_stored
+            stored_form_count += is_stored and digest in form_digests
+        excess_count = len(matches & form_digests) - len(matches & neighbors)
+        return excess_count >= _MIN_ENCODED_FORM_COUNT or stored_form_count == stored_count > 0
 
     def _digest_numbers(self, numbers: list[int]) -> set[bytes]:
         identifiers = (f"{self._prefix}{number}" for number in numbers)

@@ -56,7 +56,7 @@ class IdentifierConverter:
             Kind.VERSION_2,
         )
         self._get_binary_identifiers = functools.cache(
-            functools.partial(BinaryIdentifiers, self._tables)
+            functools.partial(BinaryIdentifiers, withdrawals)
         )
         # The prefixes under which this run has found a stored note by a guessed form.
         self._reformatted_prefixes: set[str] = set()
