@@ -4,11 +4,14 @@
 
 **Cause.** Release 0.4.0 wrote the same entry whether or not the request matched.
 
-**Fix.** Partial. Each match also listed a text, so without any such entry the request is reported
-again. With one, nothing links it to a request: one command with a right and a wrong identifier
-leaves two entries of the same kind and one text. Reporting both would fail every job that repeats
-its successful removals.
+**Fix.** Each match also listed a text at the same time. A request without a text entry within 100 ms
+is reported again, until it keeps out a note.
 
-**Cost.** None. The remaining case prints `Removed: 0` and exits 0.
+**Not fixable.** One command with a right and a wrong identifier leaves two entries of one kind and one
+text, which can all have the same millisecond. The erased note's row is gone, so swapping the two
+identifiers leaves the same entries. Reporting both would fail the repeat of a successful removal.
+
+**Cost.** A request whose text an earlier command had listed, as for the second copy of a double entry,
+is reported as unmatched until an export repeats that note.
 
 **Test.** `tests/releases/test_notes_0_4_0.py`.

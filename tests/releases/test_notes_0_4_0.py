@@ -360,9 +360,19 @@ def test_repeated_request_that_never_matched_is_reported(sites):
     assert run_remove(sites["short_numbers"], "--note-id=33")["error"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not link a removed text to its request")
 def test_repeated_request_that_never_matched_is_reported_beside_other_removals(sites):
     assert run_remove(sites["short_numbers"], "--note-id=404")["unmatched"] == ["note id 1"]
+
+
+def test_earlier_request_has_matched_once_it_keeps_out_a_note(sites):
+    site = sites["short_numbers"]
+    assert run_unanswered(site, "b.csv", b"mrn,note_id,text\n1,404,late\n")["withdrawn_count"] == 1
+    assert run_remove(site, "--note-id=404")["error"] is None
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not link a removed text to its request")
+def test_unmatched_request_of_a_command_with_other_matches_is_reported(sites):
+    assert run_remove(sites["partly_matched_note_ids"], "--note-id=404")["unmatched"]
 
 
 def test_remaining_log_is_applied_to_its_own_database(sites):

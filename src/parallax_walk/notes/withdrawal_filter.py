@@ -76,7 +76,7 @@ class WithdrawalFilter:
             {kind for kind, _ in entries},
             self._patients.find_patient(record.patient_id),
         )
-        withdrawals.clear_entries((Kind.UNMATCHED, value) for _, value in entries)
+        withdrawals.record_matches(entries)
         if self._restores_withdrawn:
             entries += (
                 withdrawals.list_patient_entries(record.patient_id) if record.patient_id else []

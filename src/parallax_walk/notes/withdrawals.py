@@ -53,6 +53,14 @@ class Kind(StrEnum):
 
 
 Entry = tuple[str, bytes]
+# Shorter than the start of a command, so entries that are this close are from one command.
+_MAX_ENTRY_INTERVAL_MS = 100
+# Format version 3 did not mark an unmatched request, but listed the text of each match with it.
+_SELECT_SIMULTANEOUS_TEXT = f"""
+SELECT 1 FROM withdrawal_entries AS request CROSS JOIN withdrawal_entries AS text
+WHERE request.kind = ? AND request.value = ?
+    AND text.kind IN ('{Kind.TEXT_WITHOUT_PATIENT}', '{Kind.TEXT_OF_PATIENT}')
+    AND abs(text.changed_ms - request.changed_ms) <= {_MAX_ENTRY_INTERVAL_MS} LIMIT 1"""
 
 
 class Withdrawals:
@@ -109,10 +117,10 @@ class Withdrawals:
         kind, value = entry
         if not self.is_withdrawn(entry) or self.is_withdrawn((Kind.UNMATCHED, value)):
             return False
-        # Format version 3 did not mark an unmatched request, but listed the text of each match.
         if kind == Kind.NOTE_ID and self.is_from_version_3(entry):
-            query = "SELECT 1 FROM withdrawal_entries WHERE kind = ?"
-            return bool(self.tables.writer.read_integer(query, Kind.TEXT_WITHOUT_PATIENT))
+            return self.read_state((Kind.UNMATCHED, value)) == 0 or bool(
+                self.tables.writer.read_integer(_SELECT_SIMULTANEOUS_TEXT, *entry)
+            )
         if (
             kind != Kind.PATIENT
             or self.tables.last_folded_note_id
@@ -120,6 +128,16 @@ class Withdrawals:
         ):
             return True
         return self.count_owner_texts(value) > 0
+
+    def record_matches(self, entries: list[Entry]) -> None:
+        """Record that `entries` have erased or kept out a note."""
+        marks = [
+            (Kind.UNMATCHED, value)
+            for kind, value in entries
+            if self.is_withdrawn((Kind.UNMATCHED, value))
+            or (kind == Kind.NOTE_ID and self.is_from_version_3((kind, value)))
+        ]
+        self.record_entries(marks, is_withdrawn=False)
 
     def count_owner_texts(self, digest: bytes) -> int:
         """Count the TEXT_OF_PATIENT entries of the patient with this `digest`."""
@@ -235,7 +253,7 @@ class Withdrawals:
             case Kind.VERSION_2:
                 self._apply_version_2_entry(hashes[:KEY_BYTES], hashes[KEY_BYTES:])
         if self.removed_count > removed_count:
-            self.clear_entries([(Kind.UNMATCHED, value)])
+            self.record_matches([(kind, value)])
 
     def withdraw_unit(self, unit: Unit | None) -> None:
         """Withdraw the unit's notes, and every identifier that it has had."""
