@@ -172,6 +172,22 @@ def test_removal_from_a_directory_that_the_site_has_used_holds_under_another_par
     assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
 
 
+def test_removal_holds_after_the_volume_that_the_site_has_used_is_gone(volumes):
+    site, old, new = volumes
+    open_site_notes(site, old / "out")
+    remove_and_relocate(old, new)
+    shutil.rmtree(old)
+    assert read_training_notes(open_site_notes(site, new / "out")) == ["<kept>"]
+
+
+def test_removal_from_a_copy_of_the_directory_does_not_reach_the_site(volumes):
+    site, old, new = volumes
+    open_site_notes(site, old / "out")
+    shutil.copytree(old / "out", new / "out")
+    run_remove(new, "--patient=eAbC3")
+    assert "<withdrawn>" in read_training_notes(open_site_notes(site, old / "out"))
+
+
 @pytest.mark.parametrize("answer", ["erase", "move", "unlink"])
 def test_removal_from_a_directory_that_the_site_has_never_used_asks(volumes, monkeypatch, answer):
     site, old, new = volumes

@@ -18,7 +18,10 @@ from parallax_walk.notes.withdrawal_list import (
 )
 from parallax_walk.notes.withdrawals import Kind
 from parallax_walk.notes.writer import StoreWriter
+from parallax_walk.storage.files import write_file
 
+# In a notes directory. It has the path of the list of the site that uses this directory.
+_LIST_PATH_FILE_NAME = "site-list-path"
 _REGISTRY_SETTING = "registry_directory"
 # Of the site's list. Its only row is the notes directory that the site has last used.
 _DIRECTORY_TABLE = "CREATE TABLE IF NOT EXISTS notes_directory (path BLOB NOT NULL)"
@@ -85,6 +88,26 @@ def adopt_directory(store: NotesDatabase, path: Path) -> None:
         connection.execute(_DIRECTORY_TABLE)
         connection.execute("DELETE FROM notes_directory")
         connection.execute("INSERT INTO notes_directory VALUES (?)", (os.fsencode(directory),))
+
+
+def record_list_path(directory: Path, path: Path) -> None:
+    """Name the site's list `path` in its adopted `directory`, unless that is read-only."""
+    if _read_directory(path) != directory.resolve():
+        return
+    file, content = directory / _LIST_PATH_FILE_NAME, os.fsencode(path.resolve())
+    with contextlib.suppress(OSError):
+        if not file.exists() or file.read_bytes() != content:
+            write_file(file, content)
+
+
+def forward_local_lists(directory: Path) -> None:
+    """Merge the lists beside `directory` into that of the site that uses it, as its node would."""
+    # If this user cannot write the site's list, the node still merges them at its next visit.
+    with contextlib.suppress(OSError, StorageError):
+        path = Path(os.fsdecode((directory / _LIST_PATH_FILE_NAME).read_bytes()))
+        # A copy of the directory has the same file.
+        if _read_directory(path) == directory.resolve():
+            merge_lists(find_local_lists(directory), path)
 
 
 def _get_registry_directory() -> Path:

@@ -12,7 +12,7 @@ from parallax_walk.notes.digests import PATIENT_ID_KIND, hash_folded_patient_id,
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, SourceRecord
-from parallax_walk.notes.relocation import register_local_list
+from parallax_walk.notes.relocation import forward_local_lists, register_local_list
 from parallax_walk.notes.site_files import find_site
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers, StoredSource
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
@@ -98,6 +98,7 @@ def complete_removal(writer: StoreWriter, list_path: Path) -> str | None:
     errors = []
     try:
         update_list(writer, list_path)
+        forward_local_lists(writer.directory)
     except StorageError as error:
         errors.append(f"{error}; repeat the command with --config naming the site's node.toml")
     try:

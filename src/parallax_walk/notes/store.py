@@ -9,7 +9,7 @@ from parallax_walk.errors import StorageError
 from parallax_walk.notes.corpus import SPLITS, Corpus, Split
 from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.note import Note, decode_note, decode_note_start
-from parallax_walk.notes.relocation import adopt_directory, merge_previous_lists
+from parallax_walk.notes.relocation import adopt_directory, merge_previous_lists, record_list_path
 from parallax_walk.notes.withdrawal_list import find_local_lists, merge_lists, synchronize_store
 
 # The start of a condition on the number of a note or a unit within each split.
@@ -165,6 +165,7 @@ class NoteStore(NotesDatabase, Corpus):
             synchronize_store(self, path)
             if is_new_directory:
                 adopt_directory(self, path)
+            record_list_path(self.directory, path)
             self._synchronized_state = state
 
     def _checkpoint_remaining_log(self) -> None:
