@@ -10,7 +10,7 @@ their earlier form, also in `data remove`.
 
 A text column's 3132, or `--patient 3132`, still matched the binary 12. Asking at each such number would
 stop every site with a patient 31. So conversion tests the digests of all 10,000 encoded forms and of their
-neighbors at a distance of 10. It asks if the store and the site's list have 16 more forms than neighbors, or
+neighbors at a distance of 10. It asks if the store and the site's list have 16 more forms than neighbors of their length, or
 if the store has only forms. Each such source has its own answer.
 
 **Cost.** 30,000 digests and one scan of the identifiers, once. A tiny store with only numbers such as 31

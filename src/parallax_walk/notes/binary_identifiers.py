@@ -3,6 +3,7 @@
 There, 12 was stored as 3132. So in such a store 3132 keeps its own earlier form, 33313332.
 """
 
+import collections
 import re
 
 from parallax_walk.notes.answers import require_answer
@@ -30,7 +31,7 @@ _SELECT_EARLIER_DIGESTS = {
 }
 _ENCODED_SHORT_NUMBER = re.compile(r"(3[0-9]){1,4}")
 _AMBIGUOUS_NUMBER = re.compile(r"[0-9]{1,4}|(3[0-9]){1,4}")
-# A column of numbers has this many more encoded forms than neighbors with probability below 2^-16.
+# A column of numbers has this many more encoded forms than neighbors with probability below 1e-4.
 _MIN_ENCODED_FORM_COUNT = 16
 
 
@@ -113,14 +114,23 @@ class BinaryIdentifiers:
                 matches.add(digest)
             stored_count += is_stored
             stored_form_count += is_stored and digest in form_digests
-        excess_count = len(matches & form_digests) - len(matches & neighbors)
+        # Beside a binary column, a text column may have the numbers of some lengths.
+        form_counts, neighbor_counts = (
+            collections.Counter(lengths[digest] for digest in matches if digest in lengths)
+            for lengths in (form_digests, neighbors)
+        )
+        excess_count = (form_counts - neighbor_counts).total()
         return excess_count >= _MIN_ENCODED_FORM_COUNT or stored_form_count == stored_count > 0
 
-    def _digest_numbers(self, numbers: list[int]) -> set[bytes]:
+    def _digest_numbers(self, numbers: list[int]) -> dict[bytes, int]:
+        """Return the digit count of each number, by its digest."""
         identifiers = (f"{self._prefix}{number}" for number in numbers)
         digests = self._tables.key.digest_identifiers(self._kind, identifiers)
         offsets = range(0, len(digests), DIGEST_BYTES)
-        return {digests[offset : offset + DIGEST_BYTES] for offset in offsets}
+        return {
+            digests[offset : offset + DIGEST_BYTES]: len(str(number))
+            for offset, number in zip(offsets, numbers, strict=True)
+        }
 
     def _write_setting(self, suffix: str, value: str) -> str:
         self._settings[self._setting_name + suffix] = value
