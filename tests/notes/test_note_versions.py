@@ -119,3 +119,18 @@ def test_lines_from_zero_with_separate_versions_are_not_stored_in_part(tmp_path)
     assert "--version-column" in report["error"]
     prepare_rows(tmp_path, *rows, header=header, options=["--ignore-other-columns"])
     assert read_all_notes(tmp_path) == ["a\nb"]
+
+
+@pytest.mark.parametrize("separator", ["/", "-"])
+@pytest.mark.parametrize(
+    "nights", [[["a", "bc"], ["bc", "a"]], [["ab"], ["c", "ab"]], [["b", "a"], ["c", "a", "b"]]]
+)
+def test_sharded_exports_of_one_run_keep_every_line(tmp_path, nights, separator):
+    for night_index, shards in enumerate(nights):
+        for shard_index, texts in enumerate(shards):
+            path = tmp_path / f"{night_index}{separator}{shard_index}.csv"
+            path.parent.mkdir(exist_ok=True)
+            rows = [(1, 1, 1 + "abc".index(text), text) for text in texts]
+            path.write_bytes(encode_rows(LINE_HEADER, *rows))
+    assert run_unanswered(tmp_path, ".", None)["error"] is None
+    assert read_all_notes(tmp_path) == ["a\nb\nc"]

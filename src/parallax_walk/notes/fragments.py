@@ -3,7 +3,7 @@
 import itertools
 import pickle
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -71,7 +71,10 @@ class FragmentTable:
         """Yield each version of a note at the position of its first line, in the files' order."""
         rows = map(Fragment._make, self._connection.execute(_SELECT_FRAGMENTS))
         for _, fragments in itertools.groupby(rows, lambda fragment: fragment.note_key):
-            versions = sorted(_split_versions(fragments), key=lambda lines: lines[-1].path_index)
+            versions = sorted(
+                _split_versions(fragments, lambda line: self._files[line.path_index][0].parent),
+                key=lambda lines: lines[-1].path_index,
+            )
             # In a file that counts from 0, a version that starts at 1 is incomplete.
             zero_based_indices = {
                 line.path_index for lines in versions for line in lines if line.line_number == 0
@@ -108,8 +111,9 @@ def _get_keys(row: SourceNote) -> tuple[bytes, bytes]:
     return normalize_identifier(row.note_id or ""), normalize_identifier(row.patient_id or "")
 
 
-def _split_versions(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
-    """Files that each have the note from its first line are successive exports of it."""
+def _split_versions(
+    fragments: Iterable[Fragment], get_directory: Callable[[Fragment], Path]
+) -> Iterator[list[Fragment]]:
     groups: dict[object, list[Fragment]] = {}
     byte_counts: dict[object, int] = {}
     for fragment in fragments:
@@ -120,17 +124,33 @@ def _split_versions(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
         byte_counts[key, fragment.path_index] = byte_count + len(fragment.text)
         groups.setdefault(key, []).append(fragment)
     for group in groups.values():
-        exports: list[list[Fragment]] = []
-        first_number = min(line.line_number for line in group)
-        for _, items in itertools.groupby(group, lambda line: line.path_index):
-            lines = list(items)
-            if not exports or (
-                lines[0].line_number == first_number
-                and any(line.line_number == first_number for line in exports[-1])
-            ):
-                exports.append([])
-            exports[-1] += lines
-        yield from [group] if any(map(_find_defect, exports)) else exports
+        yield from _split_exports(group, get_directory)
+
+
+def _split_exports(
+    group: list[Fragment], get_directory: Callable[[Fragment], Path]
+) -> list[list[Fragment]]:
+    """A file that repeats a line number starts the next export. In doubt, `group` is one."""
+    exports: list[list[Fragment]] = []
+    for _, items in itertools.groupby(group, lambda line: line.path_index):
+        lines = list(items)
+        if not exports or _has_common_number(lines, exports[-1]):
+            exports.append([])
+        exports[-1] += lines
+    # The last file of an export may instead have the additional lines of the next one.
+    if not all(
+        _has_common_number(
+            [line for line in lines if line.path_index == lines[-1].path_index], later
+        )
+        for lines, later in itertools.pairwise(exports)
+    ):
+        exports = [list(items) for _, items in itertools.groupby(group, get_directory)]
+    return [group] if any(map(_find_defect, exports)) else exports
+
+
+def _has_common_number(lines: list[Fragment], other_lines: list[Fragment]) -> bool:
+    numbers = {line.line_number for line in lines}
+    return any(line.line_number in numbers for line in other_lines)
 
 
 def _find_defect(lines: list[Fragment], max_first_number: int = 1) -> str | None:
