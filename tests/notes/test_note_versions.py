@@ -134,3 +134,10 @@ def test_sharded_exports_of_one_run_keep_every_line(tmp_path, nights, separator)
             path.write_bytes(encode_rows(LINE_HEADER, *rows))
     assert run_unanswered(tmp_path, ".", None)["error"] is None
     assert read_all_notes(tmp_path) == ["a\nb\nc"]
+
+
+def test_export_of_only_a_changed_first_row_with_a_line_break_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 1, 1, "title\r\na"), (1, 1, 2, "b"), header=LINE_HEADER)
+    report = prepare_rows(tmp_path, (1, 1, 1, "title\r\nA"), header=LINE_HEADER)
+    assert "--complete-notes" in (report["error"] or "")
+    assert prepare_rows(tmp_path, (1, 1, 1, "title\r\na"), header=LINE_HEADER)["amended_count"] == 1

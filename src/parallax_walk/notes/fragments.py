@@ -101,7 +101,11 @@ class FragmentTable:
         path, answers = self._files[first.path_index]
         text = b"\n".join(texts.values()).decode(errors="surrogatepass")
         row = SourceNote(
-            first.position, text, version=first.version, answers=answers, is_joined=True
+            first.position,
+            text,
+            version=first.version,
+            answers=answers,
+            joined_rows=tuple(texts.values()),
         )
         row.patient_id, row.note_id = pickle.loads(first.identifiers)
         yield path, row

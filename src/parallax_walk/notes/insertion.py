@@ -385,8 +385,8 @@ class NoteImporter:
                 "--note-id-prefix NAME to keep both, or --trust-note-ids if one replaces the other",
             )
         if (
-            record.is_joined
-            and _may_lack_lines(record.text, stored_text)
+            record.joined_rows
+            and _may_lack_lines(record, stored_text)
             and not record.answers.get_answer(Question.HAS_COMPLETE_NOTES)
         ):
             raise UncertainSourcesError(
@@ -499,10 +499,18 @@ class NoteImporter:
                 self._counts.retracted_count += 1
 
 
-def _may_lack_lines(text: bytes, stored_text: bytes) -> bool:
-    """An export of changed lines alone repeats no stored line."""
-    lines, stored_lines = text.split(b"\n"), stored_text.split(b"\n")
+def _may_lack_lines(record: NoteRecord, stored_text: bytes) -> bool:
+    """An export of changed rows alone repeats no stored row. A row may have several lines."""
+    lines, stored_lines = record.text.split(b"\n"), stored_text.split(b"\n")
     repeats_line = any(
         line and line == other for line, other in zip(lines, stored_lines, strict=False)
     )
-    return len(lines) < len(stored_lines) and not repeats_line
+    if len(lines) >= len(stored_lines):
+        return False
+    known_lines = {line.strip() for line in stored_lines}
+    repeats_row = any(
+        all(line.strip() in known_lines for line in row) and b"\n".join(row) in stored_text
+        for text in record.joined_rows
+        if (row := text.strip().splitlines())
+    )
+    return not (repeats_line and repeats_row)

@@ -74,8 +74,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     answers: SourceAnswers = NO_ANSWERS
     # The position of `file` in the order of the run.
     file_index: int = 0
-    # Whether `text` was joined from rows with line numbers.
-    is_joined: bool = False
+    # The texts of the rows with line numbers from which `text` was joined.
+    joined_rows: tuple[bytes, ...] = ()
     # The systems of `note_id` and `patient_id`, if they are the values of FHIR identifiers.
     note_system: str | None = None
     patient_system: str | None = None

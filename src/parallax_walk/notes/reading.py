@@ -241,7 +241,7 @@ class SourceReader:
             row.position,
             row.answers,
             self._file_indices[path],
-            row.is_joined,
+            row.joined_rows,
             row.note_system,
             row.patient_system,
             encode_note(row.earlier_note) if text and row.earlier_note else None,

@@ -54,7 +54,7 @@ class SourceNote(msgspec.Struct, gc=False):
     version: bytes | None = None
     status: NoteStatus = NoteStatus.CURRENT
     answers: SourceAnswers = NO_ANSWERS
-    is_joined: bool = False
+    joined_rows: tuple[bytes, ...] = ()
     note_system: str | None = None
     patient_system: str | None = None
     # As release 0.4.0 read `note`, if that differs.
