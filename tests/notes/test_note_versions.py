@@ -141,3 +141,11 @@ def test_export_of_only_a_changed_first_row_with_a_line_break_asks(tmp_path):
     report = prepare_rows(tmp_path, (1, 1, 1, "title\r\nA"), header=LINE_HEADER)
     assert "--complete-notes" in (report["error"] or "")
     assert prepare_rows(tmp_path, (1, 1, 1, "title\r\na"), header=LINE_HEADER)["amended_count"] == 1
+
+
+def test_restoration_keeps_the_retraction_of_a_note_with_lines(tmp_path):
+    rows = [(1, 1, 1, "a", "final"), (1, 2, 1, "b", "final"), (1, 1, 1, "", "entered-in-error")]
+    header, options = (*LINE_HEADER, "state"), ["--status-column=state", "--restore-withdrawn"]
+    for row_count, expected_notes in ((3, ["b"]), (2, ["a", "b"])):
+        prepare_rows(tmp_path, *rows[:row_count], header=header, options=options)
+        assert read_all_notes(tmp_path) == expected_notes

@@ -74,8 +74,10 @@ class Retractions:
     ) -> bool:
         """Return False if a retraction still holds for the current `record`."""
         rows = [(digest, version) for digest in digests for version in self.read_versions(digest)]
+        # A joined note is imported after all other rows, wherever its own rows were.
+        is_latest_row = record.version is None and not record.joined_rows
         for digest, version in rows:
-            if is_forced and (record.version is None or digest not in self._file_indices):
+            if is_forced and (is_latest_row or digest not in self._file_indices):
                 continue
             order = compare_record(record, version)
             if is_forced and order == 0 and self._file_indices[digest] < record.file_index:
