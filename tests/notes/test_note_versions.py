@@ -149,3 +149,16 @@ def test_restoration_keeps_the_retraction_of_a_note_with_lines(tmp_path):
     for row_count, expected_notes in ((3, ["b"]), (2, ["a", "b"])):
         prepare_rows(tmp_path, *rows[:row_count], header=header, options=options)
         assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("last_row", [(1, 1, 2, "B", "draft"), ("", 1, 2, "b", "final")])
+def test_skipped_last_line_truncates_no_stored_note(tmp_path, last_row):
+    header = (*LINE_HEADER, "state")
+    options = ["--status-column=state", "--draft-status=draft", "--skip-bad-rows"]
+    rows = [(2, 2, 1, "c", "final"), (1, 1, 1, "a", "final")]
+    for row in ((1, 1, 2, "b", "final"), last_row):
+        assert prepare_rows(tmp_path, *rows, row, header=header, options=options)["error"] is None
+        assert read_all_notes(tmp_path) == ["a\nb", "c"]
+    drafts = [(1, 1, number, "unsigned", "draft") for number in (1, 2)]
+    prepare_rows(tmp_path, *drafts, *rows, header=header)
+    assert read_all_notes(tmp_path) == ["a", "c"]

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS, BadRow, SourceNote
+from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS, BadRow, SkippedLine, SourceNote
 from parallax_walk.notes.identifiers import normalize_identifier
 from parallax_walk.notes.note import get_note_text
 from parallax_walk.notes.source_answers import SourceAnswers
@@ -43,6 +43,8 @@ class FragmentTable:
             "CREATE TABLE whole_notes (note_key, patient_key, path_index, "
             "PRIMARY KEY (note_key, patient_key))"
         )
+        self._connection.execute(f"CREATE TABLE skipped ({', '.join(SkippedLine._fields)}, path)")
+        self._connection.execute("CREATE INDEX skipped_by_note ON skipped (note_id)")
 
     def close(self) -> None:
         self._connection.close()
@@ -67,6 +69,10 @@ class FragmentTable:
             values = (*_get_keys(row), len(self._files))
             self._connection.execute("REPLACE INTO whole_notes VALUES (?, ?, ?)", values)
 
+    def record_skipped_line(self, path: Path, line: SkippedLine) -> None:
+        values = (normalize_identifier(line.note_id), *line[1:], bytes(path))
+        self._connection.execute("INSERT INTO skipped VALUES (?, ?, ?, ?, ?)", values)
+
     def join_notes(self) -> Iterator[tuple[Path, SourceNote | BadRow]]:
         """Yield each version of a note at the position of its first line, in the files' order."""
         rows = map(Fragment._make, self._connection.execute(_SELECT_FRAGMENTS))
@@ -81,12 +87,38 @@ class FragmentTable:
             }
             for lines in versions:
                 lines.sort(key=lambda line: line.line_number)
-                yield from self._join_lines(lines, lines[0].path_index in zero_based_indices)
+                is_zero_based = lines[0].path_index in zero_based_indices
+                skipped_lines = self._list_skipped_lines(lines, versions)
+                yield from self._join_lines(lines, is_zero_based, skipped_lines)
+
+    def _list_skipped_lines(
+        self, lines: list[Fragment], versions: list[list[Fragment]]
+    ) -> list[SkippedLine]:
+        """Return the skipped rows that continue `lines`, which is one of a note's `versions`."""
+        query = "SELECT * FROM skipped WHERE note_id = ? AND (version IS NULL OR version = ?)"
+        lines_by_path: dict[bytes, list[SkippedLine]] = {}
+        for *values, path in self._connection.execute(query, (lines[0].note_key, lines[0].version)):
+            lines_by_path.setdefault(path, []).append(SkippedLine(*values))
+        if not lines_by_path:
+            return []
+        other_indices = {line.path_index for version in versions for line in version}
+        for index in other_indices - {line.path_index for line in lines}:
+            lines_by_path.pop(bytes(self._files[index][0]), None)
+        numbers = {line.line_number for line in lines}
+        # Skipped rows that repeat a line number are another version of the note.
+        return [
+            line
+            for skipped_lines in lines_by_path.values()
+            if numbers.isdisjoint(line.line_number for line in skipped_lines)
+            for line in skipped_lines
+        ]
 
     def _join_lines(
-        self, lines: list[Fragment], is_zero_based: bool
+        self, lines: list[Fragment], is_zero_based: bool, skipped_lines: list[SkippedLine]
     ) -> Iterator[tuple[Path, SourceNote | BadRow]]:
-        if cause := _find_defect(lines, 0 if is_zero_based else 1):
+        has_bad_line = not all(line.is_draft for line in skipped_lines)
+        cause = "is missing" if has_bad_line else _find_defect(lines, 0 if is_zero_based else 1)
+        if cause:
             reason = (
                 f"a line number of this row's note {cause}; export every line of the note with "
                 "the same version, and check --note-id-column, --line-column and --version-column"
@@ -108,6 +140,7 @@ class FragmentTable:
             joined_rows=tuple(texts.values()),
         )
         row.patient_id, row.note_id = pickle.loads(first.identifiers)
+        row.has_draft_line = bool(skipped_lines)
         yield path, row
 
 

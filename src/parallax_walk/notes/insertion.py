@@ -461,6 +461,10 @@ class NoteImporter:
         digests = self._retractions.list_digests(record, id_digest, text_digest)
         if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
             return True
+        if record.has_draft_line and stored:
+            stored_text = self._tables.read_text(stored)
+            if record.text.count(b"\n") < stored_text.count(b"\n"):
+                return True
         if record.version or stored is None or stored.version is None or self._ignores_versions:
             return False
         if stored.text_digest == text_digest:

@@ -81,6 +81,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     patient_system: str | None = None
     # As release 0.4.0 stored `text`, if that differs.
     earlier_text: bytes | None = None
+    # Whether `joined_rows` lacks a row that is a draft.
+    has_draft_line: bool = False
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -176,6 +176,8 @@ class SourceReader:
                         yield row
                         continue
                     position = row.position
+                    if row.skipped_line:
+                        fragments.record_skipped_line(path, row.skipped_line)
                     if isinstance(row, SourceNote):
                         note_count += 1
                         sources.add(row.answers)
@@ -245,6 +247,7 @@ class SourceReader:
             row.note_system,
             row.patient_system,
             encode_note(row.earlier_note) if text and row.earlier_note else None,
+            row.has_draft_line,
         )
 
     def _count_note(self, row: SourceNote) -> None:

@@ -43,6 +43,15 @@ class SourceFileError(ParallaxError):
         self.position = position
 
 
+class SkippedLine(NamedTuple):
+    """A draft or bad row that is one line of the note `note_id`."""
+
+    note_id: str
+    line_number: int
+    version: bytes | None
+    is_draft: bool
+
+
 class SourceNote(msgspec.Struct, gc=False):
     """With a `line_number`, `note` is one line of the note `note_id`."""
 
@@ -59,6 +68,8 @@ class SourceNote(msgspec.Struct, gc=False):
     patient_system: str | None = None
     # As release 0.4.0 read `note`, if that differs.
     earlier_note: Note | None = None
+    skipped_line: SkippedLine | None = None
+    has_draft_line: bool = False
 
 
 class BadRow(NamedTuple):
@@ -71,6 +82,7 @@ class BadRow(NamedTuple):
     source: SourceNote | None = None
     # An export without notes may have this row, such as a total.
     is_decoration: bool = False
+    skipped_line: SkippedLine | None = None
 
 
 class Notice(NamedTuple):

@@ -1,5 +1,6 @@
 """Builds a note and its identifiers from the values of one row."""
 
+import contextlib
 import re
 from collections.abc import Sequence
 from decimal import Decimal
@@ -16,6 +17,7 @@ from parallax_walk.notes.formats.rows import (
     NULL_MARKERS,
     BadRow,
     ReadOptions,
+    SkippedLine,
     SourceFileError,
     SourceNote,
     get_settled_answer,
@@ -37,6 +39,36 @@ _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
 
 
 def read_values(
+    position: str,
+    values: Sequence[Any],
+    layout: Layout,
+    options: ReadOptions,
+    answers: SourceAnswers,
+) -> SourceNote | BadRow:
+    row = _read_row(position, values, layout, options, answers)
+    is_draft = isinstance(row, SourceNote) and row.status == NoteStatus.DRAFT
+    is_skipped = (is_draft or isinstance(row, BadRow)) and not options.is_removal
+    if not is_skipped or layout.line is None or layout.note_id is None:
+        return row
+    note_id, number = (
+        _read_identifier(values[layout.note_id]),
+        _read_line_number(values[layout.line]),
+    )
+    if note_id is None or number is None:
+        return row
+    version = None
+    if layout.version is not None:
+        with contextlib.suppress(ValueError):
+            version_format = answers.get_answer(Question.VERSION_FORMAT)
+            version = read_version(values[layout.version], version_format)
+    line = SkippedLine(note_id, number, version, is_draft)
+    if isinstance(row, BadRow):
+        return row._replace(skipped_line=line)
+    row.skipped_line = line
+    return row
+
+
+def _read_row(
     position: str,
     values: Sequence[Any],
     layout: Layout,
@@ -79,12 +111,16 @@ def read_values(
             )
             return BadRow(position, reason, is_uncertain=True)
     if layout.line is not None and isinstance(row.note, str) and not is_retracted_by_id:
-        match = _LINE_NUMBER.fullmatch(_read_identifier(values[layout.line]) or "")
-        if match is None or row.note_id is None:
+        row.line_number = _read_line_number(values[layout.line])
+        if row.line_number is None or row.note_id is None:
             reason = "no line number or no note identifier; --line-column '' makes each row a note"
             return BadRow(position, reason, is_uncertain=True)
-        row.line_number = int(match[1])
     return row
+
+
+def _read_line_number(value: object) -> int | None:
+    match = _LINE_NUMBER.fullmatch(_read_identifier(value) or "")
+    return int(match[1]) if match else None
 
 
 def read_version(value: object, version_format: str | None = None) -> bytes | None:
