@@ -94,6 +94,8 @@ class SourceReader:
         self._long_note_characters = self._decoration_count = 0
         self._first_cause: tuple[str, str] | None = None
         self._first_locations: dict[SourceAnswers, tuple[Path, str]] = {}
+        # Any further page may have a later version of the Patient that states such a link.
+        self._history_links: list[tuple[tuple[str, bytes], PatientLink]] = []
         # Files with one note each count as one export.
         self._single_note_sources: set[SourceAnswers] = set()
 
@@ -111,6 +113,9 @@ class SourceReader:
                 yield from self._read_file(path, fragments, read_bytes, total_bytes)
                 read_bytes += size
             self._check_inherited_answers()
+            for version, link in self._history_links:
+                if not self._options.fhir_history.is_patient_outdated(*version):
+                    yield link
             for path, row in fragments.join_notes():
                 if record := self._convert_row(path, row):
                     yield record
@@ -155,6 +160,7 @@ class SourceReader:
                 with contextlib.suppress(SourceFileError), open_source_file(path) as file:
                     for _ in read_source(path, file, options):
                         pass
+        options.fhir_history.reset_pages()
 
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int
@@ -173,7 +179,10 @@ class SourceReader:
                         self.report.patient_link_count += row.resource_id is None
                     if isinstance(row, (PatientLink, PatientForms)):
                         row.file = str(path)
-                        yield row
+                        if isinstance(row, PatientLink) and row.resource_version:
+                            self._history_links.append((row.resource_version, row))
+                        else:
+                            yield row
                         continue
                     position = row.position
                     if row.skipped_line:

@@ -21,7 +21,7 @@ from parallax_walk.notes.formats.rows import (
 from parallax_walk.notes.formats.values import read_version
 from parallax_walk.notes.identifiers import normalize_identifier
 from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientForms, PatientLink
-from parallax_walk.notes.source_answers import Question, SourceAnswers, SourceKey
+from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers, SourceKey
 
 MAX_BUNDLE_DEPTH = 4
 _MISSING_SUBJECT_REASON = (
@@ -135,10 +135,18 @@ class Entry(Element):
     response: Response = msgspec.field(default_factory=Response)
 
 
+class BundleLink(msgspec.Struct):
+    relation: str | None = None
+
+
 class Bundle(Resource):
     type: str = ""
     timestamp: str | None = None
+    link: list[BundleLink] | None = None
     entry: list[Entry] = []
+
+    def get_time(self) -> str | None:
+        return self.timestamp or (self.meta.last_updated if self.meta else None)
 
 
 class Context(msgspec.Struct):
@@ -216,8 +224,17 @@ def _read_bundle(
 ) -> Iterator[Row]:
     if not bundle.entry:
         yield BadRow(position, "Bundle has no entry", is_decoration=True)
+    is_history, history = bundle.type == "history", options.fhir_history
+    entries = dict(enumerate(bundle.entry, 1))
+    if is_history:
+        has_next_page = any(link.relation == "next" for link in bundle.link or ())
+        history.start_page(bundle.get_time(), has_next_page)
+        for number in _list_outdated_patients(bundle, options):
+            del entries[number]
+            reason = "an earlier version of a Patient"
+            yield BadRow(f"{position}, entry {number}", reason, is_decoration=True)
     patients = dict(context.patients)
-    for entry in bundle.entry:
+    for entry in entries.values():
         if entry.resource.get("resourceType") == "Patient":
             patient = msgspec.convert(entry.resource, Patient)
             references = (entry.full_url or "", f"Patient/{patient.id}")
@@ -235,15 +252,18 @@ def _read_bundle(
     has_summary_label = is_summary or context.has_summary_label
     restrictions = msgspec.structs.replace(bundle, meta=None) if is_summary else bundle
     # A history lists the newest change first.
-    is_history, later_references = bundle.type == "history", set()
-    for number, entry in enumerate(bundle.entry, 1):
+    later_references = set()
+    for number, entry in entries.items():
         entry_position = f"{position}, entry {number}"
         resource_type = entry.resource.get("resourceType")
         if is_history and resource_type == "DocumentReference" and entry.request.method != "DELETE":
             later_references.add(str(entry.resource.get("id")))
         if entry.request.method == "DELETE":
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
-            if not (match and match[1] in later_references):
+            if match and match[1] in later_references:
+                continue
+            is_on_other_page = is_history and match and match[1] in history.document_ids
+            if not is_on_other_page or _confirm_deletion(entry_position, entry, options):
                 yield _read_deletion(entry_position, entry, bundle, options)
         elif entry.request.method == "PATCH" and resource_type in (None, "Binary", "Parameters"):
             url = entry.request.url
@@ -255,7 +275,49 @@ def _read_bundle(
             inner_context = Context(
                 patients, status, context.depth + 1, has_summary_label, entry.full_url or ""
             )
-            yield from read_resource(entry_position, entry.resource, options, inner_context)
+            for row in read_resource(entry_position, entry.resource, options, inner_context):
+                if is_history and isinstance(row, PatientLink) and row.resource_id is None:
+                    row.resource_version = _read_patient_version(entry)
+                yield row
+    history.document_ids |= later_references
+
+
+def _read_patient_version(entry: Entry) -> tuple[str, bytes] | None:
+    """Return the id and the version of the entry's resource, if that is a Patient with both."""
+    if entry.resource.get("resourceType") != "Patient":
+        return None
+    resource = msgspec.convert(entry.resource, Resource)
+    version = read_version(resource.meta and resource.meta.last_updated)
+    return (resource.id, version) if resource.id and version else None
+
+
+def _list_outdated_patients(bundle: Bundle, options: ReadOptions) -> Iterator[int]:
+    """Yield the number of each entry of a history whose Patient has a later version."""
+    patient_ids: set[str] = set()
+    for number, entry in enumerate(bundle.entry, 1):
+        if entry.resource.get("resourceType") != "Patient" or not entry.resource.get("id"):
+            continue
+        if version := _read_patient_version(entry):
+            options.fhir_history.record_patient(*version)
+            if options.fhir_history.is_patient_outdated(*version):
+                yield number
+        elif str(entry.resource["id"]) in patient_ids:
+            yield number
+        patient_ids.add(str(entry.resource["id"]))
+
+
+def _confirm_deletion(position: str, entry: Entry, options: ReadOptions) -> bool:
+    """Another page has the deleted document, and file names need not follow the pages' order."""
+    if entry.response.last_modified:
+        return True
+    answer = options.answers.given.get(Question.DELETED_NOTES)
+    if answer is None and not options.is_removal:
+        raise SourceFileError(
+            "a deletion has no response.lastModified, and another page of this history has the "
+            "document; pass --deleted-notes keep if it exists now, or else --deleted-notes erase",
+            position,
+        )
+    return answer != DeletedNotes.KEEP
 
 
 def _read_links(
@@ -306,8 +368,7 @@ def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOpt
         return BadRow(position, reason, is_uncertain=True)
     row = _retract_reference(position, entry.request.url, options)
     if isinstance(row, SourceNote):
-        bundle_time = bundle.timestamp or (bundle.meta and bundle.meta.last_updated)
-        row.version = read_version(entry.response.last_modified or bundle_time)
+        row.version = read_version(entry.response.last_modified or bundle.get_time())
         # In a history, the versions that follow a deletion preceded it.
         if row.version is None and bundle.type != "history":
             row.status = NoteStatus.DELETED

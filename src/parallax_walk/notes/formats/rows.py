@@ -11,6 +11,7 @@ import msgspec
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.answers import Answers
+from parallax_walk.notes.formats.fhir_history import FhirHistory
 from parallax_walk.notes.note import Note, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 
@@ -128,6 +129,7 @@ class ReadOptions:
     answers: Answers = field(default_factory=Answers)
     # The FHIR Patient resources of all files of the run, by their normalized `id`.
     fhir_patients: dict[bytes, Any] = field(default_factory=dict)
+    fhir_history: FhirHistory = field(default_factory=FhirHistory)
     # The columns that the directories of the current file hold, as in `year=2026/`.
     partition_values: dict[str, str] = field(default_factory=dict)
     source_format: SourceFormat | None = None

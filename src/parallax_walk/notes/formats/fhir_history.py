@@ -1,0 +1,29 @@
+"""The state of the FHIR history Bundles of one run, each of which lists its newest change first."""
+
+from parallax_walk.notes.versions import DECIMAL_FORMAT, compare_versions
+
+
+class FhirHistory:
+    def __init__(self) -> None:
+        # The ids of the documents on the pages of the current history.
+        self.document_ids: set[str] = set()
+        self._page_time: str | None = None
+        self._has_next_page = False
+        self._patient_versions: dict[str, bytes] = {}
+
+    def start_page(self, page_time: str | None, has_next_page: bool) -> None:
+        """A page continues the previous one if that has a `next` link or the same `page_time`."""
+        if not (self._has_next_page or (page_time and page_time == self._page_time)):
+            self.document_ids.clear()
+        self._page_time, self._has_next_page = page_time, has_next_page
+
+    def record_patient(self, resource_id: str, version: bytes) -> None:
+        if not self.is_patient_outdated(resource_id, version):
+            self._patient_versions[resource_id] = version
+
+    def is_patient_outdated(self, resource_id: str, version: bytes) -> bool:
+        latest_version = self._patient_versions.get(resource_id, version)
+        return compare_versions(version, latest_version, DECIMAL_FORMAT) < 0
+
+    def reset_pages(self) -> None:
+        self._page_time, self._has_next_page = None, False

@@ -1,0 +1,54 @@
+"""An earlier entry of a FHIR history undoes no later one."""
+
+import pytest
+
+from tests.notes.note_files import list_units, read_all_notes
+from tests.notes.test_nightly_exports import prepare_resources
+from tests.notes.test_retractions import DELETION, build_version, wrap_entries
+from tests.notes.test_uncertain_identity import NO_HELD_OUT
+
+LINK = {"link": [{"type": "replaced-by", "other": {"reference": "Patient/2"}}]}
+OTHER_SUBJECT = {"subject": {"reference": "Patient/2"}}
+
+
+def build_history(*resources, **fields):
+    return wrap_entries(*({"resource": item} for item in resources), type="history", **fields)
+
+
+def build_patient(day, **fields):
+    meta = {"lastUpdated": f"2026-01-0{day}"} if day else {}
+    return {"resourceType": "Patient", "id": "1", "meta": meta, **fields}
+
+
+@pytest.mark.parametrize(
+    ("pages", "unit_count"),
+    [
+        ([[build_patient(3), build_patient(2, **LINK)]], 2),
+        ([[build_patient(None), build_patient(None, **LINK)]], 2),
+        ([[build_patient(2, **LINK)], [build_patient(3)]], 2),
+        ([[build_patient(3, **LINK)], [build_patient(2)]], 1),
+    ],
+)
+def test_only_the_latest_version_of_a_patient_links(tmp_path, pages, unit_count):
+    documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
+    prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
+    assert prepare_resources(tmp_path, *(build_history(*page) for page in pages))["error"] is None
+    assert len(list_units(tmp_path)) == unit_count
+
+
+@pytest.mark.parametrize("fields", [{"timestamp": "2026-01-05"}, {"link": [{"relation": "next"}]}])
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
+def test_undated_deletion_on_a_further_page_asks(tmp_path, fields, answer, expected_notes):
+    pages = [
+        build_history(build_version("b", 3), **fields),
+        wrap_entries(DELETION, type="history", timestamp="2026-01-05"),
+    ]
+    assert "--deleted-notes" in (prepare_resources(tmp_path, *pages)["error"] or "")
+    assert not prepare_resources(tmp_path, *pages, options=[f"--deleted-notes={answer}"])["error"]
+    assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_undated_deletion_in_a_later_history_asks_nothing(tmp_path):
+    first = build_history(build_version("b", 3), timestamp="2026-01-04")
+    second = wrap_entries(DELETION, type="history", timestamp="2026-01-05")
+    assert prepare_resources(tmp_path, first, second)["retracted_count"] == 1
