@@ -4,7 +4,7 @@ import pytest
 
 from tests.notes.note_files import list_units, read_all_notes
 from tests.notes.test_nightly_exports import prepare_resources
-from tests.notes.test_retractions import DELETION, build_version, wrap_entries
+from tests.notes.test_retractions import DELETION, REPLACEMENT, build_version, wrap_entries
 from tests.notes.test_uncertain_identity import NO_HELD_OUT
 
 LINK = {"link": [{"type": "replaced-by", "other": {"reference": "Patient/2"}}]}
@@ -52,3 +52,33 @@ def test_undated_deletion_in_a_later_history_asks_nothing(tmp_path):
     first = build_history(build_version("b", 3), timestamp="2026-01-04")
     second = wrap_entries(DELETION, type="history", timestamp="2026-01-05")
     assert prepare_resources(tmp_path, first, second)["retracted_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("status", "expected_notes"), [("entered-in-error", ["a"]), ("current", ["b"])]
+)
+def test_outdated_successor_replaces_no_later_version(tmp_path, status, expected_notes):
+    history = build_history(
+        build_version("a", 3),
+        build_version("b", 3, id="2", status=status, **REPLACEMENT),
+        build_version("b", 2, id="2", **REPLACEMENT),
+    )
+    for resource in (history, history, build_version("a", 4)):
+        assert prepare_resources(tmp_path, resource)["error"] is None
+        assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0), (1, 2, 0)])
+@pytest.mark.parametrize("options", [[], ["--skip-bad-rows"]])
+def test_replacement_of_a_url_holds_across_linked_patients(tmp_path, order, options):
+    relation = {
+        "code": "replaces",
+        "target": {"reference": "https://a.example/DocumentReference/1"},
+    }
+    successor = build_version("b", 2, id="2", relatesTo=[relation], **OTHER_SUBJECT)
+    resources = [build_patient(2, **LINK), successor, build_version("a", 1)]
+    for _ in range(2):
+        report = prepare_resources(
+            tmp_path, *(resources[index] for index in order), options=[*options, *NO_HELD_OUT]
+        )
+        assert (report["error"], read_all_notes(tmp_path)) == (None, ["b"])

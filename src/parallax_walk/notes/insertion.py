@@ -19,6 +19,7 @@ from parallax_walk.notes.note import (
     is_example,
 )
 from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.replacements import Replacements
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
@@ -72,6 +73,7 @@ class NoteImporter:
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
+        self._replacements = Replacements(self._tables, self._retractions, self._patients)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
         self._earlier_subjects = EarlierSubjects(withdrawals, self._patients)
         # By identifier, the location of each superseded text that is not the stored one.
@@ -116,6 +118,8 @@ class NoteImporter:
         self._earlier_subjects.link_patients(self._answers.given.get(Question.MOVED_NOTES))
         self._counts.merged_patient_count = self._patients.resolve_patients()
         self._earlier_subjects.check_answers()
+        for replacement, note in self._replacements.list_deferred(self._skips_bad_rows):
+            self._retract_note(replacement, note, note.id_digest, b"")
         self._check_merged_identifiers()
         self._counts.withheld_count = self._tables.publish_changes()
         self._counts.removed_count = self._withdrawals.removed_count
@@ -144,14 +148,8 @@ class NoteImporter:
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
         stored = self._find_by_id(record, id_digest, is_converted)
-        if record.status == NoteStatus.REPLACED:
-            if stored and not self._confirm_replacement(record, tables.get_unit(stored.unit_id)):
-                return
-            # A server may update the replaced document after its successor, and leave it current.
-            if not (stored and self._retractions.is_reinstated(stored)):
-                record.version = None
-            if stored is None and id_digest and record.patient_id:
-                self._retractions.add_unconfirmed_replacement(record, id_digest)
+        if record.status == NoteStatus.REPLACED and id_digest:
+            if not self._replacements.confirm_replacement(record, id_digest, stored):
                 return
             record.patient_id = None
         if stored is None and record.status not in CURRENT_STATUSES:
@@ -182,35 +180,6 @@ class NoteImporter:
         else:
             self._unmatched_supersessions.pop(id_digest, None)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
-
-    def _confirm_replacement(self, record: NoteRecord, owner: Unit | None) -> bool:
-        """Return False if the replaced URL is another server's.
-
-        `record` has the patient of one of the two documents, and `owner` is that of the other.
-        """
-        has_patients = record.patient_id is not None and (owner is None or owner.is_patient)
-        if not has_patients or record.answers.trusts_note_ids:
-            return True
-        patient = self._patients.find_patient(record.patient_id)
-        is_same_patient = owner is not None and self._tables.get_survivor(owner) == patient
-        if not (is_same_patient or self._skips_bad_rows):
-            raise UncertainSourcesError(
-                record.format_location(),
-                "a document replaces a URL with the id of another patient's document; pass "
-                "--trust-note-ids if it is that document, or else --skip-bad-rows",
-            )
-        return is_same_patient
-
-    def _review_replacement(self, record: NoteRecord, id_digest: bytes) -> None:
-        """Undo an earlier replacement of the id of `record`, if it was another server's."""
-        tables, digest = self._tables, self._retractions.pop_successor_patient(id_digest)
-        if (
-            digest is not None
-            and digest != tables.key.digest_patient_id(record.patient_id or "")
-            and not self._restores_withdrawn
-            and not self._confirm_replacement(record, tables.find_unit("digest = ?", digest))
-        ):
-            self._retractions.delete_row(id_digest)
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
@@ -451,7 +420,7 @@ class NoteImporter:
     ) -> bool:
         """An export that is older than a retraction or an amendment must not undo it."""
         if id_digest and stored is None:
-            self._review_replacement(record, id_digest)
+            self._replacements.review_document(record, id_digest, self._restores_withdrawn)
         if id_digest and not self._restores_withdrawn:
             if self._deletions.is_deleted(record, id_digest, stored):
                 return True

@@ -83,6 +83,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     earlier_text: bytes | None = None
     # Whether `joined_rows` lacks a row that is a draft.
     has_draft_line: bool = False
+    # With the status REPLACED, the `note_id` of the replacing document.
+    successor_id: str | None = None
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

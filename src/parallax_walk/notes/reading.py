@@ -257,6 +257,7 @@ class SourceReader:
             row.patient_system,
             encode_note(row.earlier_note) if text and row.earlier_note else None,
             row.has_draft_line,
+            row.successor_id and add_prefix(self._options.note_id_prefix, row.successor_id),
         )
 
     def _count_note(self, row: SourceNote) -> None:

@@ -395,6 +395,7 @@ def _read_replacement(
     row = _retract_reference(successor.position, reference, options)
     if isinstance(row, SourceNote):
         row.status, row.version = NoteStatus.REPLACED, successor.version
+        row.successor_id = successor.note_id
         row.patient_id = None if is_local else successor.patient_id
     return row
 

@@ -71,6 +71,7 @@ class SourceNote(msgspec.Struct, gc=False):
     earlier_note: Note | None = None
     skipped_line: SkippedLine | None = None
     has_draft_line: bool = False
+    successor_id: str | None = None
 
 
 class BadRow(NamedTuple):

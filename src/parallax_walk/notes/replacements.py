@@ -1,0 +1,93 @@
+"""Decides whether a FHIR document that `replaces` another one retracts it."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.note import NoteRecord, NoteStatus
+from parallax_walk.notes.patients import PatientTracker
+from parallax_walk.notes.retractions import Retractions, compare_record
+from parallax_walk.notes.tables import NoteTables, StoredNote
+
+
+class Replacements:
+    """Valid for one import. A URL that may be another server's counts only within one patient."""
+
+    def __init__(
+        self, tables: NoteTables, retractions: Retractions, patients: PatientTracker
+    ) -> None:
+        self._tables, self._retractions, self._patients = tables, retractions, patients
+        # Replacements across two patients, whom this run may still merge. Each has the `id_digest`
+        # of the replaced document, and the digest of the successor's patient.
+        self._deferred: list[tuple[NoteRecord, bytes, bytes]] = []
+
+    def confirm_replacement(
+        self, record: NoteRecord, id_digest: bytes, stored: StoredNote | None
+    ) -> bool:
+        """Return whether `record` applies now. Clear its version if it retracts every version."""
+        retractions = self._retractions
+        if self._is_successor_outdated(record):
+            if retractions.read_versions(id_digest):
+                return False
+        elif not (stored and retractions.is_reinstated(stored)):
+            # A server may update the replaced document after its successor, and leave it current.
+            record.version = None
+        if not record.patient_id:
+            return True
+        if stored is None:
+            retractions.add_unconfirmed_replacement(record, id_digest)
+            return False
+        owner = self._tables.get_unit(stored.unit_id)
+        if not owner.is_patient or record.answers.trusts_note_ids:
+            return True
+        if owner == self._patients.find_patient(record.patient_id):
+            return True
+        self._defer_replacement(
+            record, id_digest, self._tables.key.digest_patient_id(record.patient_id)
+        )
+        return False
+
+    def review_document(self, record: NoteRecord, id_digest: bytes, is_restored: bool) -> None:
+        """Defer an earlier replacement of the id of the new `record`, if it may be foreign."""
+        tables, digest = self._tables, self._retractions.pop_successor_patient(id_digest)
+        if digest is None or is_restored or record.patient_id is None:
+            return
+        if (
+            digest == tables.key.digest_patient_id(record.patient_id)
+            or record.answers.trusts_note_ids
+        ):
+            return
+        version = next(iter(self._retractions.read_versions(id_digest)), None)
+        self._retractions.delete_row(id_digest)
+        self._defer_replacement(msgspec.structs.replace(record, version=version), id_digest, digest)
+
+    def list_deferred(self, skips_bad_rows: bool) -> Iterator[tuple[NoteRecord, StoredNote]]:
+        """Call it after `resolve_patients`. Yield each replacement that holds, with its note."""
+        tables = self._tables
+        for record, id_digest, patient_digest in self._deferred:
+            if (stored := tables.find_note("id_digest = ?", id_digest)) is None:
+                continue
+            unit = tables.find_unit("digest = ?", patient_digest)
+            if unit and tables.get_survivor(unit).unit_id == stored.unit_id:
+                yield record, stored
+            elif not skips_bad_rows:
+                raise UncertainSourcesError(
+                    record.format_location(),
+                    "a document replaces a URL with the id of another patient's document; pass "
+                    "--trust-note-ids if it is that document, or else --skip-bad-rows",
+                )
+
+    def _defer_replacement(
+        self, record: NoteRecord, id_digest: bytes, patient_digest: bytes
+    ) -> None:
+        record = msgspec.structs.replace(record, patient_id=None, status=NoteStatus.REPLACED)
+        self._deferred.append((record, id_digest, patient_digest))
+
+    def _is_successor_outdated(self, record: NoteRecord) -> bool:
+        if record.successor_id is None:
+            return False
+        id_digest = self._tables.key.digest_note_id(record.successor_id)
+        successor = self._tables.find_note("id_digest = ?", id_digest)
+        versions = [successor.version] if successor else self._retractions.read_versions(id_digest)
+        return any(compare_record(record, version) < 0 for version in versions)
