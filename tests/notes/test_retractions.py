@@ -314,3 +314,16 @@ def test_text_that_was_retracted_by_identifier_asks_without_one(tmp_path, answer
     assert (report["error"], report["added_count"]) == (None, added_count)
     report = prepare_resources(tmp_path, record)
     assert (report["error"], report["added_count"]) == (None, 0)
+
+
+def test_equal_subject_ids_of_two_servers_ask_once(tmp_path):
+    def prepare_subject(reference, *options):
+        document = build_version(reference, 1, id=None, subject={"reference": reference})
+        bundle = wrap_entries({"resource": document, "fullUrl": "https://a.example/Document/1"})
+        return prepare_resources(tmp_path, bundle, options=options)["error"]
+
+    for reference in ("Patient/1", "https://a.example/Patient/1", "https://b.example/Patient/2"):
+        assert prepare_subject(reference) is None
+    assert "another server" in (prepare_subject("https://b.example/Patient/1") or "")
+    for options in (["--moved-notes=same-patient"], []):
+        assert prepare_subject("https://b.example/Patient/1", *options) is None

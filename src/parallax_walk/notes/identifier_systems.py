@@ -31,6 +31,26 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
             Question.PATIENT_SYSTEM
         ):
             raise UncertainSourcesError(record.format_location(), _PATIENT_SYSTEM_REASON)
+    if record.patient_id and record.patient_host is not None:
+        _check_patient_host(tables, record, tables.key.digest_patient_id(record.patient_id))
+
+
+def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: bytes) -> None:
+    """A patient has a row for each server, whose `digest` continues `patient_digest`."""
+    host_digest = tables.key.digest_hash((record.patient_host or "").encode(errors="surrogatepass"))
+    query = "SELECT system_digest FROM identifier_systems WHERE digest > ? AND digest <= ?"
+    bounds = (patient_digest, patient_digest + b"\xff" * len(host_digest))
+    host_digests = [digest for (digest,) in tables.execute(query, bounds)]
+    if host_digest in host_digests:
+        return
+    if host_digests and record.answers.get_answer(Question.MOVED_NOTES) != SameText.SAME_PATIENT:
+        raise UncertainSourcesError(
+            record.format_location(),
+            "a subject on another server has the same id; pass --moved-notes same-patient if they "
+            "are one patient, or else name the subjects by identifier and pass --patient-system URL",
+        )
+    row = (patient_digest + host_digest, host_digest)
+    tables.execute("INSERT INTO identifier_systems VALUES (?, ?)", row)
 
 
 def confirm_link(withdrawals: Withdrawals, link: PatientLink, answers: Answers) -> bool:

@@ -258,6 +258,7 @@ class SourceReader:
             encode_note(row.earlier_note) if text and row.earlier_note else None,
             row.has_draft_line,
             row.successor_id and add_prefix(self._options.note_id_prefix, row.successor_id),
+            row.patient_host,
         )
 
     def _count_note(self, row: SourceNote) -> None:

@@ -167,6 +167,13 @@ class Context(msgspec.Struct):
             return True
         return None if own_host is None else host[1] == own_host[1]
 
+    def get_foreign_host(self, reference: str) -> str | None:
+        """Return "" if `reference` is local, and None if the server of the entry is unknown."""
+        host, own_host = (_URL_HOST.match(url.lower()) for url in (reference, self.url))
+        if own_host is None:
+            return None
+        return host[1] if host and host[1] != own_host[1] else ""
+
 
 def open_fhir_source(options: ReadOptions) -> SourceAnswers:
     return options.answers.open_source(SourceKey(note_id_prefix=options.note_id_prefix))
@@ -421,6 +428,8 @@ def _read_document(
             patient = _resolve_reference(document.subject, document.contained, options, context)
             row.patient_id = _get_patient_id(patient, options)
             row.patient_system = _find_identifier_system(patient, row.patient_id)
+            if row.patient_id == patient.id:
+                row.patient_host = context.get_foreign_host(document.subject.reference or "")
             yield from _link_earlier_forms(patient, row.patient_id, options)
             yield from _read_forms(position, patient, options)
             if (document.subject.reference or "").startswith("#"):

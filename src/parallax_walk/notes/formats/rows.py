@@ -72,6 +72,7 @@ class SourceNote(msgspec.Struct, gc=False):
     skipped_line: SkippedLine | None = None
     has_draft_line: bool = False
     successor_id: str | None = None
+    patient_host: str | None = None
 
 
 class BadRow(NamedTuple):
