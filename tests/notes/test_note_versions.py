@@ -162,3 +162,13 @@ def test_skipped_last_line_truncates_no_stored_note(tmp_path, last_row):
     drafts = [(1, 1, number, "unsigned", "draft") for number in (1, 2)]
     prepare_rows(tmp_path, *drafts, *rows, header=header)
     assert read_all_notes(tmp_path) == ["a", "c"]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_latest_version_without_a_text_asks_within_one_file(tmp_path, step):
+    header, options = (*HEADER, "changed"), ["--version-column=changed"]
+    rows = [(1, 1, "old", 1), (1, 1, "", 2), (1, 1, "new", 3)]
+    report = prepare_rows(tmp_path, *rows[:2][::step], header=header, options=options)
+    assert "no usable text" in (report["error"] or "")
+    prepare_rows(tmp_path, *rows[::step], header=header, options=options)
+    assert read_all_notes(tmp_path) == ["new"]

@@ -26,6 +26,7 @@ from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
 from parallax_walk.notes.undated_deletions import UndatedDeletions
+from parallax_walk.notes.unreadable_versions import UNREADABLE_REASON, UnreadableVersions
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter, is_double_entry_kept
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -74,6 +75,7 @@ class NoteImporter:
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
         self._replacements = Replacements(self._tables, self._retractions, self._patients)
+        self._unreadable_versions = UnreadableVersions(self._tables)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
         self._earlier_subjects = EarlierSubjects(withdrawals, self._patients)
         # By identifier, the location of each superseded text that is not the stored one.
@@ -108,6 +110,7 @@ class NoteImporter:
             stored = self._tables.find_note("id_digest = ?", id_digest)
             if self._deletions.confirm_deletion(deletion, id_digest, stored):
                 self._retract_note(deletion, stored, id_digest, b"")
+        self._unreadable_versions.check_stored_notes()
         if self._unmatched_supersessions and not self._skips_bad_rows:
             raise UncertainSourcesError(
                 min(self._unmatched_supersessions.values()),
@@ -161,12 +164,9 @@ class NoteImporter:
             if stored and (
                 stored.note_id <= self._last_note_id_before_file or stored.is_held_out is not None
             ):
-                raise UncertainSourcesError(
-                    record.format_location(),
-                    "a stored note has no usable text in this export; correct the export, erase "
-                    "the note with `parallax data remove --note-id`, or keep the stored text with "
-                    "--skip-bad-rows",
-                )
+                raise UncertainSourcesError(record.format_location(), UNREADABLE_REASON)
+            if id_digest and record.version and not self._ignores_versions:
+                self._unreadable_versions.add_record(record, id_digest)
         elif record.status == NoteStatus.DELETED and id_digest:
             self._deletions.add_deletion(record, id_digest)
         elif record.status in RETRACTED_STATUSES:
