@@ -1,5 +1,9 @@
 """An older or partial export never replaces a newer note without a question."""
 
+import os
+import subprocess
+import sys
+
 import pyarrow
 import pyarrow.parquet
 import pytest
@@ -171,4 +175,20 @@ def test_latest_version_without_a_text_asks_within_one_file(tmp_path, step):
     report = prepare_rows(tmp_path, *rows[:2][::step], header=header, options=options)
     assert "no usable text" in (report["error"] or "")
     prepare_rows(tmp_path, *rows[::step], header=header, options=options)
+    assert read_all_notes(tmp_path) == ["new"]
+
+
+def test_hl7_time_with_an_offset_needs_its_format(tmp_path):
+    assert "--version-format" in (prepare_version(tmp_path, "a", "20270105201000-0500") or "")
+    option = "--version-format=%Y%m%d%H%M%S%z"
+    assert prepare_version(tmp_path, "a", "20270105201000-0500", option) is None
+
+
+def test_zone_name_orders_the_repeated_hour(tmp_path):
+    rows = [(1, 1, "new", "2026-11-01 01:10 EST"), (1, 1, "old", "2026-11-01 01:50 EDT")]
+    (tmp_path / "a.csv").write_bytes(encode_rows((*HEADER, "changed"), *rows))
+    command = [sys.executable, "-m", "parallax_walk", "data", "prepare", "a.csv", "--output=out"]
+    options = ["--version-column=changed", "--version-format=%Y-%m-%d %H:%M %Z"]
+    environment = os.environ | {"TZ": "EST5EDT,M3.2.0,M11.1.0"}
+    subprocess.run([*command, *options], cwd=tmp_path, env=environment, check=True)
     assert read_all_notes(tmp_path) == ["new"]

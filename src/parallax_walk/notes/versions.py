@@ -3,8 +3,9 @@
 import contextlib
 import math
 import re
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from time import altzone, timezone, tzname
 from typing import Any
 
 # A number as it was written, or _TIME_PREFIX and seconds since 1970. Format version 3 stored
@@ -30,6 +31,9 @@ def encode_version(text: str, version_format: str | None) -> bytes:
         if version_format and _NUMBER.fullmatch(datetime(2000, 1, 1).strftime(version_format)):
             raise ValueError("the digits do not match version_format")
         return text.encode()
+    # `fromisoformat` would take the ninth digit of 20270105201000-0500 for a separator.
+    if time is None and text[:9].isdigit():
+        raise ValueError("the date and the time have no separator")
     return f"{_TIME_PREFIX}{_get_timestamp(time or datetime.fromisoformat(text))}".encode()
 
 
@@ -98,6 +102,10 @@ def _parse_time(text: str, time_format: str | None) -> datetime | None:
     if time_format and "%" in time_format:
         with contextlib.suppress(ValueError, re.error):
             time = datetime.strptime(text, time_format)
+            # strptime discards the local zone's name. Convert standard to daylight saving time,
+            # so that no version becomes earlier than an earlier release stored it.
+            if "%Z" in time_format and not time.tzinfo and tzname[1].lower() not in text.lower():
+                time += timedelta(seconds=timezone - altzone)
             # Without its leading zero, 01052027 would be read as 10/5/2027.
             if not text.isdigit() or "%f" in time_format or time.strftime(time_format) == text:
                 return time
