@@ -327,3 +327,12 @@ def test_equal_subject_ids_of_two_servers_ask_once(tmp_path):
     assert "another server" in (prepare_subject("https://b.example/Patient/1") or "")
     for options in (["--moved-notes=same-patient"], []):
         assert prepare_subject("https://b.example/Patient/1", *options) is None
+
+
+def test_repeated_retraction_erases_no_kept_copy_without_an_identifier(tmp_path):
+    header, options = ("mrn", "note_id", "text", "state"), ["--status-column=state"]
+    rows = [(1, 1, "a", "final"), (1, 1, "a", "entered-in-error")]
+    prepare_rows(tmp_path, *rows, header=header, options=options)
+    prepare_resources(tmp_path, {"mrn": 1, "text": "a"}, options=["--double-entries=keep"])
+    assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]

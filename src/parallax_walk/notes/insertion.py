@@ -300,6 +300,7 @@ class NoteImporter:
         if self._restores_withdrawn or is_double_entry_kept(record):
             for digest in digests:
                 retractions.delete_row(digest)
+            retractions.add_kept_copy(text_digest, patient.digest if patient else text_digest)
             return False
         digest, *_ = retractions.list_digests(record, None, text_digest)
         retractions.add_retraction(record, digest, None)
@@ -392,7 +393,7 @@ class NoteImporter:
                 "text_digest = ?1 AND unit_id = (SELECT unit_id FROM units WHERE digest = ?1)",
                 digest,
             )
-        if stored is None:
+        if stored is None or (id_digest and not is_new and self._retractions.is_kept_copy(stored)):
             return
         if not self._ignores_versions and compare_record(record, stored.version) < 0:
             self._counts.outdated_count += 1

@@ -19,6 +19,8 @@ _WITHDRAWN_SUFFIX, _REINSTATED_SUFFIX = b"withdrawn", b"reinstated"
 _UNCONFIRMED_SUFFIX = b"unconfirmed"
 # This is between the digests of a text that was retracted by its identifier, and of its unit.
 _IDENTIFIED_INFIX = b"identified"
+# This is between the same digests, if an answer has kept a copy without an identifier.
+_KEPT_INFIX = b"kept"
 
 
 class Retractions:
@@ -108,6 +110,13 @@ class Retractions:
 
     def add_identified_text(self, note: StoredNote, owner: Unit) -> None:
         self.write_version(note.text_digest + _IDENTIFIED_INFIX + owner.digest, None)
+
+    def add_kept_copy(self, text_digest: bytes, unit_digest: bytes) -> None:
+        self.write_version(text_digest + _KEPT_INFIX + unit_digest, None)
+
+    def is_kept_copy(self, note: StoredNote) -> bool:
+        digest = note.text_digest + _KEPT_INFIX + self._tables.get_unit(note.unit_id).digest
+        return note.id_digest is None and bool(self.read_versions(digest))
 
     def list_identified_texts(self, text_digest: bytes, patient: Unit | None) -> list[bytes]:
         """Return the rows of `add_identified_text` for this text, except other patients'."""
