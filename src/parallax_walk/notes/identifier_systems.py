@@ -47,7 +47,7 @@ def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: 
         raise UncertainSourcesError(
             record.format_location(),
             "a subject on another server has the same id; pass --moved-notes same-patient if they "
-            "are one patient, or else name the subjects by identifier and pass --patient-system URL",
+            "are one patient, or else name subjects by identifier and pass --patient-system URL",
         )
     row = (patient_digest + host_digest, host_digest)
     tables.execute("INSERT INTO identifier_systems VALUES (?, ?)", row)
