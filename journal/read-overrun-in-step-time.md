@@ -13,8 +13,11 @@ Sending only noise at the end of the reserve was rejected: one unit would remove
 clipping norm. Handing each read to a thread would add two context switches per note to the reserve.
 
 **Cost.** A thread and a connection per sample, and one more reading after an overrun. A read that never returns
-keeps its thread and its snapshot until the worker ends. A disk that stalls on a second unit of a sample can
-still overrun: it counts as a slow machine, because [omitting more gave wrong results](stalled-disk-gives-empty-sample.md).
+keeps its thread and its snapshot until the worker ends.
 
-**Test.** `test_sample_whose_reading_overran_is_not_used` and
-`test_disk_that_stalls_on_one_note_does_not_show_in_the_duration`. An expected failure after it shows many stalls.
+**What remains.** A sample omits up to three units, and beyond the first at most a sixteenth. A disk that stalls on more overruns. Some such limit is necessary:
+a step that ends on time whatever stalls also does so if every read stalls, and nothing may then set it apart from a healthy one. That site would spend its lifetime
+budget on noise and report on empty samples, which [an attempt without a limit showed](stalled-disk-gives-empty-sample.md).
+
+**Test.** `test_sample_whose_reading_overran_is_not_used`, `test_disk_that_stalls_on_one_note_does_not_show_in_the_duration` and
+`test_disk_that_stalls_on_a_few_notes_of_a_large_sample_does_not_overrun`. An expected failure after it shows many stalls.

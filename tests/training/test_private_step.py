@@ -493,7 +493,37 @@ def test_sample_is_complete_after_a_stall_of_all_reads(tmp_path, monkeypatch, no
     assert thread_count == min(note_count, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a sample omits one stalled unit, and waits for others")
+@pytest.mark.parametrize(("note_count", "stalled_indices"), [(32, {0, 1}), (48, {5, 6, 47})])
+def test_disk_that_stalls_on_a_few_notes_of_a_large_sample_does_not_overrun(
+    clock, tmp_path, monkeypatch, note_count, stalled_indices
+):
+    records = [{"text": f"cough {index}"} for index in range(note_count)]
+    run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), "--held-out-fraction=0")
+    sampler = sampling.UnitSampler(ByteTokenizer(), open_prepared(tmp_path), 32, clock.wait_until)
+    monkeypatch.setattr(unit_reader, "time", clock)
+    is_repaired, stalled_threads, read_note_start = threading.Event(), [], NoteStore.read_note_start
+
+    def read_or_stall(store, split, index, max_size):
+        if index in stalled_indices:
+            if threading.current_thread() is threading.main_thread():
+                clock.time += 20
+            else:
+                stalled_threads.append(threading.current_thread())
+                clock.time += 0.3 * NoteStore.max_read_s
+                is_repaired.wait(60)
+        return read_note_start(store, split, index, max_size)
+
+    monkeypatch.setattr(NoteStore, "read_note_start", read_or_stall)
+    start = clock.time
+    omitted_counts = [sampler.sample_lengths(1.0).count(UnitSize(0, 0)) for _ in range(2)]
+    is_repaired.set()
+    for thread in stalled_threads:
+        thread.join()
+    assert clock.time - start == pytest.approx(2 * sampler.compute_read_s(1.0))
+    assert omitted_counts == [len(stalled_indices)] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="a sample omits at most three stalled units")
 def test_disk_that_stalls_on_many_notes_of_a_sample_does_not_overrun(tmp_path, monkeypatch):
     _, draw_count, _ = sample_lengths_during_stall(tmp_path, monkeypatch, 20)
     assert draw_count == 1

@@ -1,6 +1,6 @@
-"""Reads privacy units in a thread, and omits at most one unit on which the disk stalls.
+"""Reads privacy units in a thread, and omits a few units on which the disk stalls.
 
-The noise hides the absence of one unit, but not of several, so every other read is awaited.
+Omitting more would bias the result, so every other read is awaited.
 """
 
 import contextlib
@@ -18,7 +18,10 @@ from parallax_walk.notes.note import Note
 T = TypeVar("T")
 
 _POLLS_PER_TIMEOUT = 8
-# The command id, split and index of the one unit, if any, on which an abandoned thread is blocked.
+# The time that is reserved for the disk covers this many timeouts.
+_MAX_OMITTED_COUNT = 3
+_UNITS_PER_OMISSION = 16
+# The command id, split and index of each unit on which an abandoned thread is blocked.
 _stalled_units: set[tuple[int, Split, int]] = set()
 
 
@@ -65,8 +68,7 @@ class UnitReader:
         """Append a result for each of `indices` that `results` does not have yet."""
         for unit_index in indices[len(results) :]:
             self._unit_index, self._read_s = unit_index, 0.0
-            is_omitted = len(indices) > 1 and self._get_unit_key() in _stalled_units
-            results.append(None if is_omitted else read_unit(self))
+            results.append(read_unit(self))
 
     def start_thread(
         self,
@@ -127,18 +129,29 @@ def map_units(
 ) -> list[T | None]:
     """Call `read_unit` for one unit at a time. None is a unit whose reads exceeded `timeout_s`.
 
-    At most one unit is omitted, and never the only one. A `timeout_s` of 0 is for notes that are
-    on no disk, and means no limit.
+    A sample's only unit is never omitted. A `timeout_s` of 0 is for notes that are on no disk, and
+    means no limit.
     """
+    unit_count = len(unit_indices)
+    max_count = min(_MAX_OMITTED_COUNT, max(unit_count // _UNITS_PER_OMISSION, int(unit_count > 1)))
+    stalled = [i for i in unit_indices if (notes.command_id, split, i) in _stalled_units]
+    omitted_indices = stalled[:max_count]
+    indices = [index for index in unit_indices if index not in omitted_indices]
     results: list[T | None] = []
-    if timeout_s and len(unit_indices) > 1 and not _stalled_units:
+    while (
+        timeout_s
+        and len(results) < len(indices)
+        and max(len(omitted_indices), len(_stalled_units)) < max_count
+    ):
         reader = UnitReader(notes, split)
-        future = reader.start_thread(read_unit, unit_indices, results)
+        future = reader.start_thread(read_unit, indices, results)
         while not wait([future], timeout_s / _POLLS_PER_TIMEOUT).done:
             if reader.abandon_if_stalled(timeout_s):
+                omitted_indices.append(indices[len(results)])
                 results.append(None)
                 break
         else:
             future.result()
-    UnitReader(notes, split).read_units(read_unit, unit_indices, results)
-    return results
+    UnitReader(notes, split).read_units(read_unit, indices, results)
+    results_by_index = dict(zip(indices, results, strict=True))
+    return [results_by_index.get(index) for index in unit_indices]
