@@ -4,8 +4,13 @@
 
 **Cause.** Every site that was added after a recovery was exempt from it, even if its files showed an earlier membership.
 
-**Fix.** Only files without an entry for this consortium are exempt.
+**Fix.** Only files without an entry for this consortium are exempt, and only if the state directory is the one that `site init` created.
+So a backup from before the site's first start asks too.
 
-**Cost.** None for new sites. A backup from before the site's first start equals a new site, so its operator must declare unasked.
+**Cost.** A new site that is added after such a recovery declares 0 if its state directory was copied before the first start.
 
-**Test.** `test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration`.
+**What no fix can detect.** If the site runs `site init` again instead, and the backups of the authority and of all members predate it, no disk has a trace of its membership.
+Every file then equals that of a new site, so its operator must declare unasked. Asking every site that is ever added after such a recovery would stop each plain enrolment.
+
+**Tests.** `test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration` and `test_former_member_without_budget_files_needs_a_declaration`,
+whose second case is an expected failure.

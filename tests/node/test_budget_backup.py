@@ -1,6 +1,7 @@
 """No restore of whole machines refunds a release, and no restart or restore is charged for one."""
 
 from contextlib import closing
+from os import major, minor
 from unittest.mock import Mock
 
 import pytest
@@ -17,7 +18,7 @@ from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Account, Guarantee, Spending
-from parallax_walk.storage.layout import PENDING_RESTORE_KEY
+from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.state_directory import ensure_store_id
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
@@ -423,6 +424,27 @@ def test_new_site_with_outdated_neighbors_needs_no_declaration(tmp_path):
         assert not exchange.exchange_spending(request, False).needs_declaration
 
 
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        RestoreEvidence.LOST_STATE,
+        pytest.param(
+            RestoreEvidence.UNUSED_STATE,
+            marks=pytest.mark.xfail(strict=True, reason="a second `site init` equals a new site"),
+        ),
+    ],
+)
+def test_former_member_without_budget_files_needs_a_declaration(tmp_path, evidence):
+    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 2**60, *[True] * 5)
+    request = request._replace(has_joined_later=True)
+    for process_evidence in (evidence, None):
+        budget = PrivacyBudget(tmp_path / "budget")
+        exchange = BudgetExchange(budget, Continuity.REBOOTED, process_evidence)
+        assert exchange.exchange_spending(request, False).needs_declaration
+    budget.declare_spending({"training": 0.0}, request.settings)
+    assert exchange.exchange_spending(request, False).status.error is None
+
+
 def test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration(consortium):
     backup = consortium.back_up_machine()
     assert consortium.release_result(LARGE_STEP)
@@ -449,7 +471,7 @@ def test_recovery_while_privacy_is_off_needs_a_declaration_after_a_private_enrol
     assert consortium.release_result(STEP) != is_enrolment_private
 
 
-@pytest.mark.parametrize("evidence", [None, "reboot", "deleted_marker"])
+@pytest.mark.parametrize("evidence", [None, "reboot", "deleted_marker", "remount", "zfs"])
 def test_new_declaration_in_a_disk_image_is_rejected(tmp_path, monkeypatch, evidence):
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
     monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
@@ -457,10 +479,16 @@ def test_new_declaration_in_a_disk_image_is_rejected(tmp_path, monkeypatch, evid
     config.notes.privacy_budget_file = tmp_path / "budget"
     asyncio_host.open_store(config, b"").close()
     budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
+    if evidence == "zfs":
+        device = tmp_path.stat().st_dev
+        (path := tmp_path / "mounts").write_text(f"1 1 {major(device)}:{minor(device)} - zfs pool")
+        monkeypatch.setattr("parallax_walk.storage.mounts.MOUNT_TABLE_PATH", path)
     budget.declare_spending({"training": 0.1}, settings, has_restore_marker=True)
     if evidence == "reboot":
         (path := tmp_path / "boot_id").write_text("another boot")
         monkeypatch.setattr("parallax_walk.training.privacy.budget.KERNEL_BOOT_ID_PATH", path)
+    elif evidence == "remount":
+        monkeypatch.setattr("os.statvfs", lambda _: Mock(f_fsid=1))
     elif evidence == "deleted_marker":
         (tmp_path / "state" / "restore-marker").unlink()
     asyncio_host.open_store(config, b"").close()

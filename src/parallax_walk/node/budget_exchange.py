@@ -74,6 +74,9 @@ class BudgetExchange:
         try:
             with files.edit_history(tests_writing) as history:
                 is_restored = not self._has_started and self._start_process(history)
+                if self._evidence is RestoreEvidence.LOST_STATE:
+                    # A backup from before the first start hides an earlier membership.
+                    history.generations.setdefault(request.genesis_hash, 0)
                 self._budget.check_declaration(history, request.settings, is_restored)
                 lacked_costs = restore_costs(history, request.known)
                 _verify_history(history, request)

@@ -15,6 +15,7 @@ from parallax_walk.protocol.spending import Account
 from parallax_walk.protocol.versions import Measurement
 from parallax_walk.storage.continuity import KERNEL_BOOT_ID_PATH, get_runtime_directory
 from parallax_walk.storage.files import write_file
+from parallax_walk.storage.mounts import get_mount_identity
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.history import (
@@ -29,7 +30,7 @@ from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import create_budget_error
 
 STATE_COPY_NAME = "privacy-budget-copy"
-# A declaration's marker file has the kernel's boot id, and then this if `restore-marker` existed.
+# A declaration's marker file has the boot and mount ids, and then this if `restore-marker` existed.
 _RESTORE_MARKER_FLAG = b"has_restore_marker"
 
 
@@ -162,7 +163,7 @@ class PrivacyBudget:
                 != {accountant}
             }
             flag = _RESTORE_MARKER_FLAG * has_restore_marker
-            write_file(self._marker_path, KERNEL_BOOT_ID_PATH.read_bytes() + flag)
+            write_file(self._marker_path, (self._read_mount_key() or b"") + flag)
             history.declaration = Declaration(
                 run_id,
                 DeclarationState.NEW,
@@ -188,7 +189,8 @@ class PrivacyBudget:
         state = DeclarationState.SEEN_BY_NODE
         predates_restore = is_restored and (
             history.declaration.state is state
-            or not self._read_marker().startswith(KERNEL_BOOT_ID_PATH.read_bytes())
+            or (mount_key := self._read_mount_key()) is None
+            or not self._read_marker().startswith(mount_key)
         )
         if predates_restore or not self._is_declaration_valid(history, settings):
             state = DeclarationState.REJECTED
@@ -212,6 +214,11 @@ class PrivacyBudget:
         if not spent <= accountant.limit:
             raise create_budget_error(accountant)
         return spent
+
+    def _read_mount_key(self) -> bytes | None:
+        """Return a value that changes before an image can replace `path`, or None if none does."""
+        identity = get_mount_identity(self.path.parent)
+        return KERNEL_BOOT_ID_PATH.read_bytes() + str(identity).encode() if identity else None
 
     def _read_marker(self) -> bytes:
         return self._marker_path.read_bytes() if self._marker_path.exists() else b""
