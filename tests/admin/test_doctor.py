@@ -151,6 +151,14 @@ def test_directory_that_the_node_never_opens_may_belong_to_another_user(
     assert run_check(config, "disk").status == "ok"
 
 
+def test_unwritable_budget_directory_of_a_relay_fails(config, run_check, monkeypatch):
+    assert run_check(config, "budget").status != "failed"
+    directory = Path(config.notes.privacy_budget_file).parent
+    monkeypatch.setattr(os, "access", lambda path, _: path != directory)
+    check = run_check(config, "budget")
+    assert (check.status, check.detail) == ("failed", f"{directory} is not a writable directory")
+
+
 @pytest.mark.parametrize("pattern", ["state/weights", "last-run.*"])
 def test_file_of_another_user_fails(config, run_check, monkeypatch, pattern):
     with open_site_store(config) as store:

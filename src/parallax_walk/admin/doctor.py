@@ -108,6 +108,10 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield _run_check("manifest", "see docs/recovery.md", _check_conflicts, config, manifest)
     disk_fix = "give the node's user a writable state_directory"
     yield _run_check("disk", disk_fix, _check_disk, config, manifest)
+    # At a site that trains with privacy, the privacy check tests this directory.
+    if not (config.participation.trains and manifest.training.privacy.enabled):
+        budget_fix = "make the directory of notes.privacy_budget_file writable by the node's user"
+        yield _run_check("budget", budget_fix, _check_budget_directory, config)
     model_fix = "copy the consortium's base model, and set worker.model_directory to it"
     model_check = _run_check("model", model_fix, _check_model, config, manifest)
     yield model_check
@@ -222,9 +226,7 @@ def _check_notes(config: NodeConfig) -> Check | str:
 
 def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
     directory = Path(config.state_directory)
-    existing = next(path for path in (directory, *directory.parents) if path.exists())
-    if not existing.is_dir() or not os.access(existing, os.W_OK | os.X_OK):
-        raise ConfigurationError(f"{existing} is not a writable directory")
+    existing = _check_writable_directory(directory)
     if existing == directory and (mode := stat.S_IMODE(directory.stat().st_mode)) & 0o077:
         raise _CheckError(f"{directory} has mode {mode:03o}", f"run `chmod 700 {directory}`")
     patterns = f"{DATABASE_NAME}*", WRITE_COUNT_NAME, f"{MARKER_NAME}*", BLOB_DIRECTORY_NAME
@@ -239,6 +241,20 @@ def _check_disk(config: NodeConfig, manifest: Manifest) -> str:
     if free_bytes < required_bytes:
         raise _CheckError(detail, f"free at least {required_bytes / 1e9:.1f} GB")
     return detail
+
+
+def _check_budget_directory(config: NodeConfig) -> str:
+    directory = Path(config.notes.privacy_budget_file).parent
+    _check_writable_directory(directory)
+    return f"{directory} is writable"
+
+
+def _check_writable_directory(directory: Path) -> Path:
+    """Return `directory`, or the existing ancestor in which the node would create it."""
+    existing = next(path for path in (directory, *directory.parents) if path.exists())
+    if not existing.is_dir() or not os.access(existing, os.W_OK | os.X_OK):
+        raise ConfigurationError(f"{existing} is not a writable directory")
+    return existing
 
 
 def _check_access(paths: list[Path], mode: int) -> None:
