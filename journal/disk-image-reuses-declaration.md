@@ -4,9 +4,9 @@
 
 **Cause.** An image keeps the ctime by which a copied declaration is recognized, and no node had seen this one yet.
 
-**Fix.** The command records the kernel's boot id, the identity of the budget file's mount, and whether `restore-marker` exists. A restored node rejects the declaration if
-any of them has changed since. The first fix lacked the mount, and missed an image without `restore-marker` that was put back without a reboot.
+**Fix.** The command records the kernel's boot id, and whether `restore-marker` exists. A restored node rejects the declaration if the machine has rebooted or that file was deleted since.
+If there was no such file to delete, it also rejects it after a remount of the budget file's volume, which an image needs. Doing so after every remount was tried, and refused a valid declaration after an offline backup.
 
-**Cost.** After such a reboot or remount the operator repeats the declaration. ZFS can roll back while mounted, so there a restored site declares while its node runs.
+**Cost.** After such a reboot or remount the operator repeats the declaration. ZFS can roll back while mounted, so it always counts as remounted.
 
 **Test.** `test_new_declaration_in_a_disk_image_is_rejected`.

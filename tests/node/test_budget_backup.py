@@ -471,8 +471,16 @@ def test_recovery_while_privacy_is_off_needs_a_declaration_after_a_private_enrol
     assert consortium.release_result(STEP) != is_enrolment_private
 
 
-@pytest.mark.parametrize("evidence", [None, "reboot", "deleted_marker", "remount", "zfs"])
-def test_new_declaration_in_a_disk_image_is_rejected(tmp_path, monkeypatch, evidence):
+@pytest.mark.parametrize(
+    ("evidence", "has_restore_marker"),
+    [
+        *((evidence, True) for evidence in (None, "reboot", "deleted_marker")),
+        *((evidence, False) for evidence in (None, "remount", "zfs")),
+    ],
+)
+def test_new_declaration_in_a_disk_image_is_rejected(
+    tmp_path, monkeypatch, evidence, has_restore_marker
+):
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "runtime"))
     monkeypatch.setattr(asyncio_host, "verify_manifest", lambda *_: Mock(genesis=Mock(hash=b"a")))
     config = Mock(site_id="a", ca_file=__file__, state_directory=tmp_path / "state")
@@ -483,7 +491,7 @@ def test_new_declaration_in_a_disk_image_is_rejected(tmp_path, monkeypatch, evid
         device = tmp_path.stat().st_dev
         (path := tmp_path / "mounts").write_text(f"1 1 {major(device)}:{minor(device)} - zfs pool")
         monkeypatch.setattr("parallax_walk.storage.mounts.MOUNT_TABLE_PATH", path)
-    budget.declare_spending({"training": 0.1}, settings, has_restore_marker=True)
+    budget.declare_spending({"training": 0.1}, settings, has_restore_marker)
     if evidence == "reboot":
         (path := tmp_path / "boot_id").write_text("another boot")
         monkeypatch.setattr("parallax_walk.training.privacy.budget.KERNEL_BOOT_ID_PATH", path)

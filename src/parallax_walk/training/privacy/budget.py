@@ -30,7 +30,8 @@ from parallax_walk.training.privacy.history_files import HistoryFiles, read_copy
 from parallax_walk.training.privacy.plan import create_budget_error
 
 STATE_COPY_NAME = "privacy-budget-copy"
-# A declaration's marker file has the boot and mount ids, and then this if `restore-marker` existed.
+# A declaration's marker file has the kernel's boot id, and then this if `restore-marker` existed.
+# Otherwise its deletion cannot reveal an image, so the mount's identity follows instead.
 _RESTORE_MARKER_FLAG = b"has_restore_marker"
 
 
@@ -162,8 +163,8 @@ class PrivacyBudget:
                 or {item for item, _ in history.list_filter_costs(split, accountant)}
                 != {accountant}
             }
-            flag = _RESTORE_MARKER_FLAG * has_restore_marker
-            write_file(self._marker_path, (self._read_mount_key() or b"") + flag)
+            flag = _RESTORE_MARKER_FLAG if has_restore_marker else self._read_mount_key()
+            write_file(self._marker_path, KERNEL_BOOT_ID_PATH.read_bytes() + flag)
             history.declaration = Declaration(
                 run_id,
                 DeclarationState.NEW,
@@ -188,9 +189,7 @@ class PrivacyBudget:
             return
         state = DeclarationState.SEEN_BY_NODE
         predates_restore = is_restored and (
-            history.declaration.state is state
-            or (mount_key := self._read_mount_key()) is None
-            or not self._read_marker().startswith(mount_key)
+            history.declaration.state is state or not self._is_marker_current()
         )
         if predates_restore or not self._is_declaration_valid(history, settings):
             state = DeclarationState.REJECTED
@@ -215,10 +214,14 @@ class PrivacyBudget:
             raise create_budget_error(accountant)
         return spent
 
-    def _read_mount_key(self) -> bytes | None:
-        """Return a value that changes before an image can replace `path`, or None if none does."""
+    def _read_mount_key(self) -> bytes:
+        """Return no bytes for a file system that can be rolled back while it is mounted."""
         identity = get_mount_identity(self.path.parent)
-        return KERNEL_BOOT_ID_PATH.read_bytes() + str(identity).encode() if identity else None
+        return str(identity).encode() if identity else b""
+
+    def _is_marker_current(self) -> bool:
+        flags = filter(None, [_RESTORE_MARKER_FLAG, self._read_mount_key()])
+        return self._read_marker() in [KERNEL_BOOT_ID_PATH.read_bytes() + flag for flag in flags]
 
     def _read_marker(self) -> bytes:
         return self._marker_path.read_bytes() if self._marker_path.exists() else b""
