@@ -32,7 +32,12 @@ class ReloadedValue(Generic[T]):
         """
         if self._check is None or self._check.done():
             check: Future[None] = Future()
-            threading.Thread(target=self._load_changed_files, args=(check,), daemon=True).start()
+            thread = threading.Thread(target=self._load_changed_files, args=(check,), daemon=True)
+            try:
+                thread.start()
+            except RuntimeError:
+                # The process is at its limit of threads. The next call checks the files.
+                return self.value
             self._check, self._check_deadline = check, time.monotonic() + RELOAD_TIMEOUT_S
         if (remaining_s := self._check_deadline - time.monotonic()) > 0:
             await asyncio.wait([asyncio.wrap_future(self._check)], timeout=remaining_s)

@@ -4,7 +4,6 @@ import logging
 import os
 import secrets
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -16,7 +15,7 @@ from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.evaluator import WorkerEvaluator
-from parallax_walk.node.scheduler import Scheduler
+from parallax_walk.node.scheduler import RetryingExecutor, Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
@@ -63,7 +62,7 @@ class ThreadedDisk:
     def __init__(self, store: Store, scheduler: Scheduler) -> None:
         self.store = store
         self._scheduler = scheduler
-        self._executor = ThreadPoolExecutor(1, "io")
+        self._executor = RetryingExecutor(1, "io")
 
     def run_io(
         self, function: Callable[[], T], callback: Callable[[T | ParallaxError], None]
@@ -102,7 +101,7 @@ class AsyncioHost:
         self.disk = ThreadedDisk(store, self.clock)
         self.signer = Ed25519Signer(config)
         self.worker_clients: list[TrainerClient | InferenceClient] = []
-        self._compute_executor = ThreadPoolExecutor(COMPUTE_THREAD_COUNT, "compute")
+        self._compute_executor = RetryingExecutor(COMPUTE_THREAD_COUNT, "compute")
 
     def close(self) -> None:
         """Wait for the queued writes, and run no more callbacks."""

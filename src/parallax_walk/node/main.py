@@ -23,6 +23,7 @@ from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.removal_monitor import RemovalMonitor
+from parallax_walk.node.scheduler import RetryingExecutor
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
@@ -56,10 +57,12 @@ def run_node(config: NodeConfig) -> None:
     configure_allocator(MAX_FREE_BYTES, max_arena_count=1)
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        runner.get_loop().set_default_executor(RetryingExecutor(thread_name_prefix="asyncio"))
         runner.run(_serve_until_stopped(config))
         timer = threading.Timer(EXIT_TIMEOUT_S, os._exit, [0])
         timer.daemon = True
-        timer.start()
+        with suppress(RuntimeError):
+            timer.start()
 
 
 async def _serve_until_stopped(config: NodeConfig) -> None:
@@ -124,7 +127,9 @@ def _close_host(host: AsyncioHost) -> None:
         os._exit(1)
 
     timer = threading.Timer(CLOSE_TIMEOUT_S, exit_process)
-    timer.start()
+    # At the limit of threads, the queued writes must still complete before the store closes.
+    with suppress(RuntimeError):
+        timer.start()
     try:
         host.close()
     finally:

@@ -6,6 +6,8 @@ import time
 from pathlib import Path
 
 from parallax_walk.config.notes_config import NotesConfig
+from parallax_walk.errors import WorkerError
+from parallax_walk.node.scheduler import THREAD_LIMIT_MESSAGE
 from parallax_walk.notes.database import DATABASE_NAME
 from parallax_walk.notes.withdrawal_list import find_local_lists, get_withdrawals_path
 
@@ -25,7 +27,10 @@ class RemovalMonitor:
         return self._is_changed.is_set()
 
     def start_monitoring(self, duration_s: float) -> None:
-        """Reset `has_removal`, and set it if a file changes within `duration_s`."""
+        """Reset `has_removal`, and set it if a file changes within `duration_s`.
+
+        Raises WorkerError if no thread can start. The visit must then not run.
+        """
         self._is_stopped.set()
         self._is_stopped = is_stopped = threading.Event()
         self._is_changed = is_changed = threading.Event()
@@ -38,7 +43,10 @@ class RemovalMonitor:
                     return
 
         if self._config.directory is not None:
-            threading.Thread(target=poll_lists, daemon=True).start()
+            try:
+                threading.Thread(target=poll_lists, daemon=True).start()
+            except RuntimeError:
+                raise WorkerError(THREAD_LIMIT_MESSAGE) from None
 
     def _read_write_times(self) -> dict[Path, int]:
         directory = Path(self._config.directory or ".")

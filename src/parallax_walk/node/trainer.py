@@ -170,7 +170,11 @@ class WorkerTrainer:
         self._visit_count = visit_count = self._visit_count + 1
         settings, deadline_s = manifest.training, manifest.walk.visit_deadline_s
         if settings.lookahead_depth:
-            self._removal_monitor.start_monitoring(LIFETIME_DEADLINE_COUNT * deadline_s)
+            try:
+                self._removal_monitor.start_monitoring(LIFETIME_DEADLINE_COUNT * deadline_s)
+            except WorkerError as error:
+                self._scheduler.call_later(0, partial(callback, error))
+                return
 
         def send_visit(finish: VisitCallback, report: DeltasCallback | None) -> None:
             if (
