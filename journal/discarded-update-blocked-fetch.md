@@ -12,6 +12,7 @@ Avoiding that acceptor as a relay was tried. The stall remained, and the higher 
 
 **Cost.** An outdated transfer that stalls is given up sooner. The first stall still takes three timeouts: the update, that site's election and another candidate's fetch.
 
-**Open.** If the election hands the token straight back to that acceptor, two stalls join: 32 s in two runs of eight.
+**Second cause.** The election could hand the token straight back to that acceptor, whose first failure is free, and two stalls
+joined: 32 s in two runs of eight. An acceptor that gives way is now off the route until the next commit.
 
 **Test:** `tests/engine/test_failing_candidate.py`.

@@ -4,6 +4,7 @@ import pytest
 
 from parallax_walk.engine.messages import DiffChunk, WeightsChunk, WeightsRequest
 from parallax_walk.overlay.router import TOKEN_PRIORITY
+from parallax_walk.protocol.records import Kind
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -47,26 +48,16 @@ def test_acceptor_without_weights_does_not_delay_a_regeneration():
     simulation.wait_for_saves(2, timeout_s=5)
 
 
-@pytest.mark.parametrize(
-    "has_trainers",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="only a site that can train gets the token"
-            ),
-        ),
-    ],
-)
-def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another(has_trainers):
+@pytest.mark.parametrize("trainers", ["all", "holder", "none"])
+def test_holder_that_cannot_receive_a_version_leaves_the_rollback_to_another(trainers):
     simulation = ScriptedSimulation(7)
     simulation.wait_for_saves(10)
     simulation.authority.pause_walk()
-    for host in () if has_trainers else simulation.hosts.values():
+    for host in () if trainers == "all" else simulation.hosts.values():
         host.trainer.is_ready = lambda: False
     simulation.loop.run_for(30)
     holder = simulation.checker.chosen[-1].next_holder.site
+    simulation.hosts[holder].trainer.is_ready = lambda: trainers != "none"
     simulation.hosts[holder].engine.publisher.archive.require_weights = lambda _: None
     assert simulation.authority.order_rollback(simulation.list_others([holder])[0])
     assert simulation.loop.run_until(lambda: simulation.checker.chosen[-1].rollback_serial, 60)
@@ -108,7 +99,6 @@ def test_request_for_a_discarded_update_does_not_delay_the_next_fetch(monkeypatc
     assert any(next_hash in request.weights_hashes for request in requests)
 
 
-@pytest.mark.xfail(strict=True, reason="the election can return the token to that acceptor")
 def test_acceptor_that_gives_way_is_no_receiver_in_that_election():
     simulation = ScriptedSimulation(7)
     site = simulation.list_acceptors()[0]
@@ -116,3 +106,7 @@ def test_acceptor_that_gives_way_is_no_receiver_in_that_election():
     assert simulation.loop.run_until(lambda: simulation.event_counts["visit_failed"], 60)
     simulation.loop.run_for(0.5)
     assert site not in simulation.hosts[site].engine.context.topology.get_view().trainable
+    simulation.wait_for_saves(2)
+    regenerations = [item for item in simulation.checker.chosen if item.kind is Kind.REGENERATE]
+    assert regenerations[-1].next_holder.site != site
+    assert site in simulation.hosts[site].engine.context.topology.get_view().trainable

@@ -250,6 +250,7 @@ class SiteEngine:
             and self._host.trainer.is_ready()
             and not self.context.suspensions.is_excluded
             and not self.context.visit_backoff.is_suspended
+            and not self._regenerator.has_undelivered_update
         )
         # Each token brings weights to store, so a slow disk first gets time for those of the last.
         is_saving = self._update_save_age_s() < MAX_EXCLUSION_S and has_slow_disk and is_ready

@@ -63,6 +63,8 @@ class Regenerator:
         self._failed_fetch_count = 0
         self._demoted_until = float("-inf")
         self._undelivered_update: Record | None = None
+        # Whether the running election must not return the token to this site.
+        self.has_undelivered_update = False
         # Records whose weights no site delivered.
         self._unobtainable_hashes: set[bytes] = set()
         replica.add_commit_listener(self._reset_backoff)
@@ -162,6 +164,8 @@ class Regenerator:
             self._undelivered_update, self._demoted_until = update, now + timeouts.DEMOTION_S
             context.log_event(events.VisitFailed(update.slot, "the update reached no quorum"))
             context.visit_backoff.record_failure(now - self._replica.committed_at)
+            self.has_undelivered_update = True
+            context.request_poll()
 
     def _should_stand_last(self) -> bool:
         """An acceptor on a slow link gets no weights, and the others would wait for its fetch."""
@@ -290,6 +294,7 @@ class Regenerator:
 
     def _reset_backoff(self, records: list[Record]) -> None:
         self._attempt_count = self._failed_fetch_count = 0
+        self.has_undelivered_update = False
         self._search.stop_search()
         self._unobtainable_hashes.clear()
         if records[-1].next_holder is None:

@@ -100,7 +100,7 @@ class Turn:
         self._meter = AgreementMeter(context, self.parent, weights)
         self._job: UpdateJob | None = None
         self._job_started_at = self._version_available_at = self.received_at
-        self._is_poll_scheduled = False
+        self._is_poll_scheduled = self._has_version_timed_out = False
         self._planned_view: NetworkView | None = None
         self._planned_walk: WalkState | None = None
 
@@ -345,6 +345,7 @@ class Turn:
         timeout_s = timeouts.MAX_WAIT_TRANSFER_COUNT * self._weights.get_stall_timeout_s()
         if now - self._version_available_at > timeout_s:
             self._outcome = Outcome(Kind.SKIP)
+            self._has_version_timed_out, self._planned_view = True, None
 
     def _replace_weights(self, weights: Weights, base: CachedWeights, outcome: Outcome) -> None:
         """End with `outcome` once `weights` are encoded as its diff."""
@@ -372,9 +373,12 @@ class Turn:
 
     def _choose_idle_holder(self, view: NetworkView) -> frozenset[int]:
         """Return at most one site, which keeps the token while no site can train."""
+        site, candidates = self._context.site, view.durable & self._members
+        if self._has_version_timed_out:
+            # In cyclic order, the token reaches every site that could carry out the rollback.
+            return frozenset([min(candidates | {site}, key=lambda item: (item <= site, item))])
         if not self._context.is_draining:
-            return frozenset([self._context.site])
-        candidates = view.durable & self._members
+            return frozenset([site])
         # An acceptor has the weights already.
         acceptors = candidates & {voter.site for voter in self.parent.child_acceptors}
         return frozenset(sorted(acceptors or candidates)[:1])
@@ -387,7 +391,8 @@ class Turn:
             self._planned_view = view
             if view.members is not self._members:
                 view = dataclasses.replace(view, trainable=view.trainable & self._members)
-            if not view.trainable:
+            is_only_trainer = view.trainable == {context.site}
+            if not view.trainable or (is_only_trainer and self._has_version_timed_out):
                 view = dataclasses.replace(view, trainable=self._choose_idle_holder(view))
             policy, depth = context.manifest.walk.policy, self._get_depth()
             limits = plan_run_limits(context.manifest, view, self.walk, parent)
