@@ -85,3 +85,14 @@ def test_site_whose_downloads_outlast_many_publications_keeps_storing_versions()
         assert publisher.list_published()[-1].step >= published.step > 10
         queues = [end.peer.bulk_queue for end in simulation.links.endpoints[5].values()]
         assert sum(len(frame) for queue in queues for _, _, frame in queue) < 3 * 100_000
+
+
+@pytest.mark.xfail(strict=True, reason="the route and the pushed diffs follow declared rates only")
+def test_site_with_undeclared_slow_links_leaves_half_of_the_updates():
+    simulation = ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings())
+    site = simulation.list_others(simulation.list_acceptors())[0]
+    for endpoint in simulation.links.endpoints[site].values():
+        endpoint.bytes_per_s = endpoint.peer.bytes_per_s = 3000
+    simulation.loop.run_for(135)
+    # 45 s hold 112 visits.
+    simulation.wait_for_saves(56, timeout_s=45)

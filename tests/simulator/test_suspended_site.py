@@ -134,3 +134,25 @@ def test_one_late_holder_does_not_lengthen_the_timeout_for_others():
     for _ in range(300):
         silence_timeouts.decay_timeouts()
     assert silence_timeouts.get_timeout_s(1) == timeouts.MIN_SILENCE_TIMEOUT_S
+
+
+@pytest.mark.parametrize(
+    "has_second_neighbor",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the silence of a site's only link counts as its own outage"
+            ),
+        ),
+    ],
+)
+def test_neighbor_of_a_suspended_site_stays_on_the_route(has_second_neighbor):
+    simulation = ScriptedSimulation(7, link_offsets=(1,), walk=WalkSettings())
+    if not has_second_neighbor:
+        endpoint = simulation.links.endpoints[2][3]
+        simulation.links.set_cut([endpoint, endpoint.peer], True)
+    suspend_sites(simulation, [1], 8, 1.85, 0.1)
+    assert not simulation.get_status(1).is_trainer_ready
+    assert simulation.get_status(2).trainer_error is None
