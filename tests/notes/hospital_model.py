@@ -38,7 +38,8 @@ class Export(NamedTuple):
     """`moved_notes` is the true answer if the run asks why notes have moved."""
 
     name: str
-    content: bytes
+    # A directory has the content of each file, by its relative path.
+    content: bytes | dict[str, bytes]
     options: tuple[str, ...]
     moved_notes: str | None
     # The options that answer the other questions that the run may ask.
@@ -145,13 +146,14 @@ class HospitalModel:
         self.notes.append(ModelNote(system, note_id, patient_id, f"<{system} {note_id}>", self.day))
         return self.notes[-1]
 
-    def _export_notes(self, changed_notes, moved_notes=None, is_first=False):
+    def _export_notes(self, changed_notes, moved_notes=None, is_first=False, full_export_rate=0.3):
         self.day += 1
         for note in changed_notes:
             note.day = self.day
         exports = []
         for system in sorted({note.system for note in changed_notes}):
-            candidates = self.notes if self.generator.random() < 0.3 else changed_notes
+            is_full = self.generator.random() < full_export_rate
+            candidates = self.notes if is_full else changed_notes
             notes = [note for note in candidates if note.system == system]
             self.generator.shuffle(notes)
             # The job keeps the answer about templates, which must not decide any move.

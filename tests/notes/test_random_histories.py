@@ -16,6 +16,7 @@ from tests.notes.note_files import (
     run_remove,
     run_unanswered,
 )
+from tests.notes.sharded_hospital_model import ShardedHospitalModel
 from tests.notes.test_backups import copy_backup_files
 
 SEED_COUNT, EVENT_COUNT = 20, 30
@@ -33,10 +34,23 @@ IRREGULAR_CHANGES = (
     "retract_under_new_number",
     "add_template",
 )
+SHARDED_SEED_COUNT = 3
+SHARDED_CHANGES = ("draft_last_line", "revoke_link", "revoke_replacement", "recreate_document")
+
+
+def write_export(path, content):
+    if isinstance(content, bytes):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+        return
+    shutil.rmtree(path, ignore_errors=True)
+    for name, file_content in content.items():
+        write_export(path / name, file_content)
 
 
 def import_export(directory, export):
-    report = run_unanswered(directory, export.name, export.content, *export.options)
+    write_export(directory / export.name, export.content)
+    report = run_unanswered(directory, export.name, None, *export.options)
     options = list(export.options)
     answers = [*export.answers, *[f"--moved-notes={export.moved_notes}"] * bool(export.moved_notes)]
     for answer in answers * 2:
@@ -69,6 +83,13 @@ def test_store_agrees_with_the_model_after_every_event(tmp_path, seed):
 @pytest.mark.parametrize("seed", [*range(IRREGULAR_SEED_COUNT), *IRREGULAR_REGRESSION_SEEDS])
 def test_store_agrees_with_a_model_of_irregular_exports(tmp_path, seed):
     check_history(tmp_path, IrregularHospitalModel(seed), (*EVENTS, *IRREGULAR_CHANGES * 2))
+
+
+@pytest.mark.parametrize("seed", range(SHARDED_SEED_COUNT))
+def test_store_agrees_with_a_model_of_sharded_exports(tmp_path, seed):
+    # Repeating a restoration after a backup would undo a later removal.
+    events = ["restore_patient" if event in ("backup", "restore") else event for event in EVENTS]
+    check_history(tmp_path, ShardedHospitalModel(seed), (*events, *SHARDED_CHANGES))
 
 
 def check_history(tmp_path, model, events):
