@@ -10,6 +10,7 @@ it.
 columns are the same.
 
 **Cost.** One question for such a table. JSON objects may omit null fields, so they are asked about
-only if every object of the file lacks a field of the remembered table.
+only if every object of the file lacks a field of the remembered table. A night in which that field is
+always null has the same bytes as such a second system, so it asks too, once for each set of fields.
 
 **Test.** `tests/notes/test_source_answers.py`.

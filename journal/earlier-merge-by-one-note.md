@@ -8,9 +8,11 @@
 appended. Unless it shows two moved notes or a changed record number, a removal asks. It also asks
 once a later row has named the former number. Imports never ask, and record each note's number.
 
-**Not fixed.** Release 0.4.0 also merged when one note moved to a new number, and then moved all the
-others. The fixtures `partial_move` and `changed_number` have the same rows apart from their keys. So
-until an export names the former number, only a question about every changed number would catch it.
+**Not fixable.** Release 0.4.0 also merged when one note moved to a new number, and then moved all the
+others. Copy a directory in which patient 1 has the notes 1, 2 and 3. With 0.4.0, import note 1 under
+patient 2 into one copy, and the notes 1, 3 and 2 into the other. All files are then byte-identical. The second
+is an ordinary changed number, whose removal by either number must succeed. So nothing can tell them apart
+until an export names the former number.
 Amending the moved note before the upgrade can also make a merge look like a changed number.
 
 **Cost.** Removing a patient asks once after most true merges of two known patients by 0.4.0, because
