@@ -336,3 +336,14 @@ def test_repeated_retraction_erases_no_kept_copy_without_an_identifier(tmp_path)
     prepare_resources(tmp_path, {"mrn": 1, "text": "a"}, options=["--double-entries=keep"])
     assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
     assert read_all_notes(tmp_path) == ["a"]
+
+
+def test_retraction_without_a_version_covers_its_text_in_the_same_file(tmp_path):
+    header = ("mrn", "note_id", "text", "state", "changed")
+    options = ["--status-column=state", "--version-column=changed"]
+    rows = [(1, 1, "b", "entered-in-error", ""), (1, 1, "a", "final", 1), (1, 1, "b", "final", 2)]
+    for _ in range(2):
+        assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+    assert read_all_notes(tmp_path) == []
+    report = prepare_rows(tmp_path, *rows, (1, 1, "b", "final", 3), header=header)
+    assert "--deleted-notes" in report["error"]

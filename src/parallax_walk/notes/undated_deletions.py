@@ -3,6 +3,7 @@
 import time
 
 from parallax_walk.notes.answers import require_answer
+from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import DeletedNotes, Question
@@ -25,6 +26,8 @@ class UndatedDeletions:
         self.recreating_record: NoteRecord | None = None
         # The latest row of each note with an unknown retracted version, until a retraction follows.
         self._unordered_records: dict[bytes, NoteRecord] = {}
+        # The identifier, file and text hash of each retracted row without a version.
+        self._retracted_texts: set[tuple[bytes, int, bytes]] = set()
 
     def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
         self.pending[id_digest] = record
@@ -84,6 +87,8 @@ class UndatedDeletions:
             del self._unordered_records[id_digest]
             self._retractions.delete_row(digest)
         if stored is None:
+            if record.version is None and record.text:
+                self._retracted_texts.add((id_digest, record.file_index, hash_text(record.text)))
             return True
         is_undated_row = record.version is None and record.answers.stored.key.names
         return not (
@@ -105,7 +110,13 @@ class UndatedDeletions:
         versions = retractions.read_versions(digest)
         if versions and compare_record(record, versions[0]) <= 0:
             return
-        if not versions or id_digest in self._unordered_records:
+        if (id_digest, record.file_index, hash_text(record.text)) in self._retracted_texts and (
+            not versions or id_digest in self._unordered_records
+        ):
+            # The retraction quotes this version.
+            self._unordered_records.pop(id_digest, None)
+            is_kept = False
+        elif not versions or id_digest in self._unordered_records:
             self._unordered_records[id_digest] = record
             is_kept = record.answers.get_answer(Question.DELETED_NOTES) == DeletedNotes.KEEP
         else:
