@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.notes.note_files import read_all_notes, run_remove
+from tests.notes.note_files import read_all_notes, read_splits, run_remove
 from tests.notes.test_nightly_exports import HEADER, prepare_resources, prepare_rows
 from tests.notes.test_retractions import REPLACEMENT, build_version
 
@@ -96,3 +96,18 @@ def test_restored_patient_with_a_retraction_of_another_removed_patient_asks(
     for options in ([f"--moved-notes={answer}"], []):
         assert prepare_versions(tmp_path, rows, *options)["error"] is None
         assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_restored_note_of_a_merged_patient_keeps_its_split(tmp_path, is_removed):
+    rows = [(index, index, str(index), "final", 1) for index in range(10)]
+    prepare_versions(tmp_path, rows, "--held-out-fraction=0.5")
+    texts = {split: text for text, split in read_splits(tmp_path).items()}
+    patient_id, text = texts["training"], texts["held_out"]
+    prepare_versions(tmp_path, [(patient_id, text, text, "final", 2)], "--moved-notes=same-patient")
+    if is_removed:
+        run_remove(tmp_path, f"--patient={patient_id}")
+    else:
+        prepare_versions(tmp_path, [(patient_id, text, "", VOID, 3)])
+    report = prepare_versions(tmp_path, [(patient_id, text, text, "final", 4)], RESTORE)
+    assert (report["added_count"], report["withheld_note_count"]) == (1, 1)

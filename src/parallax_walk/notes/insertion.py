@@ -282,7 +282,7 @@ class NoteImporter:
             self._patients.compare_text(record, patient, holder, text_hash)
             self._patients.compare_former_owner(record, patient, id_digest, text_digest)
         split = text_unit and text_unit.is_held_out
-        if split is None and id_digest and not self._withdrawals.is_empty:
+        if split is None and id_digest and patient:
             id_unit = self._tables.find_unit("digest = ?", id_digest)
             split = id_unit and id_unit.is_held_out
         self._tables.add_note(
@@ -409,6 +409,7 @@ class NoteImporter:
         self._deletions.record_preceding_version(record, stored)
         if id_digest is not None:
             self._retractions.add_identified_text(stored, owner)
+        self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
 

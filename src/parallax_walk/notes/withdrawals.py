@@ -268,8 +268,13 @@ class Withdrawals:
             else:
                 self._withdraw_note(note, Kind.PATIENT_NOTE_ID if unit.is_patient else Kind.NOTE_ID)
 
+    def retain_split(self, note: StoredNote, owner: Unit) -> None:
+        """Call it before erasing `note`, which a restoration or a later version may store again."""
+        if owner.is_patient and (note.id_digest or note.is_held_out != owner.is_held_out):
+            self.record_split(note.id_digest or note.text_digest, note.is_held_out)
+
     def record_split(self, id_digest: bytes | None, is_held_out: int | None) -> None:
-        """A unit of a misfiled note's identifier keeps its split until its right patient has it."""
+        """A unit with the digest of an erased note keeps its split until it is stored again."""
         query = "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out) VALUES (?, 0, ?)"
         self.tables.execute(query, (id_digest, is_held_out))
 
@@ -316,6 +321,7 @@ class Withdrawals:
                 entries.append((Kind.NOTE_OWNER, note.id_digest + unit.digest))
             Retractions(self.tables).write_withdrawn_version(note.id_digest, note.version)
         self.record_entries(entries)
+        self.retain_split(note, unit)
         self.delete_note(note)
 
     def _apply_version_2_entry(self, key: bytes, row: bytes) -> None:
