@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import re
 import socket
 import subprocess
@@ -319,3 +320,49 @@ def test_site_that_cannot_catch_up_exports_only_a_pinned_step(start_server, tmp_
     backend.status_changes[alarm] = True
     with pytest.raises(ReadRefusedError):
         client.export_version(tmp_path, 10)
+
+
+def test_forked_process_opens_its_own_connection(start_server, monkeypatch):
+    client, addresses, connect = Client(start_server().url), [], socket.socket.connect
+    client.complete("a")
+
+    def record_connection(self, address):
+        addresses.append(address)
+        connect(self, address)
+
+    monkeypatch.setattr(socket.socket, "connect", record_connection)
+    client.complete("a")
+    assert not addresses
+    if (process_id := os.fork()) == 0:
+        try:
+            client.complete("b")
+            client.complete("c")
+        finally:
+            os._exit(len(addresses))
+    assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 1
+    assert client.complete("d").text.endswith(":d") and not addresses
+
+
+def test_concurrent_exports_of_one_version_both_succeed(start_server, tmp_path, monkeypatch):
+    client, rename, paths = Client(start_server().url), Path.rename, []
+
+    def rename_after_other_export(source, destination):
+        monkeypatch.setattr(Path, "rename", rename)
+        paths.append(client.export_version(tmp_path / "exports"))
+        return rename(source, destination)
+
+    monkeypatch.setattr(Path, "rename", rename_after_other_export)
+    path = client.export_version(tmp_path / "exports")
+    assert [path] == paths == list((tmp_path / "exports").iterdir())
+
+
+def test_export_to_a_file_raises_storage_error(start_server, tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(StorageError, match="cannot export to"):
+        Client(start_server().url).export_version(tmp_path / "file")
+
+
+@pytest.mark.parametrize("temperature", [float("nan"), float("inf"), object()])
+def test_parameter_without_a_json_encoding_is_refused(start_server, temperature):
+    with pytest.raises(ConfigurationError, match="no JSON encoding"):
+        Client(start_server().url).complete("a", temperature=temperature)

@@ -7,6 +7,7 @@ with Client(["https://a.example:8400", "https://b.example:8400"], api_key=key) a
 
 import errno
 import filecmp
+import json
 import os
 import shutil
 import tempfile
@@ -232,6 +233,12 @@ class Client:
         return decode_json(response.data, ListBody[VersionStatus]).data
 
     def _export_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
+        try:
+            return self._write_adapter(parent, step, selects_best)
+        except OSError as error:
+            raise StorageError(f"cannot export to {parent}: {error}") from None
+
+    def _write_adapter(self, parent: Path, step: int | None, selects_best: bool) -> Path:
         parent.mkdir(parents=True, exist_ok=True)
         # A repeated selection of the same best version needs no second download.
         downloaded_steps: list[int] = []
@@ -279,9 +286,13 @@ class Client:
                 raise ConfigurationError(f"Client does not take the parameter {name!r}")
         fields["model"] = MODEL_NAME if step is None else format_model_name(step)
         try:
-            body = msgspec.json.encode(fields)
+            # msgspec would encode NaN as null, which selects the parameter's default.
+            text = json.dumps(msgspec.to_builtins(fields), ensure_ascii=False, allow_nan=False)
+            body = text.encode()
         except UnicodeEncodeError:
             raise ConfigurationError("the prompt is not valid UTF-8 text") from None
+        except (TypeError, ValueError) as error:
+            raise ConfigurationError(f"a parameter has no JSON encoding: {error}") from None
 
         def post_prompt(
             url: str, headers: Mapping[str, str], timeout_s: float
@@ -364,9 +375,15 @@ def move_new_directory(source: Path, destination: Path) -> Path:
             with path.open("r+b") as file:
                 os.fsync(file.fileno())
         sync_directory(source)
-        source.rename(destination)
-        sync_directory(destination.parent)
-        return destination
+        try:
+            source.rename(destination)
+        except OSError:
+            # A concurrent export may have created it.
+            if not destination.exists():
+                raise
+        else:
+            sync_directory(destination.parent)
+            return destination
     names = [path.name for path in source.iterdir()]
     _, different, missing = filecmp.cmpfiles(source, destination, names, shallow=False)
     if different or missing:

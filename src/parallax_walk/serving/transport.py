@@ -1,5 +1,6 @@
 """Sends the client's HTTP requests, and fails over between sites."""
 
+import os
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -97,15 +98,23 @@ class Transport:
         self._timeout_s = timeout_s
         self._retry_timeout_s = retry_timeout_s
         self._headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-        self._pool = urllib3.PoolManager(
+        self._create_pool = partial(
+            urllib3.PoolManager,
             num_pools=len(urls),
             maxsize=8,
             retries=False,
             ca_certs=ca_file and str(ca_file),
         )
+        self._pool, self._process_id = self._create_pool(), os.getpid()
 
     def close(self) -> None:
-        self._pool.clear()
+        self._get_pool().clear()
+
+    def _get_pool(self) -> urllib3.PoolManager:
+        """Processes that shared a connection after a fork would read each other's responses."""
+        if self._process_id != os.getpid():
+            self._pool, self._process_id = self._create_pool(), os.getpid()
+        return self._pool
 
     def send_request(
         self,
@@ -121,7 +130,7 @@ class Transport:
         is not preloaded, it limits each period without progress.
         """
         send = partial(
-            self._pool.request,
+            self._get_pool().request,
             "GET" if body is None else "POST",
             url,
             body=body,
