@@ -1,18 +1,18 @@
 # `reconcile` deleted the kept copy's history
 
-**Found by** an independent test of recovery. The authority and four sites were restored to before two recoveries, recovered once and
-trained on. When the fifth site returned, `reconcile` and `push` made all sites adopt its stale generation 2 and delete their weights.
+**Found by** independent tests of recovery and of versions. Two copies of the authority had signed recoveries, the discarded one more.
+At the push after `reconcile`, all sites adopted the discarded history. `recover` then kept it, or listed its versions, and reported no loss.
 
-**Cause.** The merge fenced the walk only if both copies had started the same generation number.
+**Cause.** A manifest named one recovery record, that of the higher generation. Sites also adopted any certificate of a higher generation.
 
-**Fix.** It fences whenever both copies have recovered since their common manifest. Fenced sites delete nothing, and `recover` then
-chooses the newest weights.
+**Fix.** The merged manifest lists the recoveries of both copies, and each fenced site follows the one that its own ledger belongs to
+(`config/recovery_histories.py`). Only a manifest moves a site to another generation. `recover` keeps the history of its `--url`, and
+its plan names the one that is lost. A recovery record lists the generations from which it descends, so that later recoveries exclude the others.
 
-**Cost.** One more `recover` in that case.
+**Failed attempt.** Fencing the walk alone kept the files, but sites still adopted the record.
 
-**Open.** A second test showed that sites still adopt the higher generation's record at the push. If that recovery is also the later
-one, `recover` keeps its history and reports no loss. Otherwise the weights are right, and the versions of both are listed. `reconcile`
-warns of this. A fix needs a recovery record that names the abandoned generations, and has not been tried
-(`test_history_of_the_copy_with_fewer_recoveries_is_kept`).
+**Limit.** Generations are told apart by number, step offset and elections. Two without an offset of their own can agree in all three.
 
-**Test.** `test_unrelated_recoveries_of_different_generations_are_fenced` in `tests/admin/test_reconciliation.py`.
+**Cost.** One more field in the manifest and two in a recovery record. Such a recovery always counts as lossy.
+
+**Tests.** `tests/simulator/test_conflicting_recoveries.py` and `tests/admin/test_reconciliation.py`.

@@ -8,6 +8,6 @@ replace a recovery record without starting a later generation.
 
 **Fix.** `reconcile` fences that generation, which may now replace the record. `parallax recover` then starts the next.
 
-**Cost.** One more recovery. Sites of the other history drop what this copy's recovery had abandoned.
+**Cost.** One more recovery.
 
 **Test.** `tests/admin/test_reconciliation.py::test_two_recoveries_of_one_generation_are_fenced`.

@@ -132,14 +132,13 @@ def test_unrelated_recoveries_of_different_generations_are_fenced(authorities, g
     merged, warnings = sign_reconciliation(authorities[0], parents)
     assert merged.generation == 3
     assert any("parallax recover" in warning for warning in warnings)
-    assert any("more recoveries" in warning for warning in warnings) == (generations == (1, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="a site cannot return to a lower generation")
 def test_history_of_the_copy_with_fewer_recoveries_is_kept(authorities):
     parents = sign_recoveries(authorities, (1, 2))
     merged, _ = sign_reconciliation(authorities[0], parents)
-    assert merged.recovery != parents[1].recovery
+    assert merged.recovery == parents[0].recovery
+    assert list(merged.conflicting_recoveries) == parents[1].recovery_histories
 
 
 def sign_random_edit(authority, generator):

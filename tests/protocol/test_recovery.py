@@ -16,6 +16,7 @@ from parallax_walk.protocol.inventory import (
 )
 from parallax_walk.protocol.records import Holder, Kind, LedgerRow, Voter
 from parallax_walk.protocol.recovery import (
+    NO_CHOICES,
     create_recovery_entry,
     explain_loss,
     may_have_unfenced_quorum,
@@ -319,5 +320,5 @@ def test_steps_that_release_0_4_0_abandoned_do_not_outrank_later_updates(
         COMMITTED.anchor.replace_fields(step=289, weights_hash=b"289"),
     ]
     inventories = [Inventory((create_label(record, record),)) for record in records]
-    kept = drop_abandoned_weights(inventories, (), previous)
+    kept = drop_abandoned_weights(inventories, NO_CHOICES, previous)
     assert [label.step for item in kept for label in item.labels] == expected_steps

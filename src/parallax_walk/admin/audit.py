@@ -88,10 +88,11 @@ class _Auditor:
         newest = manifests[-1]
         self.report = AuditReport(newest.serial)
         self._keys = [site.public_keys for site in newest.sites]
-        self._recovery_hashes = {
-            manifest.recovery.record.generation: manifest.recovery.record.hash
+        # The generations of the signed recovery records, by record hash.
+        self._signed_generations = {
+            history.entry.record.hash: history.entry.record.generation
             for manifest in manifests
-            if manifest.recovery is not None
+            for history in manifest.recovery_histories
         }
         self._parent = newest.genesis
         # Slots since the last certificate that close a term. Only a recovery may adopt them.
@@ -156,7 +157,7 @@ class _Auditor:
         """A later recovery can vouch for the records before a gap, which this site cannot show."""
         if self._parent.generation < after_gap.generation:
             self._uncertified_closing_slots.clear()
-        if self._parent.generation < max(self._recovery_hashes, default=0):
+        if self._parent.generation < max(self._signed_generations.values(), default=0):
             self._unsigned_recoveries.clear()
 
     def _check_parent(self, record: Record) -> None:
@@ -184,7 +185,7 @@ class _Auditor:
 
     def _check_recovery(self, record: Record) -> bool:
         self.report.recovery_count += 1
-        if self._recovery_hashes.get(record.generation) != record.hash:
+        if record.hash not in self._signed_generations:
             self._unsigned_recoveries.append(record)
             return False
         self._unsigned_recoveries.clear()

@@ -10,8 +10,16 @@ from msgspec.structs import replace
 
 from parallax_walk.admin.topology import propose_neighbors
 from parallax_walk.config.evaluation import EvaluationSettings
-from parallax_walk.config.manifest import Link, Manifest, Rollback, Site, WalkSettings
+from parallax_walk.config.manifest import (
+    Link,
+    Manifest,
+    RecoveryHistory,
+    Rollback,
+    Site,
+    WalkSettings,
+)
 from parallax_walk.config.model import TrainingSettings
+from parallax_walk.config.recovery_histories import select_history, set_histories
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry
 from parallax_walk.protocol.versions import Version
@@ -54,8 +62,9 @@ def get_member_index(manifest: Manifest, site_id: str) -> int:
 
 
 def start_generation(manifest: Manifest, recovery: Entry) -> Manifest:
-    positions = manifest.recovery_positions
-    return replace(manifest, recovery=recovery, earlier_recovery_positions=positions)
+    if (details := recovery.record.recovery) and details.earlier_recovery_ids:
+        manifest = select_history(manifest, recovery.record, details.earlier_recovery_ids[-1])
+    return set_histories(manifest, [RecoveryHistory(recovery, manifest.recovery_positions)])
 
 
 def add_site(manifest: Manifest, site: Site, neighbor_ids: Sequence[str]) -> Manifest:

@@ -14,8 +14,9 @@ from parallax_walk.admin.membership_merge import (
     merge_links,
     merge_sites,
 )
-from parallax_walk.config.manifest import Manifest, Rollback
+from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.config.manifest_lineage import is_descendant
+from parallax_walk.config.recovery_histories import set_histories
 from parallax_walk.errors import ConfigurationError
 
 
@@ -53,17 +54,11 @@ def sign_reconciliation(
             order = _merge_orders(kept, incoming, base, serial if is_unpushed else None)
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
-            if merged.generation > max(kept.generation, incoming.generation):
+            if merged.conflicting_recoveries:
                 warnings.append(
                     "each copy signed its own recovery, so the walk stays stopped after the push; "
-                    "then run `parallax recover` with the --url of a site that has this copy's"
+                    "then run `parallax recover` with the --url of a site whose history you keep"
                 )
-                if merged.recovery != kept.recovery:
-                    warnings.append(
-                        "the other copy has more recoveries, so `parallax recover` keeps the "
-                        "history that was recovered last, whatever its --url; before the push, "
-                        "copy a state directory of this copy's history and export its best version"
-                    )
             for parent in (kept, incoming):
                 warnings += _describe_moved_sites(merged, parent)
         for site_id in sorted(revoked_ids):
@@ -157,15 +152,12 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
     """
     sites = merge_sites(kept, incoming, base)
     links = merge_links(kept, incoming, sites)
-    recovered = max(kept, incoming, key=lambda manifest: manifest.started_generation)
+    histories = _merge_histories(kept, incoming, base)
     generation = max(kept.generation, incoming.generation)
-    has_two_recoveries = kept.started_generation == incoming.started_generation or (
-        base is not None and base.recovery not in (kept.recovery, incoming.recovery)
-    )
-    if has_two_recoveries and kept.recovery != incoming.recovery:
-        # Fenced sites keep all of their weights until the next recovery has chosen.
-        generation = max(generation, recovered.started_generation + 1)
-    return replace(
+    if len(histories) > 1:
+        # Each fenced site keeps its own history until the next recovery has chosen one.
+        generation = max(generation, kept.started_generation + 1, incoming.started_generation + 1)
+    merged = replace(
         revoke_certificates(
             kept, incoming.revoked_certificate_serials, incoming.revoked_public_keys
         ),
@@ -173,6 +165,17 @@ def merge_manifests(kept: Manifest, incoming: Manifest, base: Manifest | None = 
         sites=sites,
         links=links,
         generation=generation,
-        recovery=recovered.recovery,
-        earlier_recovery_positions=recovered.earlier_recovery_positions,
     )
+    return set_histories(merged, histories)
+
+
+def _merge_histories(
+    kept: Manifest, incoming: Manifest, base: Manifest | None
+) -> list[RecoveryHistory]:
+    """Return the histories of both, except those of `base` that either has since replaced."""
+    for older, newer in ((kept, incoming), (incoming, kept)):
+        if older.identifier in newer.ancestors:
+            return newer.recovery_histories
+    own, other = kept.recovery_histories, incoming.recovery_histories
+    replaced = set(base.recovery_histories if base else ()) - (set(own) & set(other))
+    return [item for item in dict.fromkeys([*own, *other]) if item not in replaced]

@@ -82,6 +82,13 @@ class ManifestIdentifier(NamedTuple):
         return f"{self.serial} ({self.digest.hex()[:8]})"
 
 
+class RecoveryHistory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The `recovery` and the `earlier_recovery_positions` of a manifest."""
+
+    entry: Entry
+    earlier_positions: tuple[Position, ...]
+
+
 class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A manifest that lists this one among its `ancestors` replaces it.
 
@@ -114,6 +121,8 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     earlier_recovery_positions: tuple[Position, ...] = ()
     # The settings of the first manifest, from which the genesis weights follow. None in that one.
     initial_training: TrainingSettings | None = None
+    # Recoveries that other copies of the authority signed. The next recovery keeps one history.
+    conflicting_recoveries: tuple[RecoveryHistory, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 
@@ -123,7 +132,14 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def started_generation(self) -> int:
-        return self.recovery.record.generation if self.recovery else 0
+        return max((item.entry.record.generation for item in self.recovery_histories), default=0)
+
+    @property
+    def recovery_histories(self) -> list[RecoveryHistory]:
+        if self.recovery is None:
+            return []
+        own = RecoveryHistory(self.recovery, self.earlier_recovery_positions)
+        return [own, *self.conflicting_recoveries]
 
     @property
     def recovery_positions(self) -> tuple[Position, ...]:

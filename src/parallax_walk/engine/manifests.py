@@ -10,6 +10,7 @@ from parallax_walk.config.manifest_lineage import (
     is_descendant,
     select_start_manifest,
 )
+from parallax_walk.config.recovery_histories import select_history
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -80,7 +81,8 @@ class ManifestKeeper:
         manifest = self._context.manifest
         self._replica.writer.set_value(MANIFEST_KEY, self.signed_manifest)
         self._replica.writer.set_value(get_manifest_key(*manifest.identifier), self.signed_manifest)
-        self._replica.apply_input(InstallManifest(manifest.generation, manifest.recovery))
+        recovery = select_history(manifest, self._replica.anchor).recovery
+        self._replica.apply_input(InstallManifest(manifest.generation, recovery))
         self._replica.writer.call_when_stored(self._context.request_poll)
 
     def offer_manifests(self, neighbor: int, status: NeighborStatus) -> None:

@@ -1,11 +1,11 @@
 """Recognizing two histories from one committed record of each."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 import msgspec
 
-from parallax_walk.protocol.inventory import Origin
-from parallax_walk.protocol.records import KeptElection, Kind, LedgerRow, Record
+from parallax_walk.protocol.inventory import Origin, get_recovery_id
+from parallax_walk.protocol.records import KeptElection, Kind, LedgerRow, Record, RecoveryDetails
 
 # Bounds the size of a recovery record.
 MAX_KEPT_ELECTION_COUNT = 256
@@ -27,6 +27,8 @@ def is_conflict(first: Record, second: Record) -> bool:
     """
     if first.generation != second.generation:
         return False
+    if first.step_offset != second.step_offset:
+        return True
     if first.slot == second.slot:
         return first.hash != second.hash
     older, newer = (first, second) if first.slot < second.slot else (second, first)
@@ -97,9 +99,13 @@ def list_kept_elections(records: Iterable[Record], fork: Fork) -> tuple[KeptElec
     return tuple(KeptElection(own.generation, *election) for election in elections)
 
 
-def is_abandoned(record: Record | Origin, elections: Sequence[KeptElection]) -> bool:
-    """Return whether `elections` cover the slot of `record`, and do not show it to be kept."""
-    for election in reversed(elections):
+def is_abandoned(record: Record | Origin, details: RecoveryDetails) -> bool:
+    """Return whether `details` chose a history that `record` is not shown to be part of."""
+    recovery_id = record.recovery_id if isinstance(record, Origin) else get_recovery_id(record)
+    is_reconciled = record.generation < details.reconciled_generation
+    if is_reconciled and recovery_id not in details.earlier_recovery_ids:
+        return True
+    for election in reversed(details.kept_elections):
         if election.generation == record.generation and election.slot <= record.slot:
             return election.election_id != record.election_id
     return False
@@ -107,7 +113,7 @@ def is_abandoned(record: Record | Origin, elections: Sequence[KeptElection]) -> 
 
 def is_history_abandoned(anchor: Record, recovery: Record) -> bool:
     """Return whether `recovery`, or an earlier one, kept another history than that of `anchor`."""
-    return recovery.recovery is not None and is_abandoned(anchor, recovery.recovery.kept_elections)
+    return recovery.recovery is not None and is_abandoned(anchor, recovery.recovery)
 
 
 def may_have_other_history(anchor: Record, recovery: Record, fork: Fork | None) -> bool:

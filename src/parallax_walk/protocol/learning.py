@@ -110,8 +110,9 @@ def _learn_anchor(ready: Ready, environment: Environment, chain: Chain) -> bool:
     has_conflict = is_conflict(anchor, state.anchor)
     if anchor.position <= state.anchor.position and not has_conflict:
         return True
-    # Only a manifest commits a recovery record, and only `startup` one of hidden ancestry.
-    if anchor.kind is Kind.RECOVER or is_ancestry_hidden(state.anchor, anchor):
+    # Only a manifest starts a generation, and only `startup` commits a record of hidden ancestry.
+    needs_manifest = anchor.kind is Kind.RECOVER or anchor.generation > state.anchor.generation
+    if needs_manifest or is_ancestry_hidden(state.anchor, anchor):
         return False
     # After a fork alarm, only the same election proves the same history.
     if state.fork and anchor.election_id != state.anchor.election_id:

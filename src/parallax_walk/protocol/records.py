@@ -61,6 +61,8 @@ class Voter(NamedTuple):
 Committee = tuple[Voter, ...]
 # The sort key of committed records: the recovery generation, then the slot.
 Position = tuple[int, int]
+# The step offset in seconds and the generation, which two copies of the authority can both start.
+RecoveryId = tuple[int, int]
 
 
 class Ancestor(Extensible, frozen=True):
@@ -111,6 +113,11 @@ class RecoveryDetails(Extensible, frozen=True):
     # The histories that this recovery, or an earlier one, chose after a fork. Oldest first.
     kept_elections: tuple[KeptElection, ...] = ()
     source_step_offset: int = 0
+    # The generations from which the record descends, oldest first.
+    earlier_recovery_ids: tuple[RecoveryId, ...] = ()
+    # The newest generation that chose among conflicting recoveries. Below it, those that are not
+    # in `earlier_recovery_ids` are abandoned.
+    reconciled_generation: int = 0
 
 
 class Header(Extensible, frozen=True):

@@ -12,7 +12,6 @@ from parallax_walk.protocol.inventory import WeightLabel, create_label, merge_la
 from parallax_walk.protocol.records import (
     Committee,
     Entry,
-    KeptElection,
     Kind,
     Record,
     RecoveryDetails,
@@ -29,6 +28,9 @@ from parallax_walk.protocol.state import ReplicaState
 from parallax_walk.protocol.steps import get_update_count
 from parallax_walk.protocol.surviving_weights import RecoveryPoint
 from parallax_walk.protocol.versions import Review, Version
+
+# The details of a recovery before which no history had to be chosen.
+NO_CHOICES = RecoveryDetails(0, (), None)
 
 
 def select_recovered_chain(
@@ -66,14 +68,14 @@ def create_recovery_entry(
     step_offset: int,
     has_linear_hash: bool = False,
     dropped_order_serial: int = 0,
-    kept_elections: tuple[KeptElection, ...] = (),
+    choices: RecoveryDetails = NO_CHOICES,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
     After a possible `loss`, readers may have seen any step of an earlier generation. The weights
     and the newest surviving one of `versions` then get steps from `step_offset` on.
     Unpublished weights are staged. If they have a linear hash, a holder stages them later, unless
-    no published version is left to serve.
+    no published version is left to serve. `choices` names the histories that are kept.
     """
     parent, weights = point.parent.record, point.weights
     step, published, review = parent.step, parent.published, parent.review
@@ -118,11 +120,11 @@ def create_recovery_entry(
         version_hashes=parent.version_hashes
         if weights.weights_hash == parent.weights_hash
         else None,
-        recovery=RecoveryDetails(
-            weights.step,
-            tuple(versions),
-            loss,
-            kept_elections=kept_elections,
+        recovery=replace(
+            choices,
+            source_step=weights.step,
+            versions=tuple(versions),
+            loss=loss,
             source_step_offset=weights.step_offset,
         ),
     )
@@ -200,7 +202,11 @@ def explain_loss(
 
 
 def may_have_unfenced_quorum(
-    state: ReplicaState, newest: Chain, reports: Mapping[int, SiteReport], site_count: int
+    state: ReplicaState,
+    newest: Chain,
+    reports: Mapping[int, SiteReport],
+    site_count: int,
+    has_conflicting_recoveries: bool = False,
 ) -> bool:
     """Return whether the sites that are not in `reports` can still run the old generation.
 
@@ -209,8 +215,12 @@ def may_have_unfenced_quorum(
     committees = (newest.anchor.child_acceptors, newest.tail.child_acceptors)
     if site_count - len(reports) < min(get_quorum_size(len(item)) for item in committees):
         return False
-    return state.fork is not None or any(
-        len(classify_acceptors(state.committed, committee, reports)[Continuity.CONTINUOUS])
-        < get_witness_count(committee)
-        for committee in committees
+    return (
+        has_conflicting_recoveries
+        or state.fork is not None
+        or any(
+            len(classify_acceptors(state.committed, committee, reports)[Continuity.CONTINUOUS])
+            < get_witness_count(committee)
+            for committee in committees
+        )
     )

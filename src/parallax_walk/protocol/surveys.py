@@ -72,8 +72,10 @@ def receive_reply(ready: Ready, environment: Environment, origin: int, reply: Su
         return
     chains = report.acceptor.chain, report.latest.chain
     results = [learn_chain(ready, environment, chain) for chain in chains]
-    # A recovery must hear both histories of a fork.
-    is_usable = all(results) or ready.state.fork is not None
+    # A recovery must hear both histories of a fork, and those of conflicting recoveries.
+    state = ready.state
+    has_other_recovery = report.acceptor.chain.anchor.generation > state.anchor.generation
+    is_usable = all(results) or state.fork is not None or (has_other_recovery and state.is_fenced)
     # A site whose reply needs a manifest that has not arrived yet is asked again.
     has_manifest = reply.manifest_serial <= environment.manifest_serial
     if is_usable and has_manifest and reply.manifest_generation >= survey.min_generation:

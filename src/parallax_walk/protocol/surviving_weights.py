@@ -14,7 +14,7 @@ from parallax_walk.protocol.inventory import (
     list_record_labels,
     merge_labels,
 )
-from parallax_walk.protocol.records import Entry, KeptElection, Record
+from parallax_walk.protocol.records import Entry, Record, RecoveryDetails
 from parallax_walk.protocol.versions import Version
 
 
@@ -28,15 +28,15 @@ class RecoveryPoint(NamedTuple):
 
 
 def drop_abandoned_weights(
-    inventories: Collection[Inventory], elections: Sequence[KeptElection], previous: Record | None
+    inventories: Collection[Inventory], choices: RecoveryDetails, previous: Record | None
 ) -> list[Inventory]:
-    """Leave out the histories that a fork's recovery did not keep.
+    """Leave out the histories that `choices` do not keep.
 
     A `previous` recovery of release 0.4.0 can have lowered the step. The higher steps that it
     abandoned are left out if an update of its own generation survives.
     """
     labels = [(item, item.origin) for each in inventories for item in each.labels if item.origin]
-    dropped = {label for label, origin in labels if is_abandoned(origin, elections)}
+    dropped = {label for label, origin in labels if is_abandoned(origin, choices)}
     if previous is not None and not previous.step_offset:
         later = [(label, origin) for label, origin in labels if label.step > previous.step]
         if any(origin.generation == previous.generation for _, origin in later):

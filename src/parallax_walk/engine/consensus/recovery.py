@@ -7,6 +7,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from parallax_walk.adapter.linear_hash import is_linear_hash
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.recovery_histories import list_recovery_ids, select_history
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
@@ -25,8 +27,9 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import Record
+from parallax_walk.protocol.records import Record, RecoveryDetails
 from parallax_walk.protocol.recovery import (
+    NO_CHOICES,
     create_recovery_entry,
     describe_recovery,
     explain_loss,
@@ -125,14 +128,38 @@ class RecoveryPlanner:
         )
 
     def _list_inventories(self, survey: Survey) -> dict[int, Inventory]:
-        """After a fork, leave out the sites that are not shown to have this history."""
         state = self._replica.state
         return {
             site: reply.inventory
             for site, reply in sorted(state.surveys[survey.survey_id].replies.items())
-            if state.fork is None
-            or is_same_history(reply.report.acceptor.chain.anchor, state.anchor)
+            if self._has_own_history(reply.report.acceptor.chain.anchor)
         }
+
+    def _has_own_history(self, anchor: Record) -> bool:
+        """After a fork or conflicting recoveries, `anchor` must show this site's history."""
+        state, manifest = self._replica.state, self._context.manifest
+        own, other = (select_history(manifest, item).recovery for item in (state.anchor, anchor))
+        return own == other and (state.fork is None or is_same_history(anchor, state.anchor))
+
+    def _describe_discarded_history(self, reports: Mapping[int, SiteReport]) -> str:
+        get_site_id = self._context.get_site_id
+        anchors = {
+            site: anchor
+            for site, report in sorted(reports.items())
+            if not self._has_own_history(anchor := report.acceptor.chain.anchor)
+        }
+        summary = (
+            "Two copies of the authority signed recoveries. This keeps the history of "
+            f"{get_site_id(self._context.site)}; the other's updates and versions are lost."
+        )
+        if not anchors:
+            return f"{summary} No answering site has them."
+        site = max(anchors, key=lambda item: anchors[item].step)
+        return (
+            f"{summary} {len(anchors)} of {len(reports)} answering sites have them, up to step "
+            f"{anchors[site].step} (update {anchors[site].update_count}) at {get_site_id(site)}, "
+            "whose --url keeps them instead."
+        )
 
     def _finish_request(
         self,
@@ -162,7 +189,8 @@ class RecoveryPlanner:
             for site in sorted(reports)
         }
         fenced = list(expiries)
-        if may_have_unfenced_quorum(self._replica.state, newest, reports, site_count):
+        has_conflict = bool(context.manifest.conflicting_recoveries)
+        if may_have_unfenced_quorum(self._replica.state, newest, reports, site_count, has_conflict):
             fenced = [site for site, expiry in expiries.items() if expiry <= now]
         has_majority = 2 * len(members & set(fenced)) > len(members)
         # A site that first answers during the wait does not prolong it.
@@ -180,7 +208,8 @@ class RecoveryPlanner:
         search: _LedgerSearch,
     ) -> RecoveryPlan:
         context = self._context
-        manifest, view = context.manifest, context.topology.get_view()
+        manifest = select_history(context.manifest, self._replica.anchor)
+        view = context.topology.get_view()
         sources = {
             weights_hash: site
             for site in sorted(reports)
@@ -191,10 +220,8 @@ class RecoveryPlanner:
         state = self._replica.state
         previous = manifest.recovery.record if manifest.recovery else None
         listed = [manifest.genesis.published, *self._archive.versions]
-        elections = previous.recovery.kept_elections if previous and previous.recovery else ()
-        if state.fork is not None:
-            elections += list_kept_elections([*search.records, newest.tail], state.fork)
-        inventories = drop_abandoned_weights(site_inventories.values(), elections, previous)
+        choices = _create_choices(manifest, state.fork, [*search.records, newest.tail])
+        inventories = drop_abandoned_weights(site_inventories.values(), choices, previous)
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
         is_available = newest.tail.weights_hash in sources
         if not is_available or explain_loss(state, newest, point.weights, reports):
@@ -203,6 +230,8 @@ class RecoveryPlanner:
             point = select_recovery_point(newest, inventories, labels, sources)
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)
+        if manifest.conflicting_recoveries:
+            loss = self._describe_discarded_history(reports)
         versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
         order, dropped_serial, order_notice = manifest.rollback, 0, ""
         if loss is not None and order is not None and order.serial > parent.rollback_serial:
@@ -218,7 +247,9 @@ class RecoveryPlanner:
             outcome = "dropped" if dropped_serial else "then carried out, unless you cancel it"
             order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
         steps = [label.step for item in site_inventories.values() for label in item.labels]
-        known_step = max(newest.tail.step, previous.step if previous else 0, *steps)
+        steps += (report.latest.chain.tail.step for report in reports.values())
+        steps += (history.entry.record.step for history in manifest.recovery_histories)
+        known_step = max(newest.tail.step, *steps)
         entry = create_recovery_entry(
             point,
             versions,
@@ -230,7 +261,7 @@ class RecoveryPlanner:
             compute_step_offset(context.host.clock.get_unix_time(), known_step),
             is_linear_hash(weights.weights_hash),
             dropped_serial,
-            elections,
+            choices,
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
@@ -254,6 +285,19 @@ class RecoveryPlanner:
             )
         summary += order_notice
         return RecoveryPlan(entry, loss is not None, summary, newest.anchor.manifest_serial)
+
+
+def _create_choices(
+    manifest: Manifest, fork: Fork | None, records: list[Record]
+) -> RecoveryDetails:
+    """Return details that keep the history of `manifest.recovery` and of `records`."""
+    choices = (manifest.recovery.record.recovery if manifest.recovery else None) or NO_CHOICES
+    if histories := manifest.recovery_histories:
+        choices = replace(choices, earlier_recovery_ids=list_recovery_ids(histories[0]))
+    if manifest.conflicting_recoveries:
+        choices = replace(choices, reconciled_generation=manifest.generation)
+    elections = list_kept_elections(records, fork) if fork else ()
+    return replace(choices, kept_elections=choices.kept_elections + elections)
 
 
 def _search_ledger(

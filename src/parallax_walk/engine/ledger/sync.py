@@ -9,6 +9,8 @@ from collections.abc import Callable
 from itertools import dropwhile
 from typing import TypeVar
 
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.recovery_histories import select_history
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import DiskBusyError
@@ -105,8 +107,11 @@ class LedgerSync:
     def _set_ledger_end(self, ledger_end: int) -> None:
         self._replica.writer.ledger_end = ledger_end
 
+    def _get_manifest(self) -> Manifest:
+        return select_history(self._context.manifest, self._replica.anchor)
+
     def _scan_ledger(self, preferred_source: int | None) -> None:
-        manifest, last_slot = self._context.manifest, self._replica.anchor.slot
+        manifest, last_slot = self._get_manifest(), self._replica.anchor.slot
         # Rows that were in memory when a recovery arrived must not be written after the pruning.
         if self._is_scanning or (
             manifest.recovery and not self._replica.writer.is_value_stored(MANIFEST_KEY)
@@ -178,7 +183,7 @@ class LedgerSync:
 
     def _receive_request(self, origin: int, request: LedgerRequest) -> None:
         """Send only rows that are shown to be of the history of `request.anchor`."""
-        anchor, manifest = self._replica.anchor, self._context.manifest
+        anchor, manifest = self._replica.anchor, self._get_manifest()
         requested = request.gaps[:MAX_GAP_COUNT] if is_same_history(anchor, request.anchor) else []
         limit = MAX_URGENT_ROW_COUNT if request.is_urgent else MAX_ROW_COUNT
         priority = TOKEN_PRIORITY if request.is_urgent else LEDGER_PRIORITY
@@ -229,7 +234,7 @@ class LedgerSync:
 
     def _is_expected(self, record: Record) -> bool:
         anchor = self._replica.anchor
-        for generation, slot in self._context.manifest.recovery_positions:
+        for generation, slot in self._get_manifest().recovery_positions:
             if record.generation < generation and record.slot >= slot:
                 return False
         return 0 < record.slot <= anchor.slot and record.generation <= anchor.generation
