@@ -344,3 +344,33 @@ def test_parts_of_a_note_are_asked_about_and_a_gap_is_refused(tmp_path):
     prepare_rows(tmp_path, *rows, (7, 2, "b"), header=header, options=options)
     assert "is missing" in prepare_rows(tmp_path, (7, 2, "B"), header=header)["error"]
     assert read_all_notes(tmp_path) == ["a\nb\nc"]
+
+
+@pytest.mark.xfail(strict=True, reason="two servers still merge")
+def test_equal_subject_ids_in_bundles_of_two_servers_ask(tmp_path):
+    for name in "ab":
+        url = f"https://{name}.example"
+        document = build_document(name, id=name, subject={"reference": f"{url}/Patient/7"})
+        entry = {"fullUrl": f"{url}/DocumentReference/{name}", "resource": document}
+        report = prepare_resources(tmp_path, {"resourceType": "Bundle", "entry": [entry]})
+    assert "another server" in (report["error"] or "")
+
+
+@pytest.mark.xfail(strict=True, reason="sharded history ignores amendment")
+def test_later_file_shortens_a_sharded_note(tmp_path):
+    (tmp_path / "exports").mkdir()
+    rows = [(1, 1, text, number) for number, text in enumerate("abc", 1)]
+    for index, shard in enumerate([rows[:2], rows[2:], rows[:2]]):
+        (tmp_path / f"exports/{index}.csv").write_bytes(encode_rows((*HEADER, "line"), *shard))
+    error = run_unanswered(tmp_path, "exports", None)["error"]
+    assert error or read_all_notes(tmp_path) == ["a\nb"]
+
+
+@pytest.mark.xfail(strict=True, reason="draft addendum skips amendment")
+def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
+    header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
+    first_row = (1, 1, "a", 1, "final")
+    prepare_rows(tmp_path, first_row, (1, 1, "b\nx", 2, "final"), header=header, options=options)
+    rows = [first_row, (1, 1, "b", 2, "final"), (1, 1, "c", 3, "draft")]
+    error = prepare_rows(tmp_path, *rows, header=header)["error"]
+    assert error or read_all_notes(tmp_path) == ["a\nb"]

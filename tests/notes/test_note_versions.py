@@ -192,3 +192,15 @@ def test_zone_name_orders_the_repeated_hour(tmp_path):
     environment = os.environ | {"TZ": "EST5EDT,M3.2.0,M11.1.0"}
     subprocess.run([*command, *options], cwd=tmp_path, env=environment, check=True)
     assert read_all_notes(tmp_path) == ["new"]
+
+
+@pytest.mark.xfail(strict=True, reason="zone shift revives retracted note")
+def test_utc_version_is_independent_of_the_local_zone(tmp_path):
+    command = [sys.executable, "-m", "parallax_walk", "data", "prepare", "a.csv", "--output=out"]
+    options = ["--version-column=changed", "--version-format=%Y-%m-%d %H:%M %Z"]
+    for text, minute, zone in [("old", 10, "EST5EDT,M3.2.0,M11.1.0"), ("new", 30, "UTC")]:
+        row = (1, 1, text, f"2027-01-05 10:{minute} UTC")
+        (tmp_path / "a.csv").write_bytes(encode_rows((*HEADER, "changed"), row))
+        environment = os.environ | {"TZ": zone}
+        subprocess.run([*command, *options], cwd=tmp_path, env=environment, check=True)
+    assert read_all_notes(tmp_path) == ["new"]

@@ -111,3 +111,17 @@ def test_restored_note_of_a_merged_patient_keeps_its_split(tmp_path, is_removed)
         prepare_versions(tmp_path, [(patient_id, text, "", VOID, 3)])
     report = prepare_versions(tmp_path, [(patient_id, text, text, "final", 4)], RESTORE)
     assert (report["added_count"], report["withheld_note_count"]) == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="removed template fixes split")
+def test_removed_template_sets_no_split_of_other_patients(tmp_path):
+    prepare_rows(tmp_path, *((number, "", f"own {number}") for number in range(1, 41)))
+    numbers = {split: text.split()[1] for text, split in read_splits(tmp_path).items()}
+    former, survivor = numbers["held_out"], numbers["training"]
+    prepare_rows(tmp_path, (former, "", "template"))
+    prepare_rows(tmp_path, (survivor, "", "template"), (survivor, "", f"own {former}"))
+    run_remove(tmp_path, f"--patient={survivor}")
+    rows = [(mrn, "", text) for mrn in range(1000, 1100) for text in (f"new {mrn}", "template")]
+    prepare_rows(tmp_path, *rows)
+    splits = {split for text, split in read_splits(tmp_path).items() if text.startswith("new")}
+    assert splits == {"training", "held_out"}
