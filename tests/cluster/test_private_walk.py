@@ -64,6 +64,8 @@ def test_spent_budgets_pause_the_walk_and_survive_a_wipe(tmp_path):
                 "training.privacy.expected_batch_size=2",
                 "training.privacy.epsilon=2",
                 "training.privacy.planned_visit_count=1",
+                # The held-out notes then suffice, so no late report charges the training budget.
+                "evaluation.max_loss_increase=1",
             )
             status = await cluster.wait_for_status(
                 "s000", lambda status: "ready to train" in (status.pause_reason or "")

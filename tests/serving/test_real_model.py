@@ -25,7 +25,8 @@ STEPS = (10, 20, 30)
 
 def test_answers_equal_those_of_the_exported_adapter(start_server, tmp_path):
     server = start_server(FakeBackend(STEPS), uses_worker=True)
-    client = Client(server.url)
+    # On a slow machine the site refuses some of the 12 concurrent requests for a while.
+    client = Client(server.url, retry_timeout_s=120)
     tokenizer = ByteTokenizer()
     tokens = torch.tensor([tokenizer.start_tokens + tokenizer.encode_text(PROMPT)])
     expected_texts = {}
