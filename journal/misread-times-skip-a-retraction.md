@@ -5,7 +5,7 @@
 **Cause.** `strptime` discards the zone name of `%Z`, and `fromisoformat` took a digit of HL7's
 20270105201000-0500 for the separator.
 
-**Fix.** Local standard time is converted to daylight saving time. The HL7 form needs
+**Fix.** A version [keeps its zone's offset](zone-name-shifts-a-version.md). The HL7 form needs
 `--version-format`.
 
 **Cost.** Such an export fails until it has that option.

@@ -194,7 +194,6 @@ def test_zone_name_orders_the_repeated_hour(tmp_path):
     assert read_all_notes(tmp_path) == ["new"]
 
 
-@pytest.mark.xfail(strict=True, reason="zone shift revives retracted note")
 def test_utc_version_is_independent_of_the_local_zone(tmp_path):
     command = [sys.executable, "-m", "parallax_walk", "data", "prepare", "a.csv", "--output=out"]
     options = ["--version-column=changed", "--version-format=%Y-%m-%d %H:%M %Z"]
@@ -204,3 +203,21 @@ def test_utc_version_is_independent_of_the_local_zone(tmp_path):
         environment = os.environ | {"TZ": zone}
         subprocess.run([*command, *options], cwd=tmp_path, env=environment, check=True)
     assert read_all_notes(tmp_path) == ["new"]
+
+
+@pytest.mark.parametrize(
+    ("text", "other", "expected_order"),
+    [("10:10 EST", "15:00 UTC", 1), ("10:10 EST", "15:20 GMT", -1), ("10:10 EST", None, -1)],
+)
+def test_zone_name_counts_unless_an_earlier_release_dropped_it(text, other, expected_order):
+    """Without `other`, it is the float that release 0.4.0 stored for 10:30 EST."""
+    code = f"""
+from parallax_walk.notes.versions import compare_versions, encode_version
+time_format = "%Y-%m-%d %H:%M %Z"
+versions = [
+    encode_version("2027-01-05 " + text, time_format) if text else 1799145000.0
+    for text in {text, other}
+]
+assert compare_versions(*versions, time_format) == {expected_order}"""
+    environment = os.environ | {"TZ": "EST5EDT,M3.2.0,M11.1.0"}
+    subprocess.run([sys.executable, "-c", code], env=environment, check=True)

@@ -3,9 +3,9 @@
 import contextlib
 import math
 import re
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from decimal import Decimal
-from time import altzone, timezone, tzname
+from time import altzone, strptime, timezone
 from typing import Any
 
 # A number as it was written, or _TIME_PREFIX and seconds since 1970. Format version 3 stored
@@ -13,6 +13,9 @@ from typing import Any
 Version = bytes | float
 DECIMAL_FORMAT, DOTTED_FORMAT = "decimal", "dotted"
 _TIME_PREFIX = "@"
+# Follows a time with a local zone name, and precedes the seconds that convert it to UTC. Format
+# version 3 ignored that name, so a comparison with a float ignores these seconds.
+_OFFSET_SEPARATOR = " "
 _NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
 _DOTTED_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20}){0,9}")
 
@@ -34,7 +37,10 @@ def encode_version(text: str, version_format: str | None) -> bytes:
     # `fromisoformat` would take the ninth digit of 20270105201000-0500 for a separator.
     if time is None and text[:9].isdigit():
         raise ValueError("the date and the time have no separator")
-    return f"{_TIME_PREFIX}{_get_timestamp(time or datetime.fromisoformat(text))}".encode()
+    version = f"{_TIME_PREFIX}{_get_timestamp(time or datetime.fromisoformat(text))}"
+    if time and not time.tzinfo and version_format and "%Z" in version_format:
+        version += f"{_OFFSET_SEPARATOR}{_read_zone_offset(text, version_format)}"
+    return version.encode()
 
 
 def compare_versions(version: Version, other: Version, version_format: str | None) -> int:
@@ -56,7 +62,10 @@ def compare_versions(version: Version, other: Version, version_format: str | Non
             "seconds since 1970"
         )
     if time_count:
-        first, second = map(float, numbers)
+        first, second = (
+            float(seconds) + (0 if has_float else int(offset or 0))
+            for seconds, _, offset in (number.partition(_OFFSET_SEPARATOR) for number in numbers)
+        )
         is_rounded = has_float and not has_timestamp
         if is_rounded and abs(first - second) < _FLOAT_TOLERANCE_S:
             return 0
@@ -102,14 +111,18 @@ def _parse_time(text: str, time_format: str | None) -> datetime | None:
     if time_format and "%" in time_format:
         with contextlib.suppress(ValueError, re.error):
             time = datetime.strptime(text, time_format)
-            # strptime discards the local zone's name. Convert standard to daylight saving time,
-            # so that no version becomes earlier than an earlier release stored it.
-            if "%Z" in time_format and not time.tzinfo and tzname[1].lower() not in text.lower():
-                time += timedelta(seconds=timezone - altzone)
             # Without its leading zero, 01052027 would be read as 10/5/2027.
             if not text.isdigit() or "%f" in time_format or time.strftime(time_format) == text:
                 return time
     return None
+
+
+def _read_zone_offset(text: str, time_format: str) -> int:
+    """Return the seconds west of UTC. `%Z` accepts only UTC, GMT and the local zone's names."""
+    fields = strptime(text, time_format)
+    if fields.tm_zone.upper() in ("UTC", "GMT"):
+        return 0
+    return altzone if fields.tm_isdst == 1 else timezone
 
 
 def _get_timestamp(time: datetime) -> float:
