@@ -6,7 +6,7 @@
 differs after a merge across the splits.
 
 **Fix.** Removing or retracting a patient's note keeps its split under its identifier, or else under its
-text if the note was withheld.
+text and patient if the note was withheld.
 
 **Cost.** One row for each erased note, and one lookup for each new one.
 

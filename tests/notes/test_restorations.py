@@ -113,7 +113,6 @@ def test_restored_note_of_a_merged_patient_keeps_its_split(tmp_path, is_removed)
     assert (report["added_count"], report["withheld_note_count"]) == (1, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="removed template fixes split")
 def test_removed_template_sets_no_split_of_other_patients(tmp_path):
     prepare_rows(tmp_path, *((number, "", f"own {number}") for number in range(1, 41)))
     numbers = {split: text.split()[1] for text, split in read_splits(tmp_path).items()}
@@ -125,3 +124,17 @@ def test_removed_template_sets_no_split_of_other_patients(tmp_path):
     prepare_rows(tmp_path, *rows)
     splits = {split for text, split in read_splits(tmp_path).items() if text.startswith("new")}
     assert splits == {"training", "held_out"}
+
+
+@pytest.mark.parametrize("split", ["training", "held_out"])
+def test_restored_note_without_an_identifier_keeps_its_split(tmp_path, split):
+    rows = [(number, "", f"{kind} {number}") for number in range(1, 41) for kind in "ab"]
+    prepare_rows(tmp_path, *rows)
+    numbers = {split: text.split()[1] for text, split in read_splits(tmp_path).items()}
+    former, survivor = numbers["held_out"], numbers["training"]
+    rows = [(survivor, "", f"{kind} {former}") for kind in "ab"]
+    assert prepare_rows(tmp_path, *rows)["withheld_note_count"] == 2
+    run_remove(tmp_path, f"--patient={survivor}")
+    rows = [(numbers[split], "", text) for *_, text in rows]
+    report = prepare_rows(tmp_path, *rows, options=[RESTORE])
+    assert (report["added_count"], report["withheld_note_count"]) == (2, 2)

@@ -282,9 +282,8 @@ class NoteImporter:
             self._patients.compare_text(record, patient, holder, text_hash)
             self._patients.compare_former_owner(record, patient, id_digest, text_digest)
         split = text_unit and text_unit.is_held_out
-        if split is None and id_digest and patient:
-            id_unit = self._tables.find_unit("digest = ?", id_digest)
-            split = id_unit and id_unit.is_held_out
+        if split is None and patient:
+            split = self._withdrawals.find_retained_split(patient, id_digest, text_digest)
         self._tables.add_note(
             unit.unit_id, record.text, text_digest, id_digest, record.version, split
         )

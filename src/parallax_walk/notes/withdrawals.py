@@ -61,6 +61,11 @@ SELECT 1 FROM withdrawal_entries AS request CROSS JOIN withdrawal_entries AS tex
 WHERE request.kind = ? AND request.value = ?
     AND text.kind IN ('{Kind.TEXT_WITHOUT_PATIENT}', '{Kind.TEXT_OF_PATIENT}')
     AND abs(text.changed_ms - request.changed_ms) <= {_MAX_ENTRY_INTERVAL_MS} LIMIT 1"""
+_SELECT_RETAINED_SPLIT = f"""
+SELECT retained.is_held_out FROM units AS retained
+CROSS JOIN units AS owner ON owner.digest = substr(retained.digest, {DIGEST_BYTES + 1})
+WHERE retained.digest > ? AND retained.digest <= ?
+    AND coalesce(owner.successor_id, owner.unit_id) = ? LIMIT 1"""
 
 
 class Withdrawals:
@@ -271,12 +276,23 @@ class Withdrawals:
     def retain_split(self, note: StoredNote, owner: Unit) -> None:
         """Call it before erasing `note`, which a restoration or a later version may store again."""
         if owner.is_patient and (note.id_digest or note.is_held_out != owner.is_held_out):
-            self.record_split(note.id_digest or note.text_digest, note.is_held_out)
+            self.record_split(note.id_digest or note.text_digest + owner.digest, note.is_held_out)
 
-    def record_split(self, id_digest: bytes | None, is_held_out: int | None) -> None:
+    def find_retained_split(
+        self, patient: Unit, id_digest: bytes | None, text_digest: bytes
+    ) -> int | None:
+        """Return the split of an erased note with `id_digest`, or with this text and patient."""
+        tables = self.tables
+        if id_digest and (unit := tables.find_unit("digest = ?", id_digest)):
+            return unit.is_held_out
+        bounds = (text_digest, text_digest + b"\xff" * DIGEST_BYTES)
+        row = tables.execute(_SELECT_RETAINED_SPLIT, (*bounds, patient.unit_id)).fetchone()
+        return row and row[0]
+
+    def record_split(self, digest: bytes | None, is_held_out: int | None) -> None:
         """A unit with the digest of an erased note keeps its split until it is stored again."""
         query = "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out) VALUES (?, 0, ?)"
-        self.tables.execute(query, (id_digest, is_held_out))
+        self.tables.execute(query, (digest, is_held_out))
 
     def list_unit_entries(self, unit_id: int) -> list[Entry]:
         query = """SELECT digest FROM units WHERE (unit_id = ?1 OR successor_id = ?1)
