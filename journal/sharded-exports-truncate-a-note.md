@@ -8,6 +8,6 @@ counted for the previous one.
 **Fix.** A file that repeats any line starts the next export. If a shard can belong to either, their
 directories decide. Failing that, all rows are one note, and different texts fail the run.
 
-**Cost.** In that last case, a deleted last line stays until the later export is imported alone.
+**Cost.** In that last case, the run [asks if the last line may be deleted](sharded-exports-ignore-a-deleted-line.md).
 
 **Test.** `tests/notes/test_note_versions.py`.

@@ -356,7 +356,6 @@ def test_equal_subject_ids_in_bundles_of_two_servers_ask(tmp_path):
     assert "another server" in (report["error"] or "")
 
 
-@pytest.mark.xfail(strict=True, reason="sharded history ignores amendment")
 def test_later_file_shortens_a_sharded_note(tmp_path):
     (tmp_path / "exports").mkdir()
     rows = [(1, 1, text, number) for number, text in enumerate("abc", 1)]

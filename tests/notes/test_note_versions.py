@@ -136,8 +136,12 @@ def test_sharded_exports_of_one_run_keep_every_line(tmp_path, nights, separator)
             path.parent.mkdir(exist_ok=True)
             rows = [(1, 1, 1 + "abc".index(text), text) for text in texts]
             path.write_bytes(encode_rows(LINE_HEADER, *rows))
-    assert run_unanswered(tmp_path, ".", None)["error"] is None
-    assert read_all_notes(tmp_path) == ["a\nb\nc"]
+    error = run_unanswered(tmp_path, ".", None)["error"]
+    if separator == "-" and nights[1][0] == "c":
+        # The same files result if the first export has line c, and the second one deletes it.
+        assert "its own directory" in error
+    else:
+        assert error is None and read_all_notes(tmp_path) == ["a\nb\nc"]
 
 
 def test_export_of_only_a_changed_first_row_with_a_line_break_asks(tmp_path):

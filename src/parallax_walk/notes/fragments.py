@@ -17,6 +17,10 @@ SELECT * FROM fragments WHERE version IS NOT NULL OR NOT EXISTS (
     SELECT 1 FROM whole_notes WHERE note_key = fragments.note_key
     AND patient_key = fragments.patient_key AND path_index > fragments.path_index)
 ORDER BY note_key, path_index, line_number"""
+_SHORTENED_REASON = (
+    "a later file repeats only the first lines of this row's note, and the others may be deleted "
+    "or in another file of its export; give each export its own directory or its own run"
+)
 
 
 class Fragment(NamedTuple):
@@ -85,6 +89,8 @@ class FragmentTable:
             zero_based_indices = {
                 line.path_index for lines in versions for line in lines if line.line_number == 0
             }
+            if _may_be_shortened(versions[-1]):
+                yield from self._refuse_lines(versions.pop(), _SHORTENED_REASON)
             for lines in versions:
                 lines.sort(key=lambda line: line.line_number)
                 is_zero_based = lines[0].path_index in zero_based_indices
@@ -123,11 +129,7 @@ class FragmentTable:
                 f"a line number of this row's note {cause}; export every line of the note with "
                 "the same version, and check --note-id-column, --line-column and --version-column"
             )
-            for line in lines:
-                yield (
-                    self._files[line.path_index][0],
-                    BadRow(line.position, reason, is_uncertain=True),
-                )
+            yield from self._refuse_lines(lines, reason)
             return
         first, texts = lines[0], {line.line_number: line.text for line in lines}
         path, answers = self._files[first.path_index]
@@ -142,6 +144,10 @@ class FragmentTable:
         row.patient_id, row.note_id = pickle.loads(first.identifiers)
         row.has_draft_line = bool(skipped_lines)
         yield path, row
+
+    def _refuse_lines(self, lines: list[Fragment], reason: str) -> Iterator[tuple[Path, BadRow]]:
+        for line in lines:
+            yield self._files[line.path_index][0], BadRow(line.position, reason, is_uncertain=True)
 
 
 def _get_keys(row: SourceNote) -> tuple[bytes, bytes]:
@@ -167,13 +173,8 @@ def _split_versions(
 def _split_exports(
     group: list[Fragment], get_directory: Callable[[Fragment], Path]
 ) -> list[list[Fragment]]:
-    """A file that repeats a line number starts the next export. In doubt, `group` is one."""
-    exports: list[list[Fragment]] = []
-    for _, items in itertools.groupby(group, lambda line: line.path_index):
-        lines = list(items)
-        if not exports or _has_common_number(lines, exports[-1]):
-            exports.append([])
-        exports[-1] += lines
+    """In doubt, `group` is one export."""
+    exports = _split_at_repeated_numbers(group)
     # The last file of an export may instead have the additional lines of the next one.
     if not all(
         _has_common_number(
@@ -183,6 +184,28 @@ def _split_exports(
     ):
         exports = [list(items) for _, items in itertools.groupby(group, get_directory)]
     return [group] if any(map(_find_defect, exports)) else exports
+
+
+def _split_at_repeated_numbers(group: list[Fragment]) -> list[list[Fragment]]:
+    """A file that repeats a line number starts the next export."""
+    exports: list[list[Fragment]] = []
+    for _, items in itertools.groupby(group, lambda line: line.path_index):
+        lines = list(items)
+        if not exports or _has_common_number(lines, exports[-1]):
+            exports.append([])
+        exports[-1] += lines
+    return exports
+
+
+def _may_be_shortened(lines: list[Fragment]) -> bool:
+    """Whether the last files of `lines`, in file order, may be a later export with fewer lines."""
+    if lines[0].version is not None or lines[0].path_index == lines[-1].path_index:
+        return False
+    numbers = {line.line_number for line in lines}
+    last_lines = _split_at_repeated_numbers(lines)[-1]
+    exports = (lines[: -len(last_lines)], last_lines)
+    is_shorter = {line.line_number for line in last_lines} < numbers
+    return is_shorter and not any(_find_defect(export, min(numbers)) for export in exports)
 
 
 def _has_common_number(lines: list[Fragment], other_lines: list[Fragment]) -> bool:
