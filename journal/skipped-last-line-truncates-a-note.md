@@ -5,8 +5,8 @@
 **Cause.** Such a row was dropped before its line number was read, so the other lines looked complete.
 
 **Fix.** The join knows the skipped lines. A bad one counts as missing. With a draft, the other lines do
-not replace a stored text that has more lines.
+not replace a stored text that [continues them](draft-line-skips-an-amendment.md).
 
-**Cost.** A change of the other lines waits until that draft is signed.
+**Cost.** None.
 
 **Test.** `tests/notes/test_note_versions.py`.

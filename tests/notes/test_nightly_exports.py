@@ -365,7 +365,6 @@ def test_later_file_shortens_a_sharded_note(tmp_path):
     assert error or read_all_notes(tmp_path) == ["a\nb"]
 
 
-@pytest.mark.xfail(strict=True, reason="draft addendum skips amendment")
 def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
     header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
     first_row = (1, 1, "a", 1, "final")
@@ -373,3 +372,17 @@ def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
     rows = [first_row, (1, 1, "b", 2, "final"), (1, 1, "c", 3, "draft")]
     error = prepare_rows(tmp_path, *rows, header=header)["error"]
     assert error or read_all_notes(tmp_path) == ["a\nb"]
+
+
+@pytest.mark.parametrize(
+    ("second_text", "expected_text"),
+    [("b\nxy", "a\nb\nxy\nc"), ("b\nx", "a\nb\nx"), ("B", "a\nB")],
+)
+def test_draft_of_a_stored_row_hides_no_amendment(tmp_path, second_text, expected_text):
+    header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
+    rows = [(1, 1, text, number, "final") for number, text in enumerate(["a", "b\nxy", "c"], 1)]
+    prepare_rows(tmp_path, *rows, header=header, options=options)
+    rows[1:] = [(1, 1, second_text, 2, "final"), (1, 1, "C", 3, "draft")]
+    for _ in range(2):
+        assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
+        assert read_all_notes(tmp_path) == [expected_text]

@@ -139,6 +139,8 @@ class NoteImporter:
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
         check_identifier_systems(tables, record)
+        if record.joined_rows and id_digest:
+            self._retractions.write_row_count(record, id_digest, text_digest)
         if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
             self._patients.review_merge(record)
             if self._withdrawal_filter.exclude_record(record, text_hash, None):
@@ -431,10 +433,8 @@ class NoteImporter:
         digests = self._retractions.list_digests(record, id_digest, text_digest)
         if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
             return True
-        if record.has_draft_line and stored:
-            stored_text = self._tables.read_text(stored)
-            if record.text.count(b"\n") < stored_text.count(b"\n"):
-                return True
+        if stored and self._retractions.is_truncated_by_draft(record, stored):
+            return True
         if record.version or stored is None or stored.version is None or self._ignores_versions:
             return False
         if stored.text_digest == text_digest:

@@ -21,6 +21,9 @@ _UNCONFIRMED_SUFFIX = b"unconfirmed"
 _IDENTIFIED_INFIX = b"identified"
 # This is between the same digests, if an answer has kept a copy without an identifier.
 _KEPT_INFIX = b"kept"
+# This follows the digests of a joined note and of its text. Instead of a version, the row has the
+# number of joined rows, if that is not the number of lines.
+_ROW_COUNT_SUFFIX = b"row count"
 
 
 class Retractions:
@@ -139,6 +142,21 @@ class Retractions:
 
     def is_text_replaced(self, note: StoredNote, text_digest: bytes) -> bool:
         return bool(self.read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
+
+    def write_row_count(self, record: NoteRecord, id_digest: bytes, text_digest: bytes) -> None:
+        if len(record.joined_rows) != record.text.count(b"\n") + 1:
+            self.write_version(id_digest + text_digest + _ROW_COUNT_SUFFIX, len(record.joined_rows))
+
+    def is_truncated_by_draft(self, record: NoteRecord, stored: StoredNote) -> bool:
+        """Whether `record` has the first rows of `stored` unchanged, and the next is a draft."""
+        if not record.has_draft_line:
+            return False
+        text = self._tables.read_text(stored)
+        digest = (stored.id_digest or b"") + stored.text_digest + _ROW_COUNT_SUFFIX
+        row_count = cast(int, next(iter(self.read_versions(digest)), text.count(b"\n") + 1))
+        line_end, separator, _ = text.removeprefix(record.text).partition(b"\n")
+        is_prefix = text.startswith(record.text) and not line_end.decode().strip()
+        return is_prefix and bool(separator) and len(record.joined_rows) < row_count
 
     def write_withdrawn_version(self, id_digest: bytes, version: Version | None) -> None:
         if version is not None:
