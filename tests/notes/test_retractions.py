@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.notes.note_files import build_document, read_all_notes
+from tests.notes.note_files import build_document, encode_rows, read_all_notes, run_unanswered
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
 RESTRICTED = {"securityLabel": [{"coding": [{"code": "R"}]}]}
@@ -347,3 +347,20 @@ def test_retraction_without_a_version_covers_its_text_in_the_same_file(tmp_path)
     assert read_all_notes(tmp_path) == []
     report = prepare_rows(tmp_path, *rows, (1, 1, "b", "final", 3), header=header)
     assert "--deleted-notes" in report["error"]
+
+
+def test_changed_number_in_a_replaced_directory_stores_each_text_once(tmp_path):
+    for output, patient_id in (("old", 1), ("out", 1), ("out", 2)):
+        content = encode_rows(("mrn", "text"), *((patient_id, text) for text in "abc"))
+        report = run_unanswered(tmp_path, "a.csv", content, output=output)
+    assert (report["merged_patient_count"], read_all_notes(tmp_path)) == (1, ["a", "b", "c"])
+
+
+def test_retraction_of_a_text_erases_its_copy_from_each_merged_number(tmp_path):
+    rows = [(1, "a"), (1, "b"), (2, "a"), (2, "c")]
+    prepare_rows(tmp_path, *rows, header=("mrn", "text"), options=["--held-out-fraction=0"])
+    link = {"type": "replaced-by", "other": {"reference": "Patient/2"}}
+    prepare_resources(tmp_path, {"resourceType": "Patient", "id": "1", "link": [link]})
+    header, options = ("mrn", "text", "state"), ["--status-column=state"]
+    prepare_rows(tmp_path, (2, "a", "entered-in-error"), header=header, options=options)
+    assert read_all_notes(tmp_path) == ["b", "c"]

@@ -413,6 +413,10 @@ class NoteImporter:
         self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
+        # After a merge, a patient can have a text once from each number.
+        condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
+        if id_digest is None and (copy := tables.find_note(condition, digest, owner.unit_id)):
+            self._retract_note(record, copy, None, digest)
 
     def _is_outdated(
         self,

@@ -563,24 +563,30 @@ class PatientTracker:
         if self._is_withdrawn(source_id) or self._is_withdrawn(target_id):
             for unit_id in (source_id, target_id):
                 self._withdrawals.withdraw_unit(tables.get_unit(unit_id))
-        source_digest = tables.get_unit(source_id).digest
+        source_digest, matched_ids = tables.get_unit(source_id).digest, set[int]()
         for note in tables.drain_notes("unit_id = ?", source_id):
             if note.id_digest and not self._withdrawals.is_misfiled(note.id_digest, source_digest):
                 value = note.id_digest + tables.get_unit(target_id).digest
                 self._withdrawals.clear_entries([(Kind.MISFILED_NOTE, value)])
-            copy = tables.find_note(
-                """text_digest = ? AND unit_id = ? AND note_id > ? AND is_held_out IS NULL
+            rows = tables.execute(
+                """SELECT * FROM notes WHERE text_digest = ? AND unit_id = ? AND note_id > ?
                 AND (id_digest IS NULL OR ?)""",
-                note.text_digest,
-                target_id,
-                self._last_old_note_id,
-                has_copies or note.id_digest is None,
-            )
-            if copy is None or (note.is_held_out is None and note.id_digest is not None):
+                (
+                    note.text_digest,
+                    target_id,
+                    self._last_old_note_id,
+                    has_copies or note.id_digest is None,
+                ),
+            ).fetchall()
+            copies = filter(self._is_added_note, map(StoredNote._make, rows))
+            copy = next((other for other in copies if other.note_id not in matched_ids), None)
+            if copy is None or (note.id_digest is not None and self._is_added_note(note)):
                 tables.move_note(note, target_id)
             else:
-                query = "UPDATE notes SET is_held_out = ? WHERE note_id = ?"
-                tables.execute(query, (note.is_held_out, copy.note_id))
+                if note.is_held_out is not None:
+                    matched_ids.add(copy.note_id)
+                    query = "UPDATE notes SET is_held_out = ? WHERE note_id = ?"
+                    tables.execute(query, (note.is_held_out, copy.note_id))
                 tables.delete_note(note)
         tables.execute(
             "UPDATE units SET successor_id = ?1 WHERE unit_id = ?2 OR successor_id = ?2",
@@ -590,6 +596,13 @@ class PatientTracker:
             "UPDATE suspensions SET unit_id = ? WHERE unit_id = ?", (target_id, source_id)
         )
         return True
+
+    def _is_added_note(self, note: StoredNote) -> bool:
+        """Whether this import added `note`, and so gave it no split but that of its text."""
+        if note.is_held_out is None or note.note_id <= self._last_old_note_id:
+            return note.is_held_out is None
+        condition = "digest = ? AND is_held_out = ?"
+        return self._tables.find_unit(condition, note.text_digest, note.is_held_out) is not None
 
     def _select_splits(self) -> None:
         """A new patient takes the split of their notes that already have one.
