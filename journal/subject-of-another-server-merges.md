@@ -8,6 +8,6 @@ Patient 17.
 **Fix.** If the entry has a `fullUrl`, the store records each id's server, and a second one asks.
 Refusing every foreign subject was rejected, because a site may keep all patients on a separate server.
 
-**Cost.** One row for each such patient. Without a `fullUrl`, the server is unknown and nothing asks.
+**Cost.** One row for each such patient. For a relative reference without a `fullUrl`, the server is unknown and nothing asks.
 
 **Test.** `tests/notes/test_retractions.py`.

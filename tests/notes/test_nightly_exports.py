@@ -346,7 +346,6 @@ def test_parts_of_a_note_are_asked_about_and_a_gap_is_refused(tmp_path):
     assert read_all_notes(tmp_path) == ["a\nb\nc"]
 
 
-@pytest.mark.xfail(strict=True, reason="two servers still merge")
 def test_equal_subject_ids_in_bundles_of_two_servers_ask(tmp_path):
     for name in "ab":
         url = f"https://{name}.example"

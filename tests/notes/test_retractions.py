@@ -364,3 +364,22 @@ def test_retraction_of_a_text_erases_its_copy_from_each_merged_number(tmp_path):
     header, options = ("mrn", "text", "state"), ["--status-column=state"]
     prepare_rows(tmp_path, (2, "a", "entered-in-error"), header=header, options=options)
     assert read_all_notes(tmp_path) == ["b", "c"]
+
+
+@pytest.mark.parametrize("has_replacement", [False, True])
+def test_second_host_of_a_server_is_asked_about_once(tmp_path, has_replacement):
+    def prepare_document(number, host, *options, **fields):
+        subject = {"reference": f"Patient/{number % 10}"}
+        document = build_document(str(number), id=str(number), subject=subject, **fields)
+        entry = {"resource": document, "fullUrl": f"https://{host}/DocumentReference/{number}"}
+        return prepare_resources(tmp_path, wrap_entries(entry), options=options)["error"]
+
+    for number, options in ((1, ["--server-alias=Proxy.example:443=a.example"]), (2, [])):
+        assert prepare_document(number, "a.example") is None
+        target = {"reference": f"https://a.example/DocumentReference/{number}"}
+        fields = {"relatesTo": [{"code": "replaces", "target": target}] * has_replacement}
+        if options:
+            assert "--server-alias" in prepare_document(10 + number, "proxy.example", **fields)
+        assert prepare_document(10 + number, "proxy.example", *options, **fields) is None
+    assert read_all_notes(tmp_path) == (["11", "12"] if has_replacement else ["1", "11", "12", "2"])
+    assert "another server" in prepare_document(21, "b.example")

@@ -74,6 +74,7 @@ def prepare_data(
     version_column: options.VersionColumn = None,
     version_format: options.VersionFormat = None,
     ignores_other_columns: options.IgnoresOtherColumns = False,
+    server_aliases: options.ServerAliases = None,
     trusts_note_ids: options.TrustsNoteIds = False,
     same_text: options.SameTextOption = None,
     moved_notes: options.MovedNotes = None,

@@ -5,8 +5,10 @@ from typing import Annotated, Any
 
 import typer
 
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
+from parallax_walk.notes.identifiers import parse_url_host
 from parallax_walk.notes.note import NoteStatus
 from parallax_walk.notes.source_answers import (
     BinaryIds,
@@ -80,6 +82,10 @@ NoteIdPrefix = Annotated[
 ]
 PatientSystem = Annotated[
     str | None, _create_option("--patient-system", "The system of a FHIR Patient's record number.")
+]
+ServerAliases = Annotated[
+    list[str] | None,
+    _create_option("--server-alias", "HOST=HOST: two hosts of one FHIR server, as with a proxy."),
 ]
 TrustsNoteIds = Annotated[
     bool,
@@ -155,8 +161,21 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
         for question in Question
         if parameters.get(question) not in (None, False)
     }
+    for value in parameters.get("server_aliases") or ():
+        alias, host = _parse_server_alias(value)
+        given[Question.SERVER_ALIAS + alias] = host
     if values["note_id_column"] in ("", "id"):
         given[Question.FHIR_NOTE_ID] = values["note_id_column"]
     if values["patient_column"] == "":
         given[Question.ALLOWS_MISSING_SUBJECT] = "True"
     return ReadOptions(**values, answers=Answers(given, parameters.get("replaces_answers", False)))
+
+
+def _parse_server_alias(value: str) -> tuple[str, str]:
+    hosts = [parse_url_host(f"https://{name.strip()}/") for name in value.split("=")]
+    match hosts:
+        case [str(alias), str(host)] if "/" not in value:
+            return alias, host
+    raise ConfigurationError(
+        f"--server-alias must be two hosts, as in proxy.example=fhir.example:8443, got {value!r}"
+    )

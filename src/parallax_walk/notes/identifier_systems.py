@@ -1,6 +1,7 @@
 """Detects FHIR identifiers that have the same value and different systems."""
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
+from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.note import NoteRecord, PatientLink
 from parallax_walk.notes.source_answers import Question, SameText
 from parallax_walk.notes.tables import NoteTables
@@ -37,19 +38,24 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
 
 def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: bytes) -> None:
     """A patient has a row for each server, whose `digest` continues `patient_digest`."""
-    host_digest = tables.key.digest_hash((record.patient_host or "").encode(errors="surrogatepass"))
+    host = record.patient_host or ""
+    digests = {
+        name: tables.key.digest_hash(name.encode(errors="surrogatepass"))
+        for name in record.answers.list_server_hosts(host)
+    }
     query = "SELECT system_digest FROM identifier_systems WHERE digest > ? AND digest <= ?"
-    bounds = (patient_digest, patient_digest + b"\xff" * len(host_digest))
-    host_digests = [digest for (digest,) in tables.execute(query, bounds)]
-    if host_digest in host_digests:
+    bounds = (patient_digest, patient_digest + b"\xff" * DIGEST_BYTES)
+    host_digests = {digest for (digest,) in tables.execute(query, bounds)}
+    if host_digests.intersection(digests.values()):
         return
     if host_digests and record.answers.get_answer(Question.MOVED_NOTES) != SameText.SAME_PATIENT:
         raise UncertainSourcesError(
             record.format_location(),
-            "a subject on another server has the same id; pass --moved-notes same-patient if they "
-            "are one patient, or else name subjects by identifier and pass --patient-system URL",
+            "a subject on another server has the same id; pass --server-alias HOST=HOST if both "
+            "hosts are one server, --moved-notes same-patient if only these are one patient, or "
+            "else name subjects by identifier and pass --patient-system URL",
         )
-    row = (patient_digest + host_digest, host_digest)
+    row = (patient_digest + digests[host], digests[host])
     tables.execute("INSERT INTO identifier_systems VALUES (?, ?)", row)
 
 

@@ -11,6 +11,7 @@ _INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
 # R writes the number 100000 as 1e+05.
 _EXPONENT_FORM = re.compile(r"([1-9])e\+(0[5-9]|1[0-4])")
 _VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
+_URL_HOST = re.compile(r"https?://([^/]+?)(?::80|:443)?/")
 INTEGER_BYTE_COUNTS = (2, 4, 8)
 _MAX_ZERO_COUNT = 18
 _ZEROS = ["0" * count for count in range(1, _MAX_ZERO_COUNT + 1)]
@@ -27,6 +28,12 @@ def normalize_identifier(identifier: str, folds_case: bool = False) -> bytes:
     """Remove what differs between exports: padding, zeros around a number and a FHIR prefix."""
     text = _normalize_text(identifier)
     return (text.casefold() if folds_case else text).encode(errors="surrogatepass")
+
+
+def parse_url_host(url: str) -> str | None:
+    """Return it in lower case and without a default port, or None for a relative `url`."""
+    match = _URL_HOST.match(url.lower())
+    return match[1] if match else None
 
 
 def may_be_integer(value: bytes) -> bool:

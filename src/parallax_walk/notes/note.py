@@ -85,7 +85,7 @@ class NoteRecord(msgspec.Struct, gc=False):
     has_draft_line: bool = False
     # With the status REPLACED, the `note_id` of the replacing document.
     successor_id: str | None = None
-    # The server of a FHIR subject's id, if known. It is "" for the document's own.
+    # The server of a FHIR subject's id, if known.
     patient_host: str | None = None
 
     def format_location(self) -> str:

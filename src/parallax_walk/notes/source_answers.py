@@ -7,9 +7,10 @@ import msgspec
 
 
 class Question(StrEnum):
-    """The key of an answer. For STATUS, the key continues with the status value."""
+    """The key of an answer. It continues with the value for STATUS, and the host for an alias."""
 
     STATUS = "status "
+    SERVER_ALIAS = "server_alias "
     VERSION_FORMAT = "version_format"
     PATIENT_SYSTEM = "patient_system"
     FHIR_NOTE_ID = "fhir_note_id"
@@ -32,7 +33,12 @@ TRANSIENT_QUESTIONS = (
     Question.BINARY_IDS,
     Question.EARLIER_ID_TYPE,
 )
-_FHIR_QUESTIONS = (Question.PATIENT_SYSTEM, Question.FHIR_NOTE_ID, Question.ALLOWS_MISSING_SUBJECT)
+_FHIR_QUESTIONS = (
+    Question.SERVER_ALIAS,
+    Question.PATIENT_SYSTEM,
+    Question.FHIR_NOTE_ID,
+    Question.ALLOWS_MISSING_SUBJECT,
+)
 
 
 class SameText(StrEnum):
@@ -72,7 +78,7 @@ class SourceKey(msgspec.Struct, frozen=True):
             return self.status_column is not None
         if question == Question.VERSION_FORMAT:
             return self.version_column is not None
-        return not (self.names and question in _FHIR_QUESTIONS)
+        return not (self.names and question.startswith(_FHIR_QUESTIONS))
 
     def shares_question(self, question: str, other: "SourceKey") -> bool:
         """Whether the answer of `other`, a table with similar columns, holds for this one."""
@@ -116,6 +122,18 @@ class SourceAnswers:
     def get_answer(self, question: str) -> str | None:
         answers = self.list_answers(question) or ()
         return answers[0] if len(answers) == 1 else None
+
+    def list_server_hosts(self, host: str) -> set[str]:
+        """Return `host` and every other host that the aliases connect with it."""
+        pairs = [
+            {question.removeprefix(Question.SERVER_ALIAS), answer}
+            for question in (*self.stored.values, *self._given)
+            if question.startswith(Question.SERVER_ALIAS) and (answer := self.get_answer(question))
+        ]
+        hosts = {host}
+        while new_hosts := {item for pair in pairs if pair & hosts for item in pair} - hosts:
+            hosts |= new_hosts
+        return hosts
 
     def is_contradicted(self, question: str) -> bool:
         earlier_answers = self.stored.values.get(question, ())

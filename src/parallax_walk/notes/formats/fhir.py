@@ -19,7 +19,7 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
 )
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.identifiers import normalize_identifier
+from parallax_walk.notes.identifiers import normalize_identifier, parse_url_host
 from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers, SourceKey
 
@@ -29,9 +29,9 @@ _MISSING_SUBJECT_REASON = (
     "--patient-column '' in a run of only FHIR files if such documents belong to no patient"
 )
 _OTHER_SERVER_REASON = (
-    "links or replaces a URL that may be another server's; if it is not, make it relative"
+    "links or replaces a URL that may be another server's; if it is not, make it relative, or "
+    "pass --server-alias HOST=HOST with its host and that of the entry's fullUrl"
 )
-_URL_HOST = re.compile(r"https?://([^/]+?)(?::80|:443)?/")
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
@@ -160,19 +160,14 @@ class Context(msgspec.Struct):
     # The `fullUrl` of the entry.
     url: str = ""
 
-    def is_local_reference(self, reference: str) -> bool | None:
+    def is_local_reference(self, reference: str, options: ReadOptions) -> bool | None:
         """Return None if `reference` is a URL and the server of the entry is unknown."""
-        host, own_host = (_URL_HOST.match(url.lower()) for url in (reference, self.url))
+        host, own_host = parse_url_host(reference), parse_url_host(self.url)
         if host is None:
             return True
-        return None if own_host is None else host[1] == own_host[1]
-
-    def get_foreign_host(self, reference: str) -> str | None:
-        """Return "" if `reference` is local, and None if the server of the entry is unknown."""
-        host, own_host = (_URL_HOST.match(url.lower()) for url in (reference, self.url))
         if own_host is None:
             return None
-        return host[1] if host and host[1] != own_host[1] else ""
+        return host in open_fhir_source(options).list_server_hosts(own_host)
 
 
 def open_fhir_source(options: ReadOptions) -> SourceAnswers:
@@ -347,7 +342,7 @@ def _read_links(
             reason = "a linked Patient has no identifier; include it, and check --patient-system"
             yield BadRow(position, reason, is_uncertain=is_merge and not options.is_removal)
             continue
-        is_local = context.is_local_reference(link.other.reference or "")
+        is_local = context.is_local_reference(link.other.reference or "", options)
         if is_local is False or not (is_local or is_merge):
             yield BadRow(position, _OTHER_SERVER_REASON, is_uncertain=not options.is_removal)
         else:
@@ -396,7 +391,7 @@ def _retract_reference(position: str, reference: str, options: ReadOptions) -> R
 def _read_replacement(
     successor: SourceNote, reference: str, options: ReadOptions, context: Context
 ) -> Row:
-    is_local = context.is_local_reference(reference)
+    is_local = context.is_local_reference(reference, options)
     if is_local is False:
         return BadRow(successor.position, _OTHER_SERVER_REASON, is_uncertain=True)
     row = _retract_reference(successor.position, reference, options)
@@ -429,7 +424,8 @@ def _read_document(
             row.patient_id = _get_patient_id(patient, options)
             row.patient_system = _find_identifier_system(patient, row.patient_id)
             if row.patient_id == patient.id:
-                row.patient_host = context.get_foreign_host(document.subject.reference or "")
+                subject_host = parse_url_host(document.subject.reference or "")
+                row.patient_host = subject_host or parse_url_host(context.url)
             yield from _link_earlier_forms(patient, row.patient_id, options)
             yield from _read_forms(position, patient, options)
             if (document.subject.reference or "").startswith("#"):
