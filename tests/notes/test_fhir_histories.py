@@ -82,3 +82,34 @@ def test_replacement_of_a_url_holds_across_linked_patients(tmp_path, order, opti
             tmp_path, *(resources[index] for index in order), options=[*options, *NO_HELD_OUT]
         )
         assert (report["error"], read_all_notes(tmp_path)) == (None, ["b"])
+
+
+def build_timed_entry(text, time):
+    return {"resource": build_version(text, 1, meta={"lastUpdated": f"2026-01-01T{time}Z"})}
+
+
+def build_timed_deletion(time):
+    return DELETION | {"response": {"lastModified": f"2026-01-01T{time}Z"}}
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(("entry_count", "expected_notes"), [(2, []), (3, ["b"])])
+def test_timed_deletion_holds_in_either_order(tmp_path, step, entry_count, expected_notes):
+    entries = [
+        build_timed_entry("a", "09:00:00"),
+        build_timed_deletion("12:00:00"),
+        build_timed_entry("b", "13:00:00"),
+    ]
+    history = wrap_entries(*entries[:entry_count][::step], type="history")
+    for _ in range(2):
+        assert prepare_resources(tmp_path, history)["error"] is None
+        assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize(
+    ("time", "expected_notes"), [("09:00:00", []), ("09:00:00.200", ["a"]), ("08:59:59", ["a"])]
+)
+def test_deletion_in_whole_seconds_covers_its_second(tmp_path, time, expected_notes):
+    for entry in (build_timed_entry("a", "09:00:00.500"), build_timed_deletion(time)):
+        assert prepare_resources(tmp_path, wrap_entries(entry, type="history"))["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

@@ -22,6 +22,7 @@ from parallax_walk.notes.formats.values import read_version
 from parallax_walk.notes.identifiers import normalize_identifier, parse_url_host
 from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers, SourceKey
+from parallax_walk.notes.versions import compare_versions
 
 MAX_BUNDLE_DEPTH = 4
 _MISSING_SUBJECT_REASON = (
@@ -36,6 +37,7 @@ _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
 _DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)(?:/_history/.*)?")
+_WHOLE_SECOND = re.compile(r"T\d\d:\d\d:\d\d(?![.,\d])")
 _PATIENT_REQUEST = re.compile(r"(?:[^?]*/)?Patient[/?]")
 _OTHER_RESOURCE = re.compile(r"(?!DocumentReference)[A-Z]\w+[/?]")
 _CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
@@ -254,15 +256,17 @@ def _read_bundle(
     has_summary_label = is_summary or context.has_summary_label
     restrictions = msgspec.structs.replace(bundle, meta=None) if is_summary else bundle
     # A history lists the newest change first.
-    later_references = set()
+    later_versions: dict[str, list[bytes | None]] = {}
     for number, entry in entries.items():
         entry_position = f"{position}, entry {number}"
         resource_type = entry.resource.get("resourceType")
         if is_history and resource_type == "DocumentReference" and entry.request.method != "DELETE":
-            later_references.add(str(entry.resource.get("id")))
+            versions = later_versions.setdefault(str(entry.resource.get("id")), [])
+            with contextlib.suppress(msgspec.ValidationError, ValueError):
+                versions.append(_read_resource_version(entry))
         if entry.request.method == "DELETE":
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
-            if match and match[1] in later_references:
+            if match and _is_recreated(entry, later_versions.get(match[1])):
                 continue
             is_on_other_page = is_history and match and match[1] in history.document_ids
             if not is_on_other_page or _confirm_deletion(entry_position, entry, options):
@@ -281,16 +285,30 @@ def _read_bundle(
                 if is_history and isinstance(row, PatientLink) and row.resource_id is None:
                     row.resource_version = _read_patient_version(entry)
                 yield row
-    history.document_ids |= later_references
+    history.document_ids.update(later_versions)
+
+
+def _is_recreated(deletion: Entry, versions: list[bytes | None] | None) -> bool:
+    """A history lists `versions` above `deletion`, so they follow it unless their times deny it."""
+    if versions is None:
+        return False
+    with contextlib.suppress(ValueError):
+        if versions and (time := read_version(deletion.response.last_modified)):
+            return any(not item or compare_versions(item, time, None) >= 0 for item in versions)
+    return True
+
+
+def _read_resource_version(entry: Entry) -> bytes | None:
+    meta = msgspec.convert(entry.resource, Resource).meta
+    return read_version(meta and meta.last_updated)
 
 
 def _read_patient_version(entry: Entry) -> tuple[str, bytes] | None:
     """Return the id and the version of the entry's resource, if that is a Patient with both."""
     if entry.resource.get("resourceType") != "Patient":
         return None
-    resource = msgspec.convert(entry.resource, Resource)
-    version = read_version(resource.meta and resource.meta.last_updated)
-    return (resource.id, version) if resource.id and version else None
+    resource_id, version = entry.resource.get("id"), _read_resource_version(entry)
+    return (resource_id, version) if resource_id and version else None
 
 
 def _list_outdated_patients(bundle: Bundle, options: ReadOptions) -> Iterator[int]:
@@ -370,7 +388,9 @@ def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOpt
         return BadRow(position, reason, is_uncertain=True)
     row = _retract_reference(position, entry.request.url, options)
     if isinstance(row, SourceNote):
-        row.version = read_version(entry.response.last_modified or bundle.get_time())
+        # A server may omit the fraction of a second here, and keep it in `meta.lastUpdated`.
+        time = entry.response.last_modified or bundle.get_time() or ""
+        row.version = read_version(_WHOLE_SECOND.sub(r"\g<0>.999999", time))
         # In a history, the versions that follow a deletion preceded it.
         if row.version is None and bundle.type != "history":
             row.status = NoteStatus.DELETED
