@@ -113,3 +113,22 @@ def test_deletion_in_whole_seconds_covers_its_second(tmp_path, time, expected_no
     for entry in (build_timed_entry("a", "09:00:00.500"), build_timed_deletion(time)):
         assert prepare_resources(tmp_path, wrap_entries(entry, type="history"))["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_document_created_after_an_undated_deletion_in_a_history_is_stored(tmp_path):
+    prepare_resources(tmp_path, build_version("a", 1))
+    history = wrap_entries(DELETION, {"resource": build_version("b", 2)}, type="history")
+    for _ in range(2):
+        assert prepare_resources(tmp_path, history)["error"] is None
+        assert read_all_notes(tmp_path) == []
+    prepare_resources(tmp_path, build_version("c", 1, meta={"lastUpdated": "2100-01-01"}))
+    assert read_all_notes(tmp_path) == ["c"]
+
+
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
+def test_undated_deletion_above_another_history_asks(tmp_path, answer, expected_notes):
+    prepare_resources(tmp_path, build_version("a", 1))
+    pages = [wrap_entries(DELETION, type="history"), build_history(build_version("b", 2))]
+    assert "--deleted-notes" in (prepare_resources(tmp_path, *pages)["error"] or "")
+    assert not prepare_resources(tmp_path, *pages, options=[f"--deleted-notes={answer}"])["error"]
+    assert read_all_notes(tmp_path) == expected_notes

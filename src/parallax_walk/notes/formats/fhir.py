@@ -284,6 +284,8 @@ def _read_bundle(
             for row in read_resource(entry_position, entry.resource, options, inner_context):
                 if is_history and isinstance(row, PatientLink) and row.resource_id is None:
                     row.resource_version = _read_patient_version(entry)
+                elif is_history and isinstance(row, (SourceNote, BadRow)):
+                    row = _skip_deleted_version(row, options)
                 yield row
     history.document_ids.update(later_versions)
 
@@ -328,12 +330,27 @@ def _list_outdated_patients(bundle: Bundle, options: ReadOptions) -> Iterator[in
 
 def _confirm_deletion(position: str, entry: Entry, options: ReadOptions) -> bool:
     """Another page has the deleted document, and file names need not follow the pages' order."""
-    if entry.response.last_modified:
-        return True
+    return bool(entry.response.last_modified) or _is_deletion_latest(position, options)
+
+
+def _skip_deleted_version(row: SourceNote | BadRow, options: ReadOptions) -> Row:
+    """In a history, the versions below a deletion without a time preceded it."""
+    note, history = row.source if isinstance(row, BadRow) else row, options.fhir_history
+    if note is None or note.status not in CURRENT_STATUSES:
+        return row
+    index = history.deletion_indices.get(note.note_id or "")
+    if index is None or not (index == history.index or _is_deletion_latest(row.position, options)):
+        return row
+    note.status = NoteStatus.DRAFT
+    reason = "an earlier version of a deleted document"
+    return BadRow(row.position, reason, source=note, is_decoration=True)
+
+
+def _is_deletion_latest(position: str, options: ReadOptions) -> bool:
     answer = options.answers.given.get(Question.DELETED_NOTES)
     if answer is None and not options.is_removal:
         raise SourceFileError(
-            "a deletion has no response.lastModified, and another page of this history has the "
+            "a deletion has no response.lastModified, and another page of a history has the "
             "document; pass --deleted-notes keep if it exists now, or else --deleted-notes erase",
             position,
         )
@@ -391,9 +408,10 @@ def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOpt
         # A server may omit the fraction of a second here, and keep it in `meta.lastUpdated`.
         time = entry.response.last_modified or bundle.get_time() or ""
         row.version = read_version(_WHOLE_SECOND.sub(r"\g<0>.999999", time))
-        # In a history, the versions that follow a deletion preceded it.
-        if row.version is None and bundle.type != "history":
-            row.status = NoteStatus.DELETED
+        if row.version is None:
+            row.status, history = NoteStatus.DELETED, options.fhir_history
+            if bundle.type == "history" and row.note_id:
+                history.deletion_indices[row.note_id] = history.index
     return row
 
 

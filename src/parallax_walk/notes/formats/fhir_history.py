@@ -7,6 +7,9 @@ class FhirHistory:
     def __init__(self) -> None:
         # The ids of the documents on the pages of the current history.
         self.document_ids: set[str] = set()
+        # For each document that a history has deleted without a time, that history's index.
+        self.deletion_indices: dict[str, int] = {}
+        self.index = 0
         self._page_time: str | None = None
         self._has_next_page = False
         self._patient_versions: dict[str, bytes] = {}
@@ -15,6 +18,7 @@ class FhirHistory:
         """A page continues the previous one if that has a `next` link or the same `page_time`."""
         if not (self._has_next_page or (page_time and page_time == self._page_time)):
             self.document_ids.clear()
+            self.index += 1
         self._page_time, self._has_next_page = page_time, has_next_page
 
     def record_patient(self, resource_id: str, version: bytes) -> None:
@@ -27,3 +31,4 @@ class FhirHistory:
 
     def reset_pages(self) -> None:
         self._page_time, self._has_next_page = None, False
+        self.deletion_indices.clear()
