@@ -132,3 +132,16 @@ def test_undated_deletion_above_another_history_asks(tmp_path, answer, expected_
     assert "--deleted-notes" in (prepare_resources(tmp_path, *pages)["error"] or "")
     assert not prepare_resources(tmp_path, *pages, options=[f"--deleted-notes={answer}"])["error"]
     assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_posted_documents_with_one_id_and_two_identifiers_ask(tmp_path):
+    def post_document(text, day, value, *options):
+        document = build_version(text, day, masterIdentifier={"value": value})
+        bundle = wrap_entries({"resource": document, "request": {"method": "POST"}})
+        return prepare_resources(tmp_path, bundle, options=options)["error"]
+
+    assert post_document("a", 1, "urn:1") is post_document("b", 2, "urn:1") is None
+    assert "--trust-note-ids" in (post_document("c", 3, "urn:2") or "")
+    assert read_all_notes(tmp_path) == ["b"]
+    assert post_document("c", 3, "urn:2", "--trust-note-ids") is None
+    assert post_document("d", 4, "urn:3") is None

@@ -161,6 +161,7 @@ class Context(msgspec.Struct):
     has_summary_label: bool = False
     # The `fullUrl` of the entry.
     url: str = ""
+    is_posted: bool = False
 
     def is_local_reference(self, reference: str, options: ReadOptions) -> bool | None:
         """Return None if `reference` is a URL and the server of the entry is unknown."""
@@ -279,7 +280,12 @@ def _read_bundle(
         else:
             status = _apply_restrictions(context.status, restrictions, [entry], options)
             inner_context = Context(
-                patients, status, context.depth + 1, has_summary_label, entry.full_url or ""
+                patients,
+                status,
+                context.depth + 1,
+                has_summary_label,
+                entry.full_url or "",
+                entry.request.method == "POST",
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
                 if is_history and isinstance(row, PatientLink) and row.resource_id is None:
@@ -444,7 +450,7 @@ def _read_document(
     position: str, document: DocumentReference, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
     row = SourceNote(position, "", answers=open_fhir_source(options))
-    row.note_id, row.note_system = _get_note_identifier(document, options)
+    row.note_id, row.note_system = _get_note_identifier(document, options, context.is_posted)
     row.version = read_version(document.meta and document.meta.last_updated)
     row.status = _apply_restrictions(context.status, document, list(document.content), options)
     is_in_error = "entered-in-error" in (document.status, document.doc_status)
@@ -532,12 +538,15 @@ def _read_attachment(document: DocumentReference) -> str:
 
 
 def _get_note_identifier(
-    document: DocumentReference, options: ReadOptions
+    document: DocumentReference, options: ReadOptions, is_posted: bool
 ) -> tuple[str | None, str | None]:
-    """Return its value and its system."""
+    """Return its value, and the system within which that value is unique."""
     if not has_note_ids(options):
         return None, None
     identifier = document.master_identifier or next(iter(document.identifier), Identifier())
+    if document.id and is_posted and identifier.value:
+        # A server ignores the id of a POST, so the sender may use it for another document too.
+        return document.id, f"{identifier.system or ''}|{identifier.value}"
     return (document.id, None) if document.id else (identifier.value, identifier.system)
 
 

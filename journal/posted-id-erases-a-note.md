@@ -1,0 +1,14 @@
+# Posted documents with a placeholder id replaced each other
+
+**Found.** An independent test of note imports. Of one patient's three letters, only the last stayed.
+
+**Cause.** A server ignores the `id` of a POST, so a sender may reuse it, but the import took it as the note's
+identifier.
+
+**Fix.** The store records the `masterIdentifier` or first `identifier` of a posted id, and a second one asks.
+Using that identifier instead would store the notes of earlier imports twice.
+
+**Cost.** A sender whose amendments keep the id and change the identifier needs `--trust-note-ids` once. Without
+any identifier, and for the first reuse after an upgrade, a reused id still looks like an amendment.
+
+**Test.** `test_posted_documents_with_one_id_and_two_identifiers_ask` in `tests/notes/test_fhir_histories.py`.
