@@ -20,6 +20,12 @@ def get_required_vote_count(committee: Sequence[Voter]) -> int:
     return min(len(committee), 4)
 
 
+def can_prove_ancestor(record: Record, slot: int) -> bool:
+    """Return whether `record` identifies its ancestor in `slot`, by hash or by listed election."""
+    election_slots = (record.election_slot, *(start for start, _ in record.earlier_elections))
+    return record.slot <= slot + 1 or min(election_slots) <= slot
+
+
 class Lineage:
     """One chain from genesis. `records` is indexed by slot."""
 

@@ -8,6 +8,11 @@ from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.faults import FaultInjector
 from parallax_walk.testbed.simulator.liveness import STALL_TIMEOUT_S, wait_for_recovery
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.stalls import (
+    find_largest_component,
+    is_stale_site_pause,
+    list_stale_sites,
+)
 
 MAX_PAUSE_COUNT = 8
 ALARM_TIMEOUT_S = 30.0
@@ -25,6 +30,9 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
             return
         yield pause.cause.value
         simulation.record_event(0, "pause_resolved", {"cause": pause.cause, "sites": pause.sites})
+        if is_stale_site_pause(pause):
+            _wipe_stale_sites(simulation, injector)
+            continue
         if injector.repair_sites(simulation.random.sample(pause.sites, pause.site_count)):
             continue
         # A named site without a fault can be cut off by one that keeps crashing.
@@ -40,6 +48,15 @@ def resolve_pauses(simulation: Simulation, injector: FaultInjector) -> Iterator[
             continue
         raise ViolationError(f"liveness: recover fails: {authority.recovery_error}")
     raise ViolationError(f"liveness: the walk is still paused after {MAX_PAUSE_COUNT} repairs")
+
+
+def _wipe_stale_sites(simulation: Simulation, injector: FaultInjector) -> None:
+    """Restart each site whose status asks for it with an empty state directory."""
+    sites = list_stale_sites(simulation, find_largest_component(simulation, injector.failed_sites))
+    releases = [simulation.hold_site(site, is_silent=False) for site in sites]
+    for site, release_site in zip(sites, releases, strict=True):
+        simulation.machines[site].wipe_disk(simulation.create_disk(), simulation.loop.now)
+        release_site()
 
 
 def _wait_for_recovery_plan(simulation: Simulation, injector: FaultInjector) -> bool:

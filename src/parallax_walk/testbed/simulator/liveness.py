@@ -7,8 +7,13 @@ from parallax_walk.engine.pauses import Pause, get_pause
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import MANIFEST_HISTORY_PREFIX
 from parallax_walk.testbed.simulator.event_loop import ViolationError
+from parallax_walk.testbed.simulator.history import can_prove_ancestor
 from parallax_walk.testbed.simulator.simulation import Simulation
-from parallax_walk.testbed.simulator.stalls import find_false_pause, find_largest_component
+from parallax_walk.testbed.simulator.stalls import (
+    find_false_pause,
+    find_largest_component,
+    list_stale_sites,
+)
 from parallax_walk.walk.bounds import get_max_gap_updates
 
 # Simulated seconds without a new update, after which a true pause is accepted, and then required.
@@ -66,11 +71,15 @@ def wait_for_recovery(simulation: Simulation, failed_sites: set[int]) -> Pause |
         if step - settled_step > get_max_gap_updates(len(simulation.machines)):
             if is_minority:
                 return None
+            if set(unvisited) <= set(list_stale_sites(simulation, connected)):
+                return get_pause(simulation.hosts[unvisited[0]].engine)
             raise ViolationError(f"P5: site {unvisited[0]} is reachable and got no visit")
     if problem := _find_recovery_problem(simulation, healthy, start.slot):
         # The walk can stop just after the last visit, when the links of a permanent cut time out.
         if find_false_pause(simulation, connected, healthy) is None:
             return get_pause(simulation.hosts[healthy[0]].engine)
+        if stale_sites := list_stale_sites(simulation, connected):
+            return get_pause(simulation.hosts[stale_sites[0]].engine)
         if not is_minority:
             raise ViolationError(f"liveness: {problem}")
     if not checker.is_exempt and healthy:
@@ -118,7 +127,7 @@ def _find_recovery_problem(simulation: Simulation, healthy: list[int], slot: int
 
 
 def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) -> str | None:
-    """Every site must hold only chosen rows, and each row up to `slot` that any of them holds."""
+    """Every site must hold only chosen rows, and each provable row up to `slot` that any holds."""
     lineage, disks = simulation.checker.history.newest, simulation.machines
     held_slots: set[int] = set()
     for site in healthy:
@@ -127,8 +136,24 @@ def _find_ledger_problem(simulation: Simulation, healthy: list[int], slot: int) 
                 held_slots.add(row.record.slot)
             elif row.record.slot + 1 in disks[site].disk.rows:
                 return f"site {site} keeps an abandoned row in slot {row.record.slot}"
+    first_slot = _find_first_provable_slot(simulation, held_slots)
     for site in healthy:
-        for gap in disks[site].disk.find_ledger_gaps(range(1, slot + 1)):
+        for gap in disks[site].disk.find_ledger_gaps(range(first_slot, slot + 1)):
             if missing_slots := held_slots.intersection(gap):
                 return f"the ledger of site {site} lacks slot {min(missing_slots)}"
     return None
+
+
+def _find_first_provable_slot(simulation: Simulation, held_slots: set[int]) -> int:
+    """Return the slot below which no row in `held_slots` is shown to lead to the last recovery.
+
+    Such a row equals one of a history that the recovery abandoned, which no site may copy.
+    """
+    if simulation.manifest.recovery is None:
+        return 1
+    record = simulation.manifest.recovery.record
+    for slot in sorted((item for item in held_slots if item < record.slot), reverse=True):
+        if not can_prove_ancestor(record, slot):
+            break
+        record = simulation.checker.chosen[slot]
+    return record.slot

@@ -99,7 +99,7 @@ class Simulation:
         machine.disk.observe_batch = partial(self.checker.check_batch, site, machine.disk)
         self.checker.survivors.record_start(site, machine.disk)
         self.hosts[site] = host = SimulatedHost(self, machine)
-        machine.start_times[host.boot_id] = self.loop.now
+        machine.record_start(host.boot_id, self.loop.now)
         host.engine.replica.add_commit_listener(partial(self.checker.check_commit, site))
         self.loop.call_later(0, host, host.engine.start)
         self.links.update_site(site)

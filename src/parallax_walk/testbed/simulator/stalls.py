@@ -1,12 +1,13 @@
 """Checks the pause that each site reports against the true state of the simulation."""
 
 from parallax_walk.engine.pauses import Pause, get_pause
+from parallax_walk.protocol.records import Kind
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.status import PauseCause
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import has_synced_weights
 from parallax_walk.testbed.simulator.exemption import list_members
-from parallax_walk.testbed.simulator.history import get_required_vote_count
+from parallax_walk.testbed.simulator.history import can_prove_ancestor, get_required_vote_count
 from parallax_walk.testbed.simulator.simulation import Simulation
 
 
@@ -37,6 +38,22 @@ def find_false_pause(simulation: Simulation, connected: set[int], sites: list[in
     return None
 
 
+def list_stale_sites(simulation: Simulation, connected: set[int]) -> list[int]:
+    """Return the sites that truly report that no ledger row links their anchor to the newest."""
+    return [
+        site
+        for site in sorted(connected)
+        if (pause := get_pause(simulation.hosts[site].engine))
+        and is_stale_site_pause(pause)
+        and _is_true(simulation, connected, site, pause)
+    ]
+
+
+def is_stale_site_pause(pause: Pause) -> bool:
+    """Return whether `pause` asks for an empty state directory, and not for absent sites."""
+    return pause.cause is PauseCause.NOT_CAUGHT_UP and not pause.sites
+
+
 def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Pause) -> bool:
     hosts, machines = simulation.hosts, simulation.machines
     engine = hosts[site].engine
@@ -49,6 +66,8 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
     names_absent_sites = 0 < pause.site_count <= len(pause.sites) and writable.isdisjoint(
         pause.sites
     )
+    if is_stale_site_pause(pause):
+        return _are_linking_rows_missing(simulation, connected, site)
     match pause.cause:
         case PauseCause.NO_MAJORITY | PauseCause.NOT_CAUGHT_UP:
             return 2 * len(connected & members) <= len(members) and names_absent_sites
@@ -66,6 +85,23 @@ def _is_true(simulation: Simulation, connected: set[int], site: int, pause: Paus
                 return simulation.manifest.started_generation < simulation.manifest.generation
             return len(continuous) < quorum_size and _is_recovery_justified(simulation, site)
     return False
+
+
+def _are_linking_rows_missing(simulation: Simulation, connected: set[int], site: int) -> bool:
+    """Return whether no connected site can prove that the newest anchor extends that of `site`."""
+    anchors = {item: simulation.hosts[item].engine.replica.anchor for item in connected}
+    anchor, newest = anchors[site], max(anchors.values(), key=lambda record: record.position)
+    # A newer generation, a recovery record and an anchor before the walk starts need no proof.
+    if newest.generation != anchor.generation or anchor.kind is Kind.RECOVER:
+        return False
+    if not anchor.has_walk_started or can_prove_ancestor(newest, anchor.slot):
+        return False
+    return not any(
+        row.record.slot >= anchor.slot and can_prove_ancestor(row.record, anchor.slot)
+        for other, other_anchor in anchors.items()
+        if not can_prove_ancestor(other_anchor, anchor.slot)
+        for row in simulation.machines[other].disk.rows.values()
+    )
 
 
 def _are_weights_missing(simulation: Simulation, connected: set[int]) -> bool:
