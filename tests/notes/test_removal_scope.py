@@ -9,6 +9,7 @@ from tests.notes.note_files import (
     build_document,
     encode_json_lines,
     read_all_notes,
+    run_data_command,
     run_remove,
     run_unanswered,
 )
@@ -296,3 +297,19 @@ def test_retraction_hides_no_move_to_a_removed_patient(
     options.append(f"--moved-notes={answer}-patient")
     assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b", "c"]), ("erase", ["c"])])
+def test_amended_copy_of_a_removed_text_asks_after_a_restore(tmp_path, answer, expected_notes):
+    prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "a"), (1, 3, "c"))
+    shutil.copytree(tmp_path / "out", tmp_path / ".backups/out")
+    prepare_rows(tmp_path, (1, 2, "b"))
+    run_remove(tmp_path, "--note-id=1")
+    shutil.rmtree(tmp_path / "out")
+    shutil.move(tmp_path / ".backups/out", tmp_path)
+    assert run_data_command("erase", tmp_path / "out")["error"] is None
+    assert read_all_notes(tmp_path) == ["c"]
+    assert "--double-entries" in (prepare_rows(tmp_path, (1, 2, "b"))["error"] or "")
+    for options in ([f"--double-entries={answer}"], []):
+        assert prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"), options=options)["error"] is None
+        assert read_all_notes(tmp_path) == expected_notes

@@ -67,7 +67,10 @@ class WithdrawalFilter:
         self, record: NoteRecord, text_hash: bytes, stored: StoredNote | None
     ) -> bool:
         withdrawals = self._withdrawals
-        if withdrawals.is_empty or not (entries := withdrawals.find_entries(record, text_hash)):
+        if withdrawals.is_empty:
+            return False
+        entries = withdrawals.find_entries(record, text_hash)
+        if not (entries := entries or self._review_text_match(record, stored)):
             return False
         tables, key = self._tables, self._tables.key
         text_digest = key.digest_hash(text_hash)
@@ -82,6 +85,8 @@ class WithdrawalFilter:
                 withdrawals.list_patient_entries(record.patient_id) if record.patient_id else []
             )
             entries += withdrawals.list_unit_entries(patient.unit_id) if patient else []
+            if record.note_id is not None:
+                entries.append((Kind.TEXT_MATCHED_NOTE_ID, key.digest_note_id(record.note_id)))
             withdrawals.clear_entries([*entries, text])
             if Kind.PATIENT_NOTE_ID in kinds or record.note_id is None:
                 self._patients.compare_restored_note(record, text_hash)
@@ -168,6 +173,22 @@ class WithdrawalFilter:
             and (patient := self._patients.register_patient(record))
         ):
             self._patients.add_shared_note(record, patient, id_digest, total_count=0)
+
+    def _review_text_match(self, record: NoteRecord, stored: StoredNote | None) -> list[Entry]:
+        """Ask if the site's list erased another text of this note. Return any new entry."""
+        withdrawals = self._withdrawals
+        if record.note_id is None or stored is not None:
+            return []
+        id_digest = self._tables.key.digest_note_id(record.note_id)
+        if not withdrawals.is_withdrawn(mark := (Kind.TEXT_MATCHED_NOTE_ID, id_digest)):
+            return []
+        withdrawals.clear_entries([mark])
+        cause = "the site's list erased another text of this note, and does not name its identifier"
+        if self._restores_withdrawn or is_double_entry_kept(record, cause):
+            return []
+        entries: list[Entry] = [(Kind.NOTE_ID, id_digest)]
+        withdrawals.record_entries(entries)
+        return entries
 
     def _is_other_note(self, record: NoteRecord, id_digest: bytes, patient: Unit | None) -> bool:
         """Ask if a removal matched by text, and gave `id_digest` to another patient's note."""

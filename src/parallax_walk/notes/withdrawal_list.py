@@ -100,7 +100,7 @@ def apply_list(withdrawals: Withdrawals, path: Path) -> None:
         if kind == Kind.PATIENT:
             suspend_merged_patients(withdrawals, value)
     for entry in new_entries:
-        withdrawals.apply_entry(*entry)
+        withdrawals.apply_entry(*entry, Kind.TEXT_MATCHED_NOTE_ID)
     id_digests = (value for kind, value in new_entries if kind == Kind.PATIENT_NOTE_ID)
     apply_patient_notes(withdrawals, id_digests)
     withdrawals.reload_entries()

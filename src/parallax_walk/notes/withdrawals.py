@@ -44,6 +44,9 @@ class Kind(StrEnum):
     RETURNED_NOTE = "returned_note"
     # Not a withdrawal: a note's identifier, then the patient of a request that matched by text.
     UNCONFIRMED_NOTE_ID = "unconfirmed_note_id"
+    # Not a withdrawal: the identifier of a note that the site's list erased by its text alone. The
+    # store may have been a backup from before the note's amendment.
+    TEXT_MATCHED_NOTE_ID = "text_matched_note_id"
     # Not a withdrawal: the value of a PATIENT_NOTE_ID entry, then a patient who had that note.
     NOTE_OWNER = "note_owner"
     # Not a withdrawal: the value of an entry that has matched no note so far.
@@ -233,8 +236,11 @@ class Withdrawals:
         for entry in entries:
             self.apply_entry(*entry)
 
-    def apply_entry(self, kind: str, value: bytes) -> None:
-        """Delete the stored notes that the entry withdraws. `apply_patient_notes` has one kind."""
+    def apply_entry(self, kind: str, value: bytes, id_kind: Kind = Kind.NOTE_ID) -> None:
+        """Delete the stored notes that the entry withdraws. `apply_patient_notes` has one kind.
+
+        `id_kind` is recorded for the identifier of a note that matches by its text.
+        """
         removed_count = self.removed_count
         tables, hashes = self.tables, self._key.decrypt_hashes(value)
         digest = self._key.digest_hash(hashes[:KEY_BYTES])
@@ -246,15 +252,17 @@ class Withdrawals:
             case Kind.NOTE_ID:
                 self.withdraw_notes("id_digest = ?", value)
             case Kind.TEXT:
-                self.withdraw_notes("text_digest = ?", digest)
+                self.withdraw_notes("text_digest = ?", digest, id_kind=id_kind)
             case Kind.TEXT_WITHOUT_PATIENT:
                 self.withdraw_notes(
                     """text_digest = ?
                     AND NOT (SELECT is_patient FROM units WHERE units.unit_id = notes.unit_id)""",
                     digest,
+                    id_kind=id_kind,
                 )
             case Kind.TEXT_OF_PATIENT:
-                self.withdraw_text(digest, tables.find_unit("digest = ?", value[KEY_BYTES:]))
+                unit = tables.find_unit("digest = ?", value[KEY_BYTES:])
+                self.withdraw_text(digest, unit, id_kind)
             case Kind.VERSION_2:
                 self._apply_version_2_entry(hashes[:KEY_BYTES], hashes[KEY_BYTES:])
         if self.removed_count > removed_count:
@@ -299,14 +307,20 @@ class Withdrawals:
             AND is_patient AND digest IS NOT folded_digest"""
         return [(Kind.PATIENT, digest) for (digest,) in self.tables.execute(query, (unit_id,))]
 
-    def withdraw_text(self, text_digest: bytes, unit: Unit | None) -> None:
+    def withdraw_text(
+        self, text_digest: bytes, unit: Unit | None, id_kind: Kind = Kind.NOTE_ID
+    ) -> None:
         if unit is not None:
             unit_id = self.tables.get_survivor(unit).unit_id
-            self.withdraw_notes("text_digest = ? AND unit_id = ?", text_digest, unit_id)
+            self.withdraw_notes(
+                "text_digest = ? AND unit_id = ?", text_digest, unit_id, id_kind=id_kind
+            )
 
-    def withdraw_notes(self, condition: str, *parameters: object) -> None:
+    def withdraw_notes(
+        self, condition: str, *parameters: object, id_kind: Kind = Kind.NOTE_ID
+    ) -> None:
         for note in self.tables.drain_notes(condition, *parameters):
-            self._withdraw_note(note, Kind.NOTE_ID)
+            self._withdraw_note(note, id_kind)
 
     def delete_note(self, note: StoredNote) -> None:
         self.tables.delete_note(note)
@@ -324,7 +338,7 @@ class Withdrawals:
         unit = self.tables.get_unit(note.unit_id)
         if unit.digest == unit.folded_digest:
             # The patient has no hash here, so the text is withdrawn whoever has it.
-            entries += [(Kind.TEXT, value)] if id_kind == Kind.NOTE_ID else []
+            entries += [(Kind.TEXT, value)] if id_kind != Kind.PATIENT_NOTE_ID else []
         elif unit.is_patient:
             entries.append((Kind.TEXT_OF_PATIENT, value + unit.digest))
         condition = "text_digest = ? AND unit_id = ? AND note_id != ?"
