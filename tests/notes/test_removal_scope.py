@@ -313,3 +313,12 @@ def test_amended_copy_of_a_removed_text_asks_after_a_restore(tmp_path, answer, e
     for options in ([f"--double-entries={answer}"], []):
         assert prepare_rows(tmp_path, (1, 1, "a"), (1, 2, "b"), options=options)["error"] is None
         assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("patient_id", [1, 2])
+def test_removed_double_entry_is_no_note_of_another_removed_patient(tmp_path, patient_id):
+    notes = [(1, "template"), (2, "template"), (3, "a")]
+    prepare_rows(tmp_path, *((1, *note) for note in notes), (3, 8, "template"), (3, 9, "c"))
+    run_remove(tmp_path, "--note-id=2", "--patient=3")
+    assert prepare_rows(tmp_path, *((patient_id, *note) for note in notes))["error"] is None
+    assert read_all_notes(tmp_path) == ["a", "template"]

@@ -161,7 +161,7 @@ class WithdrawalFilter:
         state = withdrawals.read_state((Kind.PATIENT_NOTE_ID, id_digest))
         if state is None and withdrawals.is_withdrawn((Kind.NOTE_ID, id_digest)):
             # The note may have been removed before its patient.
-            state = set(withdrawals.read_owner_states(text_hash).values()) == {1}
+            state = withdrawals.has_only_withdrawn_owners(id_digest, text_hash)
         digest = key.digest_patient_id(record.patient_id)
         patient_state = withdrawals.read_state((Kind.PATIENT, digest))
         if (

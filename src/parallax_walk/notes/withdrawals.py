@@ -47,7 +47,8 @@ class Kind(StrEnum):
     # Not a withdrawal: the identifier of a note that the site's list erased by its text alone. The
     # store may have been a backup from before the note's amendment.
     TEXT_MATCHED_NOTE_ID = "text_matched_note_id"
-    # Not a withdrawal: the value of a PATIENT_NOTE_ID entry, then a patient who had that note.
+    # Not a withdrawal: the value of a PATIENT_NOTE_ID entry or of a removed double entry, then a
+    # patient who had that note.
     NOTE_OWNER = "note_owner"
     # Not a withdrawal: the value of an entry that has matched no note so far.
     UNMATCHED = "unmatched"
@@ -112,6 +113,11 @@ class Withdrawals:
     def is_owner_withdrawn(self, id_digest: bytes) -> bool:
         """Whether `id_digest` has a NOTE_OWNER entry, and every such patient is still withdrawn."""
         return set(self._read_patient_states(Kind.NOTE_OWNER, id_digest).values()) == {1}
+
+    def has_only_withdrawn_owners(self, id_digest: bytes, text_hash: bytes) -> bool:
+        """For a removed note. The text of a double entry may be listed for other patients only."""
+        states = self._read_patient_states(Kind.NOTE_OWNER, id_digest)
+        return set((states or self.read_owner_states(text_hash)).values()) == {1}
 
     def _read_patient_states(self, kind: Kind, prefix: bytes) -> dict[bytes, int | None]:
         """The values of `kind` are a `prefix` and a patient digest."""
@@ -342,12 +348,13 @@ class Withdrawals:
         elif unit.is_patient:
             entries.append((Kind.TEXT_OF_PATIENT, value + unit.digest))
         condition = "text_digest = ? AND unit_id = ? AND note_id != ?"
-        if self.tables.find_note(condition, note.text_digest, note.unit_id, note.note_id):
+        if copy := self.tables.find_note(condition, note.text_digest, note.unit_id, note.note_id):
             # The text of a double entry is withdrawn with its last copy.
             entries = []
         if note.id_digest is not None:
             entries.append((id_kind, note.id_digest))
-            if id_kind == Kind.PATIENT_NOTE_ID and unit.digest != unit.folded_digest:
+            needs_owner = id_kind == Kind.PATIENT_NOTE_ID or (copy and unit.is_patient)
+            if needs_owner and unit.digest != unit.folded_digest:
                 entries.append((Kind.NOTE_OWNER, note.id_digest + unit.digest))
             Retractions(self.tables).write_withdrawn_version(note.id_digest, note.version)
         self.record_entries(entries)
