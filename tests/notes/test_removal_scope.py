@@ -322,3 +322,20 @@ def test_removed_double_entry_is_no_note_of_another_removed_patient(tmp_path, pa
     run_remove(tmp_path, "--note-id=2", "--patient=3")
     assert prepare_rows(tmp_path, *((patient_id, *note) for note in notes))["error"] is None
     assert read_all_notes(tmp_path) == ["a", "template"]
+
+
+def test_row_with_the_identifier_of_one_note_and_the_text_of_another_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 5, "ward"))
+    prepare_rows(tmp_path, (1, 5, "lab"), options=["--note-id-prefix=lab"])
+    with pytest.raises(UncertainSourcesError, match="--note-id-prefix"):
+        remove_records(tmp_path, {"mrn": 1, "note_id": 5, "text": "lab"})
+    assert read_all_notes(tmp_path) == ["lab", "ward"]
+
+
+@pytest.mark.parametrize("record", [{"mrn": 2, "body": "b"}, {"mrn": 2, "text": None}])
+def test_row_that_names_no_note_is_reported_after_the_other_requests(tmp_path, record):
+    prepare_rows(tmp_path, (1, 1, "a"), (2, 2, "b"))
+    report = remove_records(tmp_path, {"mrn": 1, "text": "a"}, record)
+    assert "removed nothing" in (report["error"] or "") and read_all_notes(tmp_path) == ["b"]
+    arguments = ("--notes", tmp_path / "removal.jsonl", "--skip-bad-rows")
+    assert run_remove(tmp_path, *arguments)["error"] is None

@@ -224,6 +224,11 @@ def remove_data(
             f"{len(report.unmatched):,} request(s) matched no stored note, and apply to later "
             f"imports only: {', '.join(report.unmatched[:MAX_LISTED_PROBLEM_COUNT])}"
         )
+    if reader.count_unread_rows() and not skips_bad_rows and error is None:
+        error = (
+            f"{reader.count_unread_rows():,} row(s) of --notes have neither a note identifier nor "
+            "a usable text, and removed nothing; correct them, or pass --skip-bad-rows"
+        )
     fields = asdict(report) | {"first_problems": reader.report.first_problems}
     _print_result(directory, lines, fields, error, as_json)
 

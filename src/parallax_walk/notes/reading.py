@@ -99,6 +99,10 @@ class SourceReader:
         # Files with one note each count as one export.
         self._single_note_sources: set[SourceAnswers] = set()
 
+    def count_unread_rows(self) -> int:
+        """Count the bad rows so far that may stand for a note, unlike a total or a header."""
+        return self.report.bad_row_count - self._decoration_count
+
     def read_records(self) -> Generator[SourceRecord, None, None]:
         """Raise UncertainSourcesError after the last file, once every problem is listed."""
         report = self.report

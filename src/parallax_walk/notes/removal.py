@@ -250,6 +250,14 @@ def _check_identity(tables: NoteTables, record: NoteRecord, stored: StoredNote) 
         is_same_note = tables.find_patient_unit(record.patient_id) == owner
     else:
         is_same_note = tables.find_note("text_digest = ?", text_digest) is None
+    condition = "text_digest = ? AND unit_id = ? AND id_digest IS NOT NULL"
+    if is_same_note and tables.find_note(condition, text_digest, owner.unit_id):
+        raise UncertainSourcesError(
+            record.format_location(),
+            "one stored note of this patient has this identifier, and another has this text; pass "
+            "--note-id-prefix NAME if the export numbers its notes separately, or remove the "
+            "intended note with --note-id",
+        )
     if not is_same_note:
         raise UncertainSourcesError(
             record.format_location(),
