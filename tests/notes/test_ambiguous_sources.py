@@ -289,3 +289,12 @@ def test_report_gives_the_share_of_long_notes_that_a_window_covers(tmp_path):
     content = encode_csv(["short", "x" * 100, "y" * 300])
     report = run_prepare(tmp_path, "a.csv", content, "--sequence-length=10")
     assert (report["long_note_count"], report["window_coverage"]) == (2, 0.2)
+
+
+@pytest.mark.parametrize("first_line", ["1,A-1,a", "1,1,", '1,1,"a\nb"'])
+def test_header_among_its_rows_is_refused(tmp_path, first_line):
+    table = "mrn,note_id,text\nz2,2,b\n"
+    report = run_prepare(tmp_path, "a.csv", f"{first_line}\n{table}".encode())
+    assert "--header-line" in (report["error"] or "")
+    titles = "Exported,2027-01-05,Page 1\n2027-01-05,2027-01-06\n"
+    assert run_prepare(tmp_path, "a.csv", (titles + table).encode())["added_count"] == 1

@@ -12,7 +12,12 @@ from parallax_walk.notes.formats.columns import (
     find_partition_columns,
     open_table_source,
 )
-from parallax_walk.notes.formats.header import MAX_HEADER_LINE_NUMBER, Header, require_header
+from parallax_walk.notes.formats.header import (
+    MAX_HEADER_LINE_NUMBER,
+    Header,
+    require_header,
+    split_records,
+)
 from parallax_walk.notes.formats.quoting import QUOTING_REMEDY, QuotingCheck
 from parallax_walk.notes.formats.rows import (
     MAX_NOTE_CHARACTERS,
@@ -28,6 +33,8 @@ from parallax_walk.notes.formats.values import read_values
 
 # The underline and the row count that SQL clients print, and a spreadsheet's last row.
 _REPORT_DECORATION = re.compile(r"[-+= ]{3,}|\(?\d+ rows?( affected| selected)?\)?\.?|totals?:?")
+# One word with a digit, other than the ISO 8601 date of a title.
+_IDENTIFIER = re.compile(r"(?!\d{4}-\d\d-\d\d$)(?=\D*\d)[\w-]+")
 
 
 def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
@@ -46,6 +53,8 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     except SourceFileError as error:
         raise SourceFileError(str(error), f"line {header.line_number}") from None
     answers = open_table_source(names, layout, options)
+    if options.header_line is None:
+        _check_title_lines(first_lines[: header.line_number - 1], header, layout)
     if any(line.strip() for line in first_lines[: header.line_number - 1]):
         yield Notice(f"the header is line {header.line_number}; the lines above it are skipped.")
     # A space that starts a completion or a line is part of it, unless the header is padded too.
@@ -61,6 +70,21 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
             problem = _check_fields(position, fields, header.names, layout)
             values = [*fields, *partitions.values()]
             yield problem or read_values(position, values, layout, options, answers)
+
+
+def _check_title_lines(lines: Sequence[str], header: Header, layout: Layout) -> None:
+    """Raise SourceFileError if one of `lines`, which precede `header`, may be a row."""
+    column_count = len(header.names)
+    indices = [index for index in (layout.patient, layout.note_id) if index in range(column_count)]
+    for line_number, cells in split_records(lines, header.separator):
+        identifiers = [cell.strip() for index, cell in enumerate(cells) if index in indices]
+        is_row = 1 < len(cells) <= column_count and len(identifiers) == len(indices) > 0
+        if is_row and all(map(_IDENTIFIER.fullmatch, identifiers)):
+            raise SourceFileError(
+                f"this may be a row above the header in line {header.line_number}, as after "
+                "sorting; move the header above the rows, or pass --header-line if it is a title",
+                f"line {line_number}",
+            )
 
 
 def _take_lines(lines: Iterator[str], line_count: int) -> list[str]:
