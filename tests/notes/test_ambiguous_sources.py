@@ -298,3 +298,15 @@ def test_header_among_its_rows_is_refused(tmp_path, first_line):
     assert "--header-line" in (report["error"] or "")
     titles = "Exported,2027-01-05,Page 1\n2027-01-05,2027-01-06\n"
     assert run_prepare(tmp_path, "a.csv", (titles + table).encode())["added_count"] == 1
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("suffix", ["", "|"])
+def test_unquoted_separator_before_an_empty_last_column_is_refused(tmp_path, step, suffix):
+    def prepare_lines(*rows):
+        content = "mrn|text|cosigner\n" + "".join(f"{row}{suffix}\n" for row in rows)
+        return run_prepare(tmp_path, "a.psv", content.encode())
+
+    assert prepare_lines("1|a|x", "2|b|")["added_count"] == 2
+    error = prepare_lines(*["3|c|", "4|d | e|"][::step])["error"]
+    assert f"line {3 if step == 1 else 2}: has" in (error or "")

@@ -63,11 +63,19 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     )
     lines = itertools.chain(first_lines[header.line_number :], lines)
     note_column_name = next(header.names[index] for index in layout if index is not None)
+    # A separator in any column but the last one shifts the following cells.
+    ends_with_text = len(header.names) - 1 in (layout.text, layout.completion)
+    first_row: tuple[str, int] | None = None
     for position, fields in _read_records(lines, header, layout, options, skips_spaces):
         if note_column_name in fields and _is_header(position, fields, header.names):
+            first_row = None
             yield BadRow(position, "repeats the header", is_decoration=True)
         elif any(map(str.strip, fields)):
+            field_count = len(fields)
             problem = _check_fields(position, fields, header.names, layout)
+            if not (problem or ends_with_text):
+                first_row = first_row or (position, field_count)
+                problem = _check_field_count(position, field_count, *first_row)
             values = [*fields, *partitions.values()]
             yield problem or read_values(position, values, layout, options, answers)
 
@@ -149,6 +157,21 @@ def _check_fields(
         )
         return BadRow(position, reason, is_uncertain=True)
     return None
+
+
+def _check_field_count(
+    position: str, field_count: int, first_position: str, first_count: int
+) -> BadRow | None:
+    """Trailing separators are in every row. In some only, they may follow shifted cells."""
+    if field_count == first_count:
+        return None
+    reason = (
+        f"has {max(field_count, first_count)} fields, and another row has "
+        f"{min(field_count, first_count)}; quote each field that holds a separator"
+    )
+    if field_count < first_count:
+        raise SourceFileError(reason, first_position)
+    return BadRow(position, reason, is_uncertain=True)
 
 
 def _is_header(position: str, fields: list[str], names: list[str]) -> bool:
