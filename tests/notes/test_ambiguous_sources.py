@@ -310,3 +310,10 @@ def test_unquoted_separator_before_an_empty_last_column_is_refused(tmp_path, ste
     assert prepare_lines("1|a|x", "2|b|")["added_count"] == 2
     error = prepare_lines(*["3|c|", "4|d | e|"][::step])["error"]
     assert f"line {3 if step == 1 else 2}: has" in (error or "")
+
+
+@pytest.mark.parametrize("note_id", [[7], ["a", "b"], True])
+def test_note_identifier_of_another_type_is_refused(tmp_path, note_id):
+    content = json.dumps({"mrn": 1, "note_id": note_id, "text": "a"}).encode()
+    assert "--note-id-column" in (run_prepare(tmp_path, "a.jsonl", content)["error"] or "")
+    assert run_prepare(tmp_path, "a.jsonl", content, "--note-id-column=")["added_count"] == 1

@@ -33,6 +33,8 @@ _DEFAULT_STATUSES = {
     **dict.fromkeys(("current", "final", "amended"), NoteStatus.CURRENT),
     "entered-in-error": NoteStatus.RETRACTED,
 }
+# The types whose values may mark a missing identifier.
+_OPTIONAL_ID_TYPES = (type(None), str, bytes, float, Decimal)
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0+)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
@@ -83,7 +85,10 @@ def _read_row(
         if row.status == NoteStatus.DRAFT:
             return row
     if layout.note_id is not None:
-        row.note_id = _read_identifier(values[layout.note_id])
+        row.note_id = _read_identifier(value := values[layout.note_id])
+        if row.note_id is None and value != [] and not isinstance(value, _OPTIONAL_ID_TYPES):
+            reason = "the note identifier is neither a string nor a number; check --note-id-column"
+            return BadRow(position, reason, is_uncertain=True)
     # Its identifier suffices to retract a note, so the other cells of such a row may be empty.
     is_retracted_by_id = row.status == NoteStatus.RETRACTED and row.note_id is not None
     try:
