@@ -225,3 +225,17 @@ versions = [
 assert compare_versions(*versions, time_format) == {expected_order}"""
     environment = os.environ | {"TZ": "EST5EDT,M3.2.0,M11.1.0"}
     subprocess.run([sys.executable, "-c", code], env=environment, check=True)
+
+
+def test_hl7_time_without_seconds_is_not_read_with_them(tmp_path):
+    option = "--version-format=%Y%m%d%H%M%S%z"
+    assert prepare_version(tmp_path, "a", "20270105200500-0500", option) is None
+    assert "--version-format" in (prepare_version(tmp_path, "b", "202701052010-0500") or "")
+
+
+def test_hl7_times_of_different_precision_ask_if_their_order_is_in_doubt(tmp_path):
+    assert prepare_version(tmp_path, "a", "202701052000") is None
+    assert prepare_version(tmp_path, "b", "20270105200500") is None
+    assert "precision" in (prepare_version(tmp_path, "c", "202701052010") or "")
+    assert prepare_version(tmp_path, "c", "20270105201000") is None
+    assert read_all_notes(tmp_path) == ["c"]

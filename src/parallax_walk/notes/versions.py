@@ -18,6 +18,11 @@ _TIME_PREFIX = "@"
 _OFFSET_SEPARATOR = " "
 _NUMBER = re.compile(r"\d{1,20}(\.\d{1,20})?")
 _DOTTED_NUMBER = re.compile(r"\d{1,20}(\.\d{1,20}){0,9}")
+_COMPACT_TIME_FORMAT = re.compile(r"%Y%m%d(%[HMS])+")
+# An HL7 time without a zone, with a precision from days to fractions of a second.
+_COMPACT_TIME = re.compile(
+    r"(19|20)\d\d(0[1-9]|1[0-2])[0-3]\d([0-2]\d([0-5]\d([0-5]\d(\.\d+)?)?)?)?"
+)
 
 # A float of format version 3 in this range, the years 1973 to 2103, is taken for a timestamp.
 _MIN_TIMESTAMP_S, _MAX_TIMESTAMP_S = 1e8, 4.2e9
@@ -75,6 +80,16 @@ def compare_versions(version: Version, other: Version, version_format: str | Non
     if version_format == DOTTED_FORMAT or any(number.count(".") > 1 for number in numbers):
         return dotted_order
     order = _compare_values(*map(float if has_float else Decimal, numbers))
+    if (
+        version_format != DECIMAL_FORMAT
+        and len(parts[0][0]) != len(parts[1][0])
+        and all(map(_COMPACT_TIME.fullmatch, numbers))
+        and order == -_compare_values(*(Decimal(number.ljust(14, "0")) for number in numbers))
+    ):
+        raise ValueError(
+            "this note's versions may be times of different precision; export each as "
+            "YYYYMMDDHHMMSS, or pass --version-format decimal if they are numbers"
+        )
     if order != dotted_order and version_format != DECIMAL_FORMAT and (order or not has_float):
         raise ValueError(
             "the order of this note's versions is in doubt; pass --version-format dotted if 1.10 "
@@ -111,6 +126,10 @@ def _parse_time(text: str, time_format: str | None) -> datetime | None:
     if time_format and "%" in time_format:
         with contextlib.suppress(ValueError, re.error):
             time = datetime.strptime(text, time_format)
+            # HL7 may omit the seconds, and strptime would read 201000 from 2010 as 20:01:00.
+            match = _COMPACT_TIME_FORMAT.match(time_format)
+            if match and not text.startswith(time.strftime(match[0])):
+                return None
             # Without its leading zero, 01052027 would be read as 10/5/2027.
             if not text.isdigit() or "%f" in time_format or time.strftime(time_format) == text:
                 return time
