@@ -383,3 +383,12 @@ def test_second_host_of_a_server_is_asked_about_once(tmp_path, has_replacement):
         assert prepare_document(10 + number, "proxy.example", *options, **fields) is None
     assert read_all_notes(tmp_path) == (["11", "12"] if has_replacement else ["1", "11", "12", "2"])
     assert "another server" in prepare_document(21, "b.example")
+
+
+def test_answer_to_keep_a_note_prevails_over_a_retraction_with_its_text(tmp_path):
+    header = ("mrn", "note_id", "text", "state", "changed")
+    options = ["--status-column=state", "--version-column=changed", "--deleted-notes=keep"]
+    rows = [(1, 1, "b", "entered-in-error", ""), (1, 1, "b", "final", 2)]
+    for _ in range(2):
+        assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+        assert read_all_notes(tmp_path) == ["b"]
