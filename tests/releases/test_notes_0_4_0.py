@@ -394,3 +394,16 @@ def test_backup_beside_the_remaining_log_is_refused(sites, backup_name):
 def test_number_matches_its_earlier_form_with_an_exponent(sites):
     assert run_remove(sites["exponent"], "--patient=100001")["removed_count"] == 0
     assert run_remove(sites["exponent"], "--patient=100000")["removed_count"] == 1
+
+
+def test_one_colliding_record_number_hides_no_changed_subject_form(sites):
+    subjects = [("1", "48211"), ("2", "48212"), ("9", "3")]
+    resources = []
+    for resource_id, value in subjects:
+        identifier = {"system": "urn:mrn", "value": value}
+        resources += [
+            build_document(f"new {value}", id=f"n{value}", subject={"identifier": identifier}),
+            {"resourceType": "Patient", "id": resource_id, "identifier": [identifier]},
+        ]
+    report = run_unanswered(sites["fhir_ids"], "b.ndjson", encode_json_lines(resources))
+    assert "--moved-notes" in (report["error"] or "")

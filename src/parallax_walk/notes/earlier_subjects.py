@@ -14,12 +14,12 @@ _SETTING_PREFIX = "earlier_subject_forms "
 
 
 class EarlierSubjects:
-    """Valid for one import. A source that names any patient of format 3 has kept its form."""
+    """Valid for one import. A source has kept its form if it mostly names patients of format 3."""
 
     def __init__(self, withdrawals: Withdrawals, patients: PatientTracker) -> None:
         self._withdrawals, self._tables, self._patients = withdrawals, withdrawals.tables, patients
         self._last_unit_id = self._tables.writer.read_setting("last_version_3_unit_id")
-        # These three are by `note_id_prefix`.
+        # These four are by `note_id_prefix`.
         self._replaced_forms: dict[str, list[str]] = {
             name.removeprefix(_SETTING_PREFIX): json.loads(value)
             for name, value in self._tables.writer.read_rows("SELECT * FROM settings")
@@ -27,6 +27,7 @@ class EarlierSubjects:
         }
         self._candidates: dict[str, dict[object, PatientForms]] = collections.defaultdict(dict)
         self._subject_digests: dict[str, set[bytes]] = collections.defaultdict(set)
+        self._earlier_digests: dict[str, set[bytes]] = collections.defaultdict(set)
         self._unanswered_links: list[PatientLink] = []
 
     def record_forms(self, forms: PatientForms) -> None:
@@ -40,12 +41,17 @@ class EarlierSubjects:
         prefix = source.note_id_prefix or ""
         if source.names or record.patient_id is None or not self._may_have_changed(prefix):
             return
-        self._subject_digests[prefix].add(self._tables.key.digest_patient_id(record.patient_id))
+        digest = self._tables.key.digest_patient_id(record.patient_id)
+        self._subject_digests[prefix].add(digest)
         if prefix not in self._replaced_forms and self._is_earlier_patient(record.patient_id):
-            self._write_replaced_forms(prefix, [])
+            self._earlier_digests[prefix].add(digest)
 
     def link_patients(self, move_answer: str | None) -> None:
         """Call it before `resolve_patients`."""
+        # In a new form, a value may equal an earlier patient's by coincidence.
+        for prefix, digests in self._earlier_digests.items():
+            if len(digests) > len({link.patient_id for _, link in self._list_links(prefix)}):
+                self._write_replaced_forms(prefix, [])
         for prefix in self._candidates:
             links = self._list_links(prefix)
             if links and prefix not in self._replaced_forms:
