@@ -317,3 +317,8 @@ def test_note_identifier_of_another_type_is_refused(tmp_path, note_id):
     content = json.dumps({"mrn": 1, "note_id": note_id, "text": "a"}).encode()
     assert "--note-id-column" in (run_prepare(tmp_path, "a.jsonl", content)["error"] or "")
     assert run_prepare(tmp_path, "a.jsonl", content, "--note-id-column=")["added_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="an exporter of trailing separators writes the same file")
+def test_unquoted_separator_in_the_only_row_is_refused(tmp_path):
+    assert run_prepare(tmp_path, "a.psv", b"mrn|text|cosigner\n4|d | e|\n")["error"]
