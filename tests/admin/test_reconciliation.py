@@ -141,6 +141,25 @@ def test_history_of_the_copy_with_fewer_recoveries_is_kept(authorities):
     assert list(merged.conflicting_recoveries) == parents[1].recovery_histories
 
 
+@pytest.mark.parametrize("ordering_index", [0, 1])
+def test_order_of_one_copy_is_withdrawn_if_both_recovered(authorities, ordering_index):
+    sign_recoveries(authorities, (1, 2))
+    sign_edit(authorities[ordering_index], changes.order_rollback, FIRST_VERSION)
+    merged, warnings = sign_reconciliation(authorities[0], [authorities[1].load_manifest()], True)
+    assert merged.rollback is None
+    assert any("step 3 is withdrawn" in warning for warning in warnings)
+
+
+@pytest.mark.parametrize(("recovering_index", "is_kept"), [(0, False), (1, True)])
+def test_incoming_order_is_kept_only_with_its_ledger(authorities, recovering_index, is_kept):
+    sign_setting(authorities[0], "walk.publish_interval_s=5")
+    sign_recoveries([authorities[recovering_index]], [1])
+    incoming = sign_edit(authorities[1], changes.order_rollback, FIRST_VERSION)
+    merged, warnings = sign_reconciliation(authorities[0], [incoming])
+    assert merged.rollback == (incoming.rollback if is_kept else None)
+    assert any("step 3 is withdrawn" in warning for warning in warnings) != is_kept
+
+
 def sign_random_edit(authority, generator):
     manifest = authority.load_manifest()
     first, second = generator.sample(sorted(list_member_ids(manifest)), 2)

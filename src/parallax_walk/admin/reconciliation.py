@@ -51,9 +51,11 @@ def sign_reconciliation(
                 merged = revoke_certificates(
                     merged, (), get_sites_by_id(merged)[site_id].public_keys
                 )
-            order = _merge_orders(kept, incoming, base, serial if is_unpushed else None)
+            order = _merge_orders(kept, incoming, base, merged, serial if is_unpushed else None)
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
+            if order is None and incoming.rollback != (base and base.rollback):
+                warnings += _describe_order(incoming, merged)
             if merged.conflicting_recoveries:
                 warnings.append(
                     "each copy signed its own recovery, so the walk stays stopped after the push; "
@@ -90,16 +92,24 @@ def _list_revoked_ids(authority: Authority, manifest: Manifest | None) -> set[st
 
 
 def _merge_orders(
-    kept: Manifest, incoming: Manifest, base: Manifest | None, new_serial: int | None
+    kept: Manifest,
+    incoming: Manifest,
+    base: Manifest | None,
+    merged: Manifest,
+    new_serial: int | None,
 ) -> Rollback | None:
     """`new_serial` is None if a node may have carried out the order of `kept` already.
 
     The ledger treats each order up to the serial of its last rollback as carried out, and the
-    other history may have used a higher serial.
+    other history may have used a higher serial. A ledger that a recovery in `merged` abandons
+    cannot show that it has carried out an order, so the kept ledger would repeat it.
     """
-    if kept.rollback in (incoming.rollback, base and base.rollback):
+    if kept.rollback == incoming.rollback:
         return incoming.rollback
-    if kept.rollback is None or new_serial is None:
+    if kept.rollback == (base and base.rollback):
+        has_same_ledger = incoming.recovery_histories == merged.recovery_histories
+        return incoming.rollback if has_same_ledger else None
+    if kept.rollback is None or new_serial is None or merged.conflicting_recoveries:
         return None
     return replace(kept.rollback, serial=new_serial)
 
