@@ -211,6 +211,38 @@ def test_unpushed_plan_is_replaced_when_newer_weights_return(node, tmp_path, is_
     assert (record.generation, record.weights_hash) == (2, b"30")
 
 
+def test_signed_choice_of_another_history_is_neither_pushed_nor_replaced(node, tmp_path):
+    plan_recovery = node.plan_recovery
+
+    def plan_with_choice():
+        plan = plan_recovery()
+        details = replace(
+            plan.entry.record.recovery,
+            earlier_recovery_ids=((node.surviving_step, 0),),
+            reconciled_generation=1,
+        )
+        return replace(plan, entry=Entry(plan.entry.record.replace_fields(recovery=details), b""))
+
+    node.plan_recovery = plan_with_choice
+    node.run_recover(answers="y\nn\n")
+    fence = node.signed
+    node.run_recover(answers="y\n")
+    node.install_manifest(fence)
+    signed, request_file = node.authority.read_signed_manifest(), tmp_path / "request.json"
+    node.surviving_step = 30
+    node.run_recover("--write-request", request_file)
+    options = (request_file, "--yes", "--authority", node.authority.directory)
+    for run_step in (
+        functools.partial(push_manifest, node, signed),
+        functools.partial(node.run_recover, "--yes"),
+        functools.partial(run_command, "consortium", "sign-recovery", *options),
+    ):
+        with pytest.raises(ConfigurationError, match="does not keep the history"):
+            run_step()
+    assert (node.signed, node.authority.read_signed_manifest()) == (fence, signed)
+    assert push_manifest(node, signed, force=True).started_generation == 1
+
+
 def test_later_manifests_keep_the_settings_of_step_0(node):
     manifest = first = node.manifest
     for rate in (0.01, 0.02):

@@ -7,7 +7,8 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.errors import ConfigurationError
-from parallax_walk.protocol.records import get_quorum_size
+from parallax_walk.protocol.forks import has_same_election
+from parallax_walk.protocol.records import Record, get_quorum_size
 from parallax_walk.serving.client import Client
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 from parallax_walk.waiting import poll_condition
@@ -35,15 +36,49 @@ def is_recovery_pending(manifest: Manifest) -> bool:
 
 
 def has_newer_weights(plan: RecoveryPlan, manifest: Manifest) -> bool:
-    """Return whether `plan` keeps more than the plan that `manifest` signs for its generation."""
+    """Return whether `plan` keeps more than the plan that `manifest` signs for its generation.
+
+    Raise ConfigurationError if they keep different histories. Every successor of `manifest`
+    carries its choice, so a replacement would delete the weights of `plan`.
+    """
     record = plan.entry.record
     if manifest.recovery is None or is_recovery_pending(manifest):
         return False
     signed = manifest.recovery.record
     if record.generation != signed.generation or not (record.recovery and signed.recovery):
         return False
+    if _has_other_history(record, signed):
+        raise ConfigurationError(
+            f"the recovery plan in manifest {manifest.serial} does not keep the history of the "
+            "node at --url, and a signed choice of a history cannot be replaced. Carrying it out "
+            "deletes that node's updates, so first copy its state directory if you may need them. "
+            "Then run `parallax consortium push` at the node that made the signed plan, or with "
+            "--force at any node"
+        )
     is_newer = record.recovery.source_step >= signed.recovery.source_step
     return bool(signed.recovery.loss) and is_newer and record.weights_hash != signed.weights_hash
+
+
+def _has_other_history(record: Record, signed: Record) -> bool:
+    """Return whether two plans of a generation choose a history, and not provably the same."""
+    details, signed_details = record.recovery, signed.recovery
+    assert details is not None
+    assert signed_details is not None
+    parent_generation = max((item for _, item in details.earlier_recovery_ids), default=0)
+    has_fork, has_signed_fork = (
+        any(election.generation == parent_generation for election in item.kept_elections)
+        for item in (details, signed_details)
+    )
+    if not (has_fork or has_signed_fork or details.reconciled_generation == record.generation):
+        return False
+    if details.earlier_recovery_ids != signed_details.earlier_recovery_ids:
+        return True
+    if has_signed_fork:
+        # `signed` also abandons later elections of the history that it keeps.
+        return record.election_id != signed.election_id
+    # A recovery record lists the elections of its parent.
+    parents = (item.replace_fields(slot=item.slot - 1) for item in (record, signed))
+    return not has_same_election(*parents)
 
 
 def is_plan_outdated(client: Client, current: Manifest, manifest: Manifest) -> bool:
