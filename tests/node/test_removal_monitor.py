@@ -3,12 +3,16 @@
 import asyncio
 import time
 
+import pytest
+
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.node.removal_monitor import POLL_INTERVAL_S, RemovalMonitor
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.waiting import wait_until
 from tests.admin.consortia import run_command
+from tests.engine.test_failing_candidate import drop_sent_weights
 from tests.simulator.scripted import ScriptedSimulation
+from tests.simulator.test_lookahead import get_newest_route
 
 
 def test_removal_is_noticed_and_reading_is_not(tmp_path):
@@ -48,3 +52,41 @@ def test_early_result_is_dropped_and_trained_again():
     assert simulation.loop.run_until(lambda: "proposed" in events, 30)
     assert events.index("early_visit_dropped") < events.index("early_visit_started")
     assert events.index("early_visit_started") < events.index("proposed")
+
+
+@pytest.mark.parametrize(
+    ("has_removal", "starts_next_visit"), [(False, False), (True, False), (True, True)]
+)
+def test_discarded_result_is_not_proposed_again_after_a_removal(has_removal, starts_next_visit):
+    simulation, losses = ScriptedSimulation(8, lookahead_depth=16), []
+    simulation.wait_for_saves(30)
+    predecessor, site = get_newest_route(simulation)[1:3]
+    trainer, is_removal_noticed = simulation.hosts[site].trainer, False
+    start_visit = trainer.start_visit
+
+    def reset_monitor_and_start_visit(*arguments, **options):
+        nonlocal is_removal_noticed
+        is_removal_noticed = False
+        start_visit(*arguments, **options)
+
+    def record_update(now, author, event, fields):
+        nonlocal is_removal_noticed
+        if author == site and event == "proposed" and fields["kind"] == "update":
+            # The simulated loss is random, so it identifies a result.
+            losses.append(fields["loss"])
+            is_removal_noticed = has_removal and len(losses) == 1
+            if not starts_next_visit:
+                simulation.hosts[site].engine._lookahead._may_start_visit = lambda _: False
+
+    trainer.start_visit = reset_monitor_and_start_visit
+    trainer.has_removed_notes = lambda: is_removal_noticed
+    simulation.listeners.append(record_update)
+    # The election discards the update of `predecessor` and every later record.
+    drop_sent_weights(simulation, predecessor)
+    assert simulation.loop.run_until(lambda: losses, 5)
+    if starts_next_visit:
+        assert simulation.loop.run_until(lambda: not is_removal_noticed, 1)
+    simulation.stop_sites([predecessor])
+    assert simulation.loop.run_until(lambda: len(losses) > 1, 30)
+    assert simulation.event_counts["regeneration_started"]
+    assert (losses[1] == losses[0]) != has_removal

@@ -143,6 +143,8 @@ class Lookahead:
         visit = EarlyVisit(record, max_age, manifest.serial, position, now)
         self._started_at_step = tail.step
         self._set_visit(visit)
+        # `start_visit` resets `has_removed_notes`, which then no longer covers an earlier result.
+        self._proposed = None
         context.host.trainer.start_visit(
             manifest,
             entry.weights,
