@@ -98,3 +98,24 @@ def test_holder_gives_up_a_visit_that_never_ends(lookahead_depth):
     trainer.start_visit = lambda *arguments, **options: delattr(trainer, "start_visit")
     assert wait_for_event(simulation, "visit_failed") == 0
     simulation.wait_for_saves(8, timeout_s=10)
+
+
+def test_lossy_recovery_repeats_only_the_turns_that_it_lost():
+    simulation, turns = ScriptedSimulation(7), {}
+
+    def record_turn(now, site, event, fields):
+        if event == "proposed" and fields["kind"] == Kind.UPDATE:
+            parent, entry = simulation.hosts[site].engine.replica.latest.chain.entries[-2:]
+            turns[entry.record.hash] = decode_walk_state(parent.walk_state).round, site
+
+    simulation.listeners.append(record_turn)
+    simulation.wait_for_saves(8)
+    backups = simulation.create_backups()
+    simulation.wait_for_saves(10)
+    simulation.restore_sites(simulation.sites, backups, "file_copy")
+    simulation.start_sites(simulation.sites)
+    assert simulation.expect_recovery()
+    simulation.wait_for_saves(14)
+    kept_turns = [turns[item.hash] for item in simulation.checker.chosen if item.hash in turns]
+    assert len(set(turns.values())) < len(turns)
+    assert len(set(kept_turns)) == len(kept_turns) > 20
