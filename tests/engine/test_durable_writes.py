@@ -319,7 +319,7 @@ def test_elected_record_lowers_neither_the_manifest_serial_nor_the_walk_time(par
         chain.tail, Kind.SKIP, 0, chain.entries[0].walk_state, manifest_serial=parent_serial
     )
     entry, _ = create_elected_entry(
-        engine.context, chain.append_entry(parent), Candidacy(Ballot(9, 0, 1), None), 2.0
+        engine.context, chain.append_entry(parent), Candidacy(Ballot(9, 0, 1), None), (), 2.0
     )
     assert entry.record.manifest_serial == max(parent_serial, simulation.manifest.serial)
     assert entry.record.walk_time_ms == parent.record.walk_time_ms + 2000

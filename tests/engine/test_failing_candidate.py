@@ -2,10 +2,12 @@
 
 import pytest
 
+from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.messages import DiffChunk, WeightsChunk, WeightsRequest
 from parallax_walk.overlay.router import TOKEN_PRIORITY
 from parallax_walk.protocol.records import Kind
 from tests.simulator.scripted import ScriptedSimulation
+from tests.simulator.test_turn_endings import wait_for_event
 
 
 def drop_weights(simulation, site, shows_progress):
@@ -110,3 +112,39 @@ def test_acceptor_that_gives_way_is_no_receiver_in_that_election():
     regenerations = [item for item in simulation.checker.chosen if item.kind is Kind.REGENERATE]
     assert regenerations[-1].next_holder.site != site
     assert site in simulation.hosts[site].engine.context.topology.get_view().trainable
+
+
+def list_failed_sites(simulation):
+    """Return a list that gains the site of each later `visit_failed` event."""
+    sites = []
+    simulation.listeners.append(
+        lambda now, site, event, fields: event == "visit_failed" and sites.append(site)
+    )
+    return sites
+
+
+@pytest.mark.parametrize("lookahead_depth", [0, 3])
+@pytest.mark.parametrize("role", ["first_acceptor", "last_acceptor", "other"])
+def test_site_that_cannot_send_weights_leaves_the_route(role, lookahead_depth):
+    simulation = ScriptedSimulation(8, walk=WalkSettings(), lookahead_depth=lookahead_depth)
+    acceptors = simulation.list_acceptors()
+    sites = {"first_acceptor": acceptors[:1], "last_acceptor": acceptors[-1:]}
+    (site,) = sites.get(role, simulation.list_others(acceptors))
+    failed_sites = list_failed_sites(simulation)
+    drop_sent_weights(simulation, site)
+    # The second failure costs 8 rounds, and the third more than the rest of these 15.
+    simulation.wait_for_saves(15 * 7, timeout_s=300)
+    assert simulation.event_counts["regenerated"] == 3
+    assert failed_sites == [site] * 3
+
+
+def test_update_that_an_outage_discards_is_no_failed_visit():
+    simulation = ScriptedSimulation(8, walk=WalkSettings())
+    site = wait_for_event(simulation, "visit_started")
+    simulation.set_isolated([site], True)
+    assert wait_for_event(simulation, "proposed", kind="update") == site
+    simulation.wait_for_saves(3)
+    simulation.set_isolated([site], False)
+    simulation.wait_for_saves(30)
+    assert simulation.event_counts["regenerated"] == 1
+    assert simulation.event_counts["visit_failed"] == 0

@@ -1,5 +1,6 @@
 """Filling in the record that a candidate appends to the chain that it adopts."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 from parallax_walk.engine import timeouts
@@ -78,18 +79,21 @@ def _choose_sites(context: Context, parent: Record) -> list[int]:
     return complete_committee(context.topology.get_view(), current, parent.hash)
 
 
-def _has_discarded_update(candidacy: Candidacy, parent: Record) -> bool:
+def _has_discarded_update(candidacy: Candidacy, observed: Iterable[Entry], parent: Record) -> bool:
+    promised = (entry for item in candidacy.promises.values() for entry in item.chain.entries)
     return any(
         entry.record.parent_hash == parent.hash and entry.record.kind is Kind.UPDATE
-        for promise in candidacy.promises.values()
-        for entry in promise.chain.entries
+        for entry in (*promised, *observed)
     )
 
 
 def create_elected_entry(
-    context: Context, chain: Chain, candidacy: Candidacy, stall_s: float
+    context: Context, chain: Chain, candidacy: Candidacy, observed: Iterable[Entry], stall_s: float
 ) -> tuple[Entry, tuple[int, ...]] | None:
-    """Return the child of the tail of `chain` and its route, or None if nothing is due."""
+    """Return the child of the tail of `chain` and its route, or None if nothing is due.
+
+    `observed` are the uncommitted entries that this site knows, with or without their weights.
+    """
     topology, parent, walk_state = context.topology, chain.tail, chain.entries[-1].walk_state
     route: tuple[int, ...] = ()
     changes: dict[str, object]
@@ -98,7 +102,7 @@ def create_elected_entry(
         committee = create_committee(context, _choose_sites(context, parent), parent)
         changes = {"next_holder": None, "next_acceptors": committee}
     elif walk := plan_repaired_walk(
-        context, chain, stall_s, _has_discarded_update(candidacy, parent)
+        context, chain, stall_s, _has_discarded_update(candidacy, observed, parent)
     ):
         route, walk_state = walk.route, encode_walk_state(walk)
         path = context.network.get_path(route[0], parent.diff_size)

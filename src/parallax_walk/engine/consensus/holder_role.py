@@ -13,6 +13,7 @@ from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
 from parallax_walk.engine.visits.turn import Handoff, Turn
+from parallax_walk.engine.visits.undelivered_update import UndeliveredUpdateMonitor
 from parallax_walk.engine.visits.walk_clock import WalkClock
 from parallax_walk.engine.weights.cache import CachedWeights, UnappliedDiff
 from parallax_walk.engine.weights.store import WeightStore
@@ -48,8 +49,9 @@ class HolderRole:
         self._publisher = publisher
         self._lookahead = lookahead
         self._clock = WalkClock(context)
+        self._update_monitor = UndeliveredUpdateMonitor(context)
         self._turn: Turn | None = None
-        self._heartbeat_at = 0.0
+        self._heartbeat_at = self._turn_started_at = 0.0
         # The weights of saves for which a turn has already timed out.
         self._overdue_hashes: set[bytes] = set()
         self._writable_at = context.get_time()
@@ -63,6 +65,7 @@ class HolderRole:
         replica, now = self._replica, self._context.get_time()
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
+        self._update_monitor.check_chain(replica.latest.chain, self._turn_started_at)
         if replica.environment.can_write:
             self._writable_at = now
         if holder.can_take_token(replica.state):
@@ -113,7 +116,7 @@ class HolderRole:
             self._clock.take_local_time(entry.record),
             self.poll,
         )
-        self._heartbeat_at = turn.received_at
+        self._heartbeat_at = self._turn_started_at = turn.received_at
 
     def _can_commit_soon(self) -> bool:
         settings, chain = self._context.manifest.walk, self._replica.latest.chain
@@ -184,6 +187,7 @@ class HolderRole:
         update = handoff.update
         if isinstance(update, CachedWeights):
             self._weights.add(update)
+        self._update_monitor.record_proposal(handoff.entry.record)
         self._proposer.propose(ProposeChild(handoff.entry), handoff.route, update)
         if isinstance(update, UnappliedDiff):
             record = handoff.entry.record
@@ -200,7 +204,9 @@ class HolderRole:
         self._drop_token(turn, cause)
         chain = self._replica.latest.chain
         message = Resign([entry.record.hash for entry in chain.entries])
-        self._context.network.multicast({voter.site for voter in chain.get_voters()}, message)
+        sites = {voter.site for voter in chain.get_voters()}
+        sites.update(entry.record.author for entry in chain.entries[1:])
+        self._context.network.multicast(sites, message)
 
     def _receive_rejection(self, origin: int, rejection: Reject) -> None:
         state = self._replica.state

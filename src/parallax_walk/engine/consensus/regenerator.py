@@ -13,6 +13,7 @@ from parallax_walk.engine.consensus.watchdog import Watchdog
 from parallax_walk.engine.consensus.weight_search import WeightSearch
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest
+from parallax_walk.engine.visits.undelivered_update import UNDELIVERED_MESSAGE
 from parallax_walk.engine.weights.sources import get_acceptor_sites, get_recent_holder_sites
 from parallax_walk.engine.weights.store import WeightStore
 from parallax_walk.overlay.router import TOKEN_PRIORITY
@@ -162,7 +163,7 @@ class Regenerator:
         )
         if has_won or now < self._demoted_until:
             self._undelivered_update, self._demoted_until = update, now + timeouts.DEMOTION_S
-            context.log_event(events.VisitFailed(update.slot, "the update reached no quorum"))
+            context.log_event(events.VisitFailed(update.slot, UNDELIVERED_MESSAGE))
             context.visit_backoff.record_failure(now - self._replica.committed_at)
             self.has_undelivered_update = True
             context.request_poll()
@@ -279,7 +280,9 @@ class Regenerator:
         stall_s = context.get_time() - self._replica.committed_at
         if chain.closes_term:
             self._proposer.propose(ProposeElected(None, self._unobtainable_hashes), ())
-        elif elected := elected_records.create_elected_entry(context, chain, candidacy, stall_s):
+        elif elected := elected_records.create_elected_entry(
+            context, chain, candidacy, self._replica.state.uncommitted.values(), stall_s
+        ):
             entry, route = elected
             self._proposer.propose(ProposeElected(entry, self._unobtainable_hashes), route)
 

@@ -30,6 +30,10 @@ class VisitBackoff:
     def is_suspended(self) -> bool:
         return self._get_time() < self._suspended_until
 
+    @property
+    def has_last_visit_failed(self) -> bool:
+        return self._failure_count > 0 and not self._success_count
+
     def describe_suspension(self) -> str | None:
         if not self.is_suspended:
             return None
