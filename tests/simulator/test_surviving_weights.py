@@ -300,6 +300,23 @@ def test_finished_rollback_to_an_abandoned_version_is_not_repeated():
     assert "manifest 2 is dropped" in simulation.checker.plans[-1].explanation
 
 
+def test_finished_rollback_does_not_replace_weights_from_beyond_the_restored_ledger():
+    simulation = ScriptedSimulation(5)
+    simulation.wait_for_saves(10)
+    target, backups = simulation.checker.chosen[-1].published, simulation.create_backups()
+    simulation.sign_manifest(replace(order_rollback(simulation.manifest, target), serial=2))
+    simulation.install_newest_manifest(0)
+    simulation.wait_for_saves(10)
+    saved_step = get_saved_step(simulation)
+    for backup, current in zip(backups, simulation.create_backups(), strict=True):
+        backup.blobs |= current.blobs
+    restore_all_sites(simulation, backups)
+    assert recover_walk(simulation).source_step >= saved_step
+    simulation.wait_for_saves(5)
+    assert not [record for record in simulation.checker.chosen if record.kind == "rollback"]
+    assert "manifest 2 is dropped" in simulation.checker.plans[-1].explanation
+
+
 def test_repeated_rollback_to_step_0_does_not_outrank_backups_that_are_found_later():
     simulation = ScriptedSimulation(3, walk=RARE_VERSIONS)
     manifest = simulation.manifest

@@ -137,8 +137,10 @@ def is_order_obsolete(point: RecoveryPoint, is_target_kept: bool) -> bool:
     surviving ledger, or bring back an abandoned version whenever some site returns with it.
     """
     parent, weights = point.parent.record, point.weights
-    is_ledger_lost = not parent.has_walk_started and weights.weights_hash != parent.weights_hash
-    return is_ledger_lost or not is_target_kept
+    is_beyond_ledger = weights.weights_hash != parent.weights_hash and (
+        weights.step > parent.step or not parent.has_walk_started
+    )
+    return is_beyond_ledger or not is_target_kept
 
 
 def describe_recovery(record: Record) -> str:

@@ -244,7 +244,11 @@ class RecoveryPlanner:
                 point, order.is_import or order.version.weights_hash in kept_hashes
             ):
                 dropped_serial = order.serial
-            outcome = "dropped" if dropped_serial else "then carried out, unless you cancel it"
+            outcome = (
+                "dropped; order it again if you still need it"
+                if dropped_serial
+                else "then carried out, unless you cancel it"
+            )
             order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
         steps = [label.step for item in site_inventories.values() for label in item.labels]
         steps += (report.latest.chain.tail.step for report in reports.values())
