@@ -8,9 +8,12 @@ import msgspec
 from parallax_walk.protocol.records import Entry
 from parallax_walk.training.contribution import BudgetStatus, Contribution
 
+REKEY_FIX = "run `parallax site rekey`, and send the request to the authority"
+
 
 class PauseCause(StrEnum):
     REMOVED = "removed"
+    REVOKED = "revoked"
     MANIFEST_CONFLICT = "manifest_conflict"
     FORK = "fork"
     NEEDS_RECOVERY = "needs_recovery"

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.status import PauseCause
 from tests.engine.test_hidden_forks import HIDING_ELECTION_COUNT, delete_all_rows
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -11,49 +12,115 @@ STALE_SITE = 0
 
 def create_simulation_with_stale_site():
     simulation = ScriptedSimulation(5)
-    others = simulation.list_others([STALE_SITE])
     simulation.stop_sites([STALE_SITE])
+    expire_history(simulation)
+    simulation.start_site(STALE_SITE)
+    simulation.loop.run_for(10)
+    assert "has the ledger rows" in simulation.get_pause(STALE_SITE).reason
+    return simulation
+
+
+def expire_history(simulation):
+    others = simulation.list_others([STALE_SITE])
     for _ in range(HIDING_ELECTION_COUNT):
         simulation.stop_sites(others)
         simulation.start_sites(others)
         simulation.wait_for_saves(3)
     delete_all_rows(simulation, others)
-    simulation.start_site(STALE_SITE)
-    simulation.loop.run_for(10)
-    if "has the ledger rows" not in simulation.get_pause(STALE_SITE).reason:
-        pytest.fail("STALE_SITE does not report missing ledger rows")
-    return simulation
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an empty site adopts the first certificate it gets"
-)
+def wipe_site(simulation, site):
+    simulation.stop_sites([site])
+    simulation.machines[site].wipe_disk(simulation.create_disk(), simulation.loop.now)
+
+
+def wait_for_rejoin(simulation, site):
+    replica = simulation.hosts[site].engine.replica
+    assert simulation.loop.run_until(lambda: replica.has_rejoined, 30)
+
+
 def test_empty_site_catches_up_although_a_stale_neighbor_connects_first():
     simulation, empty_site = create_simulation_with_stale_site(), 1
     others = simulation.list_others([STALE_SITE, empty_site])
-    simulation.stop_sites([empty_site])
-    simulation.machines[empty_site].wipe_disk(simulation.create_disk(), simulation.loop.now)
+    wipe_site(simulation, empty_site)
     simulation.set_isolated(others, True)
     simulation.start_site(empty_site)
     simulation.loop.run_for(3)
+    reason = simulation.get_pause(empty_site).reason
+    assert "neighbor and a majority" in reason and "s000 cannot catch up" in reason
     simulation.set_isolated(others, False)
-    replica = simulation.hosts[empty_site].engine.replica
-    assert simulation.loop.run_until(lambda: replica.is_caught_up, 30)
+    wait_for_rejoin(simulation, empty_site)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a resumption awaits a site that cannot catch up"
-)
+def test_empty_site_ignores_an_isolated_neighbor_that_considers_itself_caught_up():
+    simulation, empty_site = ScriptedSimulation(5), 1
+    others = simulation.list_others([STALE_SITE, empty_site])
+    simulation.set_isolated([STALE_SITE], True)
+    expire_history(simulation)
+    simulation.wait_for_saves(3)
+    wipe_site(simulation, empty_site)
+    simulation.set_isolated(others, True)
+    simulation.set_isolated([STALE_SITE], False)
+    simulation.start_site(empty_site)
+    simulation.loop.run_for(10)
+    assert simulation.get_status(STALE_SITE).is_caught_up
+    assert simulation.get_status(empty_site).live_neighbors == ["s000"]
+    simulation.set_isolated(others, False)
+    wait_for_rejoin(simulation, empty_site)
+
+
 def test_walk_resumes_after_a_blackout_with_a_stale_acceptor():
     simulation = create_simulation_with_stale_site()
+    anchor = simulation.hosts[STALE_SITE].engine.replica.anchor
     simulation.cut_power(simulation.sites)
     simulation.start_sites(simulation.sites)
     simulation.expect_resumption()
+    assert simulation.hosts[STALE_SITE].engine.replica.anchor == anchor
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="get_pause ignores revoked_public_keys"
-)
+def test_resumption_awaits_the_report_of_a_stale_site():
+    simulation = create_simulation_with_stale_site()
+    simulation.cut_power(simulation.sites)
+    simulation.start_sites(simulation.list_others([STALE_SITE]))
+    assert simulation.expect_pause().sites == (STALE_SITE,)
+    simulation.start_site(STALE_SITE)
+    simulation.expect_resumption()
+
+
+@pytest.mark.parametrize("action", ["reboot", "recover"])
+def test_status_names_what_ends_a_wait_for_a_stale_acceptor_that_did_not_reboot(action):
+    simulation = create_simulation_with_stale_site()
+    others = simulation.list_others([STALE_SITE])
+    simulation.cut_power(others)
+    simulation.start_sites(others)
+    simulation.loop.run_for(15)
+    for site in others:
+        pause = simulation.get_pause(site)
+        assert (pause.cause, pause.sites) == (PauseCause.NO_EVIDENCE, (STALE_SITE,))
+        assert "s000 cannot catch up" in pause.reason and "do not empty" in pause.reason
+    assert "follow their status first" in simulation.get_pause(STALE_SITE).reason
+    if action == "reboot":
+        simulation.cut_power([STALE_SITE])
+        simulation.start_site(STALE_SITE)
+        simulation.expect_resumption()
+    else:
+        simulation.run_recover()
+        simulation.wait_for_saves(3)
+        wait_for_rejoin(simulation, STALE_SITE)
+
+
+def test_emptying_a_stale_acceptor_restores_the_quorum_as_the_status_says():
+    simulation = create_simulation_with_stale_site()
+    simulation.stop_sites([4])
+    simulation.loop.run_for(15)
+    pause = simulation.get_pause(1)
+    assert (pause.cause, pause.sites) == (PauseCause.NO_QUORUM, (STALE_SITE, 4))
+    assert "s000 cannot catch up" in pause.reason and "with an empty one" in pause.reason
+    wipe_site(simulation, STALE_SITE)
+    simulation.start_site(STALE_SITE)
+    simulation.expect_resumption()
+
+
 def test_revoked_site_reports_its_revocation():
     simulation = ScriptedSimulation(5)
     revoked_keys = (simulation.manifest.sites[0].public_keys[-1],)
@@ -63,6 +130,12 @@ def test_revoked_site_reports_its_revocation():
     )
     simulation.install_newest_manifest(0)
     simulation.loop.run_for(10)
-    if simulation.hosts[0].engine.context.manifest.revoked_public_keys != revoked_keys:
-        pytest.fail("site 0 did not install manifest 2")
-    assert "revoked" in simulation.get_status(0).pause_reason
+    assert simulation.hosts[0].engine.context.manifest.revoked_public_keys == revoked_keys
+    status = simulation.get_status(0)
+    assert "revoked" in status.pause_reason and status.required_sites == []
+
+    simulation.install_newest_manifest(1)
+    simulation.loop.run_for(3)
+    simulation.stop_sites([4])
+    simulation.loop.run_for(10)
+    assert "s000 can return only with a new key" in simulation.get_pause(1).reason

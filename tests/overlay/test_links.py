@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.node.certificate_monitor import CertificateMonitor
 from parallax_walk.overlay import link_messages, links, liveness
 from parallax_walk.overlay.connection import Connection, ConnectionHandler
 from parallax_walk.overlay.framing import (
@@ -300,8 +301,27 @@ def test_refusal_is_logged_once_with_its_cause(network, caplog, defect, expected
         assert any(expected_cause in cause for cause in causes)
         assert len(causes) <= 3
         result = await probe_neighbor(network.create_config(1), network.manifest, 1, 0, 60)
-        assert result.is_refused
+        assert (result.is_refused, result.is_revoked) == (True, defect == "revoked")
+        assert not first.layer.revoked_serials
         assert expected_cause in result.error.lower() or expected_cause in result.error
+
+    network.run_scenario(scenario)
+
+
+@pytest.mark.parametrize("has_manifest", [False, True])
+def test_site_learns_of_its_revocation_from_its_manifest_or_a_refusal(network, has_manifest):
+    async def scenario():
+        revoking = create_refused_manifest(network, "revoked")
+        manifest = revoking if has_manifest else network.manifest
+        site, monitor = await network.start_site(1), CertificateMonitor(network.create_config(1))
+        assert monitor.get_revocation_error(network.manifest, site.layer.revoked_serials) is None
+        if not has_manifest:
+            await network.start_site(0, revoking)
+            await wait_until(lambda: site.layer.revoked_serials)
+        assert "site rekey" in monitor.get_revocation_error(manifest, site.layer.revoked_serials)
+        network.create_certificate(1)
+        await monitor.reload_files()
+        assert monitor.get_revocation_error(manifest, site.layer.revoked_serials) is None
 
     network.run_scenario(scenario)
 

@@ -45,6 +45,7 @@ from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.probe import ProbeResult, probe_neighbor
 from parallax_walk.overlay.tcp import is_slow_after_idle
 from parallax_walk.serving.listener import create_tls_context, parse_listen_address
+from parallax_walk.status import REKEY_FIX
 from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.layout import ACCEPTOR_KEY, CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
 from parallax_walk.storage.ledger_reader import read_fork, read_value
@@ -64,7 +65,6 @@ _MIN_FREE_BYTES = 2**30
 _MIN_FREE_ADAPTER_COUNT = 16
 
 _NOTES_FIX = "run `parallax data prepare SOURCES --output` with the [notes] directory"
-_REKEY_FIX = "run `parallax site rekey`, and send the request to the authority"
 
 
 class Check(msgspec.Struct, frozen=True):
@@ -366,10 +366,10 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
     if get_public_key(certificate) != key:
         raise _CheckError(
             f"{config.key_file} is not the key of {config.certificate_file}",
-            f"set key_file to the certified key; if it is lost, {_REKEY_FIX}",
+            f"set key_file to the certified key; if it is lost, {REKEY_FIX}",
         )
     if manifest.is_revoked(serial, key.public_bytes_raw()):
-        raise _CheckError(f"certificate {serial} is revoked", _REKEY_FIX)
+        raise _CheckError(f"certificate {serial} is revoked", REKEY_FIX)
     if key.public_bytes_raw() != manifest.sites[site].public_keys[-1]:
         raise _CheckError(
             f"{config.key_file} is not this site's newest key in manifest {manifest.serial}",
@@ -432,7 +432,9 @@ def describe_probe(neighbor: NeighborSpec, result: ProbeResult, is_listening: bo
         return Check(
             name, "ok", f"{result.address}, round trip {(result.round_trip_s or 0) * 1000:.1f} ms"
         )
-    if result.is_refused:
+    if result.is_revoked:
+        fix = REKEY_FIX
+    elif result.is_refused:
         fix = "push the newest manifest to both sites, and run `parallax doctor` at the neighbor"
     else:
         fix = f"check that its node runs, and that the firewalls allow TCP to {result.address}"

@@ -9,7 +9,7 @@ from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
-from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict
+from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict, is_root
 from parallax_walk.protocol.inputs import CatchUp
 from parallax_walk.protocol.records import Record
 
@@ -53,7 +53,8 @@ class Gossip:
 
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
-        if now - self._learned_at >= ROUTINE_INTERVAL_S or not replica.is_caught_up:
+        is_due = now - self._learned_at >= ROUTINE_INTERVAL_S
+        if is_due or not replica.is_caught_up or is_root(replica.anchor):
             self._learned_at = now
             self._learn_newest_certificate()
         anchor = replica.anchor
@@ -77,7 +78,8 @@ class Gossip:
         statuses = self._neighbors.list_statuses()
         if statuses:
             neighbor, status = max(statuses, key=lambda item: item[1].committed.anchor.position)
-            if status.committed.anchor.position > self._replica.anchor.position:
+            is_newer = status.committed.anchor.position > self._replica.anchor.position
+            if is_newer and (not self._is_first_certificate(status) or self._is_current(status)):
                 try:
                     self._replica.learn_chain(status.committed)
                 except InvalidMessageError as error:
@@ -86,11 +88,26 @@ class Gossip:
                         events.MessageRejected(neighbor=neighbor, cause=str(error))
                     )
 
+    def _is_first_certificate(self, status: NeighborStatus) -> bool:
+        """Return whether adopting `status` would bind this site to a history for the first time."""
+        own, other = self._replica.anchor, status.committed.anchor
+        return is_root(own) and not is_root(other) and other.position > own.position
+
+    def _is_current(self, newest: NeighborStatus) -> bool:
+        """Return False while `newest` may predate every ledger row, and so could not be left."""
+        return (
+            newest.is_caught_up
+            and None not in self._neighbors.statuses.values()
+            and self._context.topology.get_view().has_majority
+        )
+
     def _has_caught_up(self) -> bool:
         """Return whether this site knows as much as a caught-up neighbor, or as a majority."""
         position, topology = self._replica.anchor.position, self._context.topology
         statuses = [status for _, status in self._neighbors.list_statuses()]
         if any(is_ancestry_hidden(self._replica.anchor, s.committed.anchor) for s in statuses):
+            return False
+        if any(map(self._is_first_certificate, statuses)):
             return False
         for status in statuses:
             if status.is_caught_up and status.committed.anchor.position <= position:
@@ -112,14 +129,15 @@ class Gossip:
             self._replica.anchor
         )
         is_fork = is_conflict(status.committed.anchor, self._replica.anchor)
-        if is_urgent or is_fork or not self._replica.is_caught_up:
+        is_first = self._is_first_certificate(status)
+        if is_fork or (not is_first and (is_urgent or not self._replica.is_caught_up)):
             self._replica.learn_chain(status.committed)
         if origin not in self._neighbors.statuses:
             return
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
         self._link_state.compare_digest(origin, status.topology_digest)
         self._manifests.offer_manifests(origin, status)
-        if not self._replica.is_caught_up or not previous:
+        if is_first or not self._replica.is_caught_up or not previous:
             context.request_poll()
 
 

@@ -11,9 +11,10 @@ from parallax_walk.engine.messages import PauseNotice
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.versions.explanations import IMPORT_PAUSE_REASON, explain_damage_pause
 from parallax_walk.engine.versions.review import get_review, is_damage_lasting
+from parallax_walk.protocol.forks import is_root
 from parallax_walk.protocol.records import Kind, get_quorum_size
 from parallax_walk.protocol.resumption import get_witness_count
-from parallax_walk.status import PauseCause
+from parallax_walk.status import REKEY_FIX, PauseCause
 
 MIN_REPORTED_SKIP_COUNT = 4
 BLACKOUT_ADVICE = "; after a power loss, any absent site may hold the newest update, so start all"
@@ -37,11 +38,18 @@ class Pause(NamedTuple):
     has_alternatives: bool = False
 
 
-def get_pause(site: SiteEngine) -> Pause | None:
+def get_pause(site: SiteEngine, is_revoked: bool = False) -> Pause | None:
+    """`is_revoked` is for the certificate in use, which the site's manifest may not show."""
     context, replica = site.context, site.replica
     manifest = context.manifest
     if manifest.sites[context.site].removed:
         return Pause(PauseCause.REMOVED, str(replica.alarm))
+    if is_revoked or not manifest.is_admitted(manifest.sites[context.site]):
+        reason = (
+            "this site's key is revoked, so it has no link, and the walk may be running "
+            f"elsewhere; {REKEY_FIX}"
+        )
+        return Pause(PauseCause.REVOKED, reason)
     if context.manifest_conflict is not None:
         return Pause(PauseCause.MANIFEST_CONFLICT, context.manifest_conflict)
     if manifest.generation > replica.anchor.generation:
@@ -49,14 +57,48 @@ def get_pause(site: SiteEngine) -> Pause | None:
         return Pause(PauseCause.NEEDS_RECOVERY, reason)
     if replica.alarm is not None:
         return Pause(PauseCause.FORK, replica.alarm)
-    if not replica.is_caught_up and replica.state.unconfirmed_hash == replica.anchor.hash:
+    if replica.state.is_stale:
         reason = (
             "no site that was asked has the ledger rows to show that the walk continues this "
-            f"site's slot {replica.anchor.slot}; if that lasts, keep a copy of the state "
-            "directory, and start the node with an empty one"
+            f"site's slot {replica.anchor.slot}; if that lasts while the walk runs at the other "
+            "sites, keep a copy of the state directory, and start the node with an empty one; if "
+            "it is paused there, follow their status first"
         )
         return Pause(PauseCause.NOT_CAUGHT_UP, reason)
-    return _find_missing_sites(site) or _find_idle_cause(site)
+    if (pause := _find_missing_sites(site)) is None:
+        return _find_idle_cause(site)
+    advice = _explain_revoked_sites(context, pause) + _explain_stale_sites(site, pause)
+    return pause._replace(reason=pause.reason + advice)
+
+
+def _explain_revoked_sites(context: Context, pause: Pause) -> str:
+    sites = (context.manifest.sites[index] for index in pause.sites)
+    site_ids = ", ".join(item.site_id for item in sites if not context.manifest.is_admitted(item))
+    return site_ids and f"; {site_ids} can return only with a new key, because the last is revoked"
+
+
+def _explain_stale_sites(site: SiteEngine, pause: Pause) -> str:
+    """Name the running sites that `pause` awaits in vain, and the action that ends the wait."""
+    context, topology = site.context, site.context.topology
+    is_behind = pause.cause is PauseCause.NOT_CAUGHT_UP
+    awaited = topology.get_view().reachable & {
+        *(site.neighbors.list_live() if is_behind else pause.sites)
+    }
+    stale = sorted(index for index in awaited if topology.advertisements[index].is_stale)
+    if not stale:
+        return ""
+    site_ids = ", ".join(map(context.get_site_id, stale))
+    cause = f"; {site_ids} cannot catch up, for lack of ledger rows that show its history"
+    if is_behind:
+        return f"{cause}; see `parallax status` there"
+    committee, durable = site.replica.anchor.child_acceptors, topology.get_view().durable
+    witnesses = [item for item in committee if item.site in durable and topology.is_present(item)]
+    if len(witnesses) >= get_witness_count(committee):
+        return f"{cause}; if that lasts, copy its state directory, and start it with an empty one"
+    return (
+        f"{cause}; do not empty its state directory yet; reboot its machine unless that was "
+        "done, and run `parallax recover` here if the pause remains although all sites run"
+    )
 
 
 def _find_missing_sites(site: SiteEngine) -> Pause | None:
@@ -80,7 +122,12 @@ def _find_missing_sites(site: SiteEngine) -> Pause | None:
         missing_count, advice = len(candidates), BLACKOUT_ADVICE
     reach = f"{len(view.reachable)} of {len(view.members)} sites are reachable{advice}"
     if not replica.is_caught_up:
-        reason = f"this site needs a caught-up neighbor or a majority of sites; {reach}"
+        # A site without a history takes its first certificate only with both.
+        is_first = is_root(replica.anchor) and any(
+            not is_root(status.committed.anchor) for _, status in site.neighbors.list_statuses()
+        )
+        conjunction = "and" if is_first else "or"
+        reason = f"this site needs a caught-up neighbor {conjunction} a majority of sites; {reach}"
         return _create_pause(context, PauseCause.NOT_CAUGHT_UP, reason, candidates, missing_count)
     if not view.has_majority:
         reason = f"the walk needs a majority of sites; {reach}"

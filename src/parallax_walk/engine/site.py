@@ -257,6 +257,7 @@ class SiteEngine:
         self._link_state.advertise(
             is_trainable=is_ready and not is_saving,
             is_saving=is_saving,
+            is_stale=self.replica.state.is_stale,
             is_unstable=self.context.suspensions.is_unstable,
             is_durable=is_durable,
             has_slow_disk=has_slow_disk,

@@ -51,7 +51,10 @@ class SiteBackend:
         await self._certificates.reload_files()
 
     def get_status(self) -> NodeStatus:
-        status = reporting.get_node_status(self._site)
+        revocation_error = self._certificates.get_revocation_error(
+            self.get_manifest(), self._host.links.revoked_serials
+        )
+        status = reporting.get_node_status(self._site, is_revoked=revocation_error is not None)
         status.counters.update(self._host.links.get_counters())
         return msgspec.structs.replace(
             status,
@@ -61,7 +64,7 @@ class SiteBackend:
             privacy_budget=self._host.trainer.get_budget_status(),
             inference_error=self._host.evaluator.get_worker_error(),
             certificate_expiry=self._certificates.get_expiry()[0],
-            certificate_error=self._certificates.get_error(),
+            certificate_error=revocation_error or self._certificates.get_error(),
         )
 
     def get_newest_record(self) -> tuple[Record, float]:

@@ -1,14 +1,19 @@
-"""When the certificates that a site's links need expire."""
+"""Whether the certificates that a site's links need are expired or revoked."""
 
 import contextlib
 import time
+from collections.abc import Set
 from datetime import datetime
 
-from parallax_walk.config.keys import load_certificate
+from cryptography import x509
+
+from parallax_walk.config.keys import get_certificate_serial, get_public_key, load_certificate
+from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.overlay.tls import Credentials
+from parallax_walk.status import REKEY_FIX
 
 RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
 NEW_ROOT_FIX = "export the best adapter, and start a new consortium from it with a new authority"
@@ -18,24 +23,32 @@ class CertificateMonitor:
     def __init__(self, config: NodeConfig) -> None:
         paths = (config.certificate_file, config.ca_file)
 
-        def load_expiries() -> list[datetime]:
+        def load_certificates() -> list[x509.Certificate]:
             # Raises for files that the links do not load either, such as another site's.
             Credentials(config)
-            return [load_certificate(path).not_valid_after_utc for path in paths]
+            return [load_certificate(path) for path in paths]
 
-        self._expiries = ReloadedValue((*paths, config.key_file), load_expiries)
+        self._certificates = ReloadedValue((*paths, config.key_file), load_certificates)
 
     async def reload_files(self) -> None:
         # Links keep using the old files while the new ones do not load.
         with contextlib.suppress(ConfigurationError):
-            await self._expiries.reload_value()
+            await self._certificates.reload_value()
 
     def get_expiry(self) -> tuple[datetime, str, str]:
         """Return the earlier expiry, the name of its certificate, and the remedy."""
-        site_expiry, ca_expiry = self._expiries.value
+        site_expiry, ca_expiry = (item.not_valid_after_utc for item in self._certificates.value)
         if ca_expiry < site_expiry:
             return ca_expiry, "the CA certificate", NEW_ROOT_FIX
         return site_expiry, "the site's certificate", RENEWAL_FIX
+
+    def get_revocation_error(self, manifest: Manifest, revoked_serials: Set[str]) -> str | None:
+        """`revoked_serials` are from neighbors, which send no manifest to a revoked site."""
+        certificate = self._certificates.value[0]
+        serial = get_certificate_serial(certificate)
+        public_key = get_public_key(certificate).public_bytes_raw()
+        is_revoked = serial in revoked_serials or manifest.is_revoked(serial, public_key)
+        return f"certificate {serial} is revoked; {REKEY_FIX}" if is_revoked else None
 
     def get_error(self) -> str | None:
         expiry, name, fix = self.get_expiry()

@@ -13,7 +13,13 @@ from parallax_walk.errors import InvalidMessageError, ParallaxError
 from parallax_walk.overlay.framing import LINK_CHANNEL, FrameDecoder, encode_fragment
 from parallax_walk.overlay.link_messages import LinkMessage, Refusal, decode_link_message
 from parallax_walk.overlay.tcp import configure_socket
-from parallax_walk.overlay.tls import LinkRefusedError, PeerIdentity, TlsSession
+from parallax_walk.overlay.tls import (
+    LinkRefusedError,
+    PeerIdentity,
+    PeerRevokedError,
+    RefusedByPeerError,
+    TlsSession,
+)
 
 _LINGER_TIMEOUT_S = 1.0
 _HEARTBEAT = encode_fragment(LINK_CHANNEL, b"")
@@ -167,7 +173,8 @@ class Connection(asyncio.Protocol):
             self.abort_connection(LinkLostError(f"connection lost: {error}"))
         except ParallaxError as error:
             if self._is_authenticated and not self.is_closed:
-                self.send_link_message(Refusal(str(error)))
+                serial = error.serial if isinstance(error, PeerRevokedError) else None
+                self.send_link_message(Refusal(str(error), serial))
             self.close_connection(error)
 
     def _start_session(self) -> None:
@@ -194,6 +201,6 @@ class Connection(asyncio.Protocol):
         elif frame:
             message = decode_link_message(frame)
             if isinstance(message, Refusal):
-                self.abort_connection(LinkRefusedError(f"refused by the peer: {message.cause}"))
+                self.abort_connection(RefusedByPeerError(message.cause, message.revoked_serial))
             else:
                 self.handler.handle_link_message(message)

@@ -43,6 +43,8 @@ class Accept(msgspec.Struct, frozen=True, tag="accept"):
 
 class Refusal(msgspec.Struct, frozen=True, tag="refusal"):
     cause: str
+    # The serial of the receiver's certificate, if the sender's manifest revokes it.
+    revoked_serial: str | None = None
 
 
 class SilenceReport(msgspec.Struct, frozen=True, tag="silence"):

@@ -35,7 +35,13 @@ from parallax_walk.overlay.liveness import (
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
 from parallax_walk.overlay.pacing import MIN_BULK_LIMIT, RateLimit, Scheduler, SendQueue
-from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity, authorize_peer
+from parallax_walk.overlay.tls import (
+    Credentials,
+    LinkRefusedError,
+    PeerIdentity,
+    RefusedByPeerError,
+    authorize_peer,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -120,6 +126,8 @@ class LinkLayer:
     ) -> None:
         self.genesis_hash = manifest.genesis.hash
         self.manifest_exchange: ManifestExchange | None = manifest_exchange
+        # This site's certificates that a peer has refused as revoked.
+        self.revoked_serials: set[str] = set()
         self._config = config
         self._site = site
         self._on_frame = on_frame
@@ -388,6 +396,8 @@ class LinkLayer:
             delay_s = min(max(2 * delay_s, 0.1), 1.0 if attempt_count < 30 else 3.0)
 
     def _record_outcome(self, peer: str, error: ParallaxError | None) -> None:
+        if isinstance(error, RefusedByPeerError) and error.revoked_serial is not None:
+            self.revoked_serials.add(error.revoked_serial)
         if error is not None and self._is_running:
             suffix = "failed" if isinstance(error, LinkLostError) else "refused"
             self._counters[f"connections_{suffix}"] += 1

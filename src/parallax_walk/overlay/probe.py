@@ -12,7 +12,13 @@ from parallax_walk.overlay.handshake import Handshake
 from parallax_walk.overlay.link_messages import LinkHello, create_hello
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.neighbors import list_neighbors
-from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity, authorize_peer
+from parallax_walk.overlay.tls import (
+    Credentials,
+    LinkRefusedError,
+    PeerIdentity,
+    RefusedByPeerError,
+    authorize_peer,
+)
 
 
 class ProbeResult(msgspec.Struct, frozen=True):
@@ -26,6 +32,8 @@ class ProbeResult(msgspec.Struct, frozen=True):
     round_trip_s: float | None = None
     clock_skew_s: float | None = None
     certificate_expires_at: float | None = None
+    # Whether the neighbor's manifest revokes this site's certificate.
+    is_revoked: bool = False
 
 
 class _Prober:
@@ -65,7 +73,9 @@ async def probe_neighbor(
     error = await handshake.dial_address(address, specs[neighbor].proxy_url)
     handshake.connection.abort_connection(LinkRefusedError("probe finished"))
     if error is not None:
-        return ProbeResult(address, str(error), isinstance(error, LinkRefusedError))
+        is_refused = isinstance(error, LinkRefusedError)
+        is_revoked = isinstance(error, RefusedByPeerError) and error.revoked_serial is not None
+        return ProbeResult(address, str(error), is_refused, is_revoked=is_revoked)
     return ProbeResult(
         address,
         round_trip_s=handshake.round_trip_s,

@@ -19,6 +19,22 @@ class LinkRefusedError(ParallaxError):
     """One end of a connection did not admit the other."""
 
 
+class PeerRevokedError(LinkRefusedError):
+    """The peer's certificate, which has `serial`, is revoked in this end's manifest."""
+
+    def __init__(self, serial: str, site_id: str) -> None:
+        super().__init__(f"certificate {serial} of {site_id} is revoked")
+        self.serial = serial
+
+
+class RefusedByPeerError(LinkRefusedError):
+    """`revoked_serial` is that of this end's certificate, if the peer's manifest revokes it."""
+
+    def __init__(self, cause: str, revoked_serial: str | None = None) -> None:
+        super().__init__(f"refused by the peer: {cause}")
+        self.revoked_serial = revoked_serial
+
+
 class PeerIdentity(NamedTuple):
     site_id: str
     public_key: bytes
@@ -39,7 +55,7 @@ def parse_identity(certificate_der: bytes) -> PeerIdentity:
 def authorize_peer(identity: PeerIdentity, manifest: Manifest, neighbors: dict[str, int]) -> int:
     """Return the peer's site index. `neighbors` maps the admissible site ids to their indexes."""
     if manifest.is_revoked(identity.serial, identity.public_key):
-        raise LinkRefusedError(f"certificate {identity.serial} of {identity.site_id} is revoked")
+        raise PeerRevokedError(identity.serial, identity.site_id)
     peer = neighbors.get(identity.site_id)
     if peer is None:
         raise LinkRefusedError(

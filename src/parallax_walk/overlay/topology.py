@@ -27,6 +27,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_unstable: bool = False
     # The site is trainable again once its slow disk has stored the weights of its last token.
     is_saving: bool = False
+    # No site that it asked has the ledger rows that it needs to catch up.
+    is_stale: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:

@@ -39,12 +39,17 @@ def is_conflict(first: Record, second: Record) -> bool:
     return has_other_election(older, newer)
 
 
+def is_root(record: Record) -> bool:
+    """Return whether a site at `record` may adopt any later certificate of its generation."""
+    # Every record of a generation extends its root, and nothing is lost before the walk starts.
+    return record.kind is Kind.RECOVER or not record.has_walk_started
+
+
 def is_ancestry_hidden(older: Record, newer: Record) -> bool:
     """Return whether `newer` shows neither that it extends `older`, nor a conflict."""
-    # Every record of a generation extends its root, and nothing is lost before the walk starts.
-    if older.generation != newer.generation or older.kind is Kind.RECOVER:
+    if older.generation != newer.generation or is_root(older):
         return False
-    is_unknown = older.has_walk_started and _get_election_id(newer, older.slot) is None
+    is_unknown = _get_election_id(newer, older.slot) is None
     return is_unknown and newer.parent_hash != older.hash and not is_conflict(older, newer)
 
 

@@ -10,9 +10,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from parallax_walk.protocol.acceptor import AcceptorState
+from parallax_walk.protocol.acceptor import AcceptorState, learn_commit
 from parallax_walk.protocol.candidate import select_chain
 from parallax_walk.protocol.chain import Chain, Proposal
+from parallax_walk.protocol.forks import is_ancestry_hidden
 from parallax_walk.protocol.records import Ballot, Committee, Holder, Kind, Voter, get_quorum_size
 from parallax_walk.protocol.rejoin import (
     Continuity,
@@ -99,7 +100,9 @@ def judge_reports(
     has_same_members = committed.anchor.removed_site_count in (None, removed_site_count)
     if not restored and needed <= members and has_same_members:
         # These cannot promise now, and could still vote in an earlier ballot later.
-        unfenced = acceptors - writable_sites
+        unfenced = (acceptors - writable_sites) - {
+            site for site in groups[Continuity.REBOOTED] if _is_stale(reports[site], committed)
+        }
         # The rebooted disks may be old images, and then any member may hold a newer save.
         awaited = needed if is_first_term else members
         return ResumptionDecision(Rule.BLACKOUT, frozenset(awaited - reports.keys() | unfenced))
@@ -112,6 +115,19 @@ def judge_reports(
             Rule.WITNESSES, frozenset(possible_witnesses - witnesses), restored
         )
     return ResumptionDecision(None, restored_sites=restored)
+
+
+def _is_stale(report: SiteReport, committed: Chain) -> bool:
+    """Return whether the site may never adopt `committed`, and has promised no later ballot.
+
+    If it has rebooted, it can then vote in no ballot that has a proposal, because a resumption
+    proposes only once all of its participants have promised.
+    """
+    anchor = committed.anchor
+    return (
+        is_ancestry_hidden(report.acceptor.chain.anchor, anchor)
+        and learn_commit(report.acceptor, committed).promised_ballot == anchor.child_ballot
+    )
 
 
 class ResumptionPlan(NamedTuple):

@@ -111,6 +111,11 @@ class ReplicaState(msgspec.Struct, frozen=True):
         return any(voter.site == self.holder.site for voter in self.anchor.child_acceptors)
 
     @property
+    def is_stale(self) -> bool:
+        """Whether the site cannot catch up, because no ledger row has confirmed its anchor."""
+        return not self.is_caught_up and self.unconfirmed_hash == self.anchor.hash
+
+    @property
     def is_fenced(self) -> bool:
         """Whether the site must neither vote, nor propose, nor confirm a read."""
         return self.fork is not None or self.anchor.generation < self.min_generation

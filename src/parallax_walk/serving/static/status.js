@@ -23,6 +23,7 @@ function describeWalk(status) {
   const subject = isCutOff(status) ? "As seen from here, the walk" : "The walk";
   const pause = [reason && `${subject} is paused: ${reason}`, required && `Required sites, ${required}`];
   if (cause === "removed") return ["Removed", reason];
+  if (cause === "revoked") return ["Revoked", reason];
   if (status.has_fork || status.has_manifest_conflict) {
     return [status.has_fork ? "Fork" : "Manifest conflict", `This site has stopped: ${reason}`];
   }

@@ -1,0 +1,20 @@
+# An empty site adopted a certificate that it could never leave
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** One site had been absent for longer than the ledger's retention. A neighbor that started with an empty state
+directory then never caught up, and its status advised emptying it again.
+
+**Cause.** An empty site adopted the first certificate that a neighbor sent. From the stale site's slot, no row could show
+that the walk continues its history. The same held for a site at the root of a recovery.
+
+**Fix.** Such a site adopts only the newest certificate of its neighbors, once all have sent their status, the sender is
+caught up, and a majority is reachable. The last condition is needed because an isolated site still considers itself caught up.
+Until then the site does not count as caught up.
+
+**Rejected.** Letting the site drop a history that it has only copied. It would have to tell the copied rows and versions from its own, across restarts.
+
+**Cost.** An empty site in a minority no longer catches up from a neighbor, so it answers no read with `min_step` there.
+Protocol messages still teach certificates at once: a stale holder that resumes from a suspension can repeat its last proposal to an empty acceptor.
+
+**Tests.** `test_empty_site_*` in `tests/engine/test_stale_and_revoked_sites.py`.
