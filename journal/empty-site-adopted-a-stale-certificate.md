@@ -10,7 +10,8 @@ that the walk continues its history. The same held for a site at the root of a r
 
 **Fix.** Such a site adopts only the newest certificate of its neighbors, once all have sent their status, the sender is
 caught up, and a majority is reachable. The last condition is needed because an isolated site still considers itself caught up.
-Until then the site does not count as caught up.
+Until then the site does not count as caught up. The simulator showed that its neighbors in a minority then listed it as required, so it
+advertises that it is only catching up.
 
 **Rejected.** Letting the site drop a history that it has only copied. It would have to tell the copied rows and versions from its own, across restarts.
 

@@ -69,6 +69,15 @@ def test_empty_site_ignores_an_isolated_neighbor_that_considers_itself_caught_up
     wait_for_rejoin(simulation, empty_site)
 
 
+def test_empty_site_that_awaits_a_majority_is_not_reported_as_required():
+    simulation = ScriptedSimulation(5)
+    simulation.stop_sites([2, 3, 4])
+    wipe_site(simulation, 1)
+    simulation.start_site(1)
+    simulation.loop.run_for(1)
+    assert simulation.expect_pause().sites == (2, 3, 4)
+
+
 def test_walk_resumes_after_a_blackout_with_a_stale_acceptor():
     simulation = create_simulation_with_stale_site()
     anchor = simulation.hosts[STALE_SITE].engine.replica.anchor

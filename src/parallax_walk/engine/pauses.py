@@ -107,9 +107,15 @@ def _find_missing_sites(site: SiteEngine) -> Pause | None:
     committee = replica.anchor.child_acceptors
     quorum_size = get_quorum_size(len(committee))
     acceptors = {voter.site for voter in committee}
-    absent = (acceptors & view.members) - view.durable
-    writable_count = len(acceptors & view.durable)
-    continuous_count = sum(v.site in view.durable and topology.is_present(v) for v in committee)
+    writable = view.durable
+    if not view.has_majority:
+        # An empty site waits only for the majority.
+        writable |= {
+            item for item in view.reachable if topology.advertisements[item].is_catching_up
+        }
+    absent = (acceptors & view.members) - writable
+    writable_count = len(acceptors & writable)
+    continuous_count = sum(v.site in writable and topology.is_present(v) for v in committee)
     candidates, missing_count = absent, max(0, quorum_size - writable_count)
     if continuous_count < min(writable_count, quorum_size):
         # After a reboot, the others must all be heard.

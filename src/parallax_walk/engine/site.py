@@ -242,7 +242,8 @@ class SiteEngine:
     def _advertise(self) -> None:
         is_available = self.replica.is_caught_up and not self.context.is_draining
         voter_id = self.replica.advertised_voter_id
-        is_durable = is_available and self.replica.environment.can_write and voter_id != 0
+        state, can_write = self.replica.state, self.replica.environment.can_write
+        is_durable = is_available and can_write and voter_id != 0
         has_slow_disk = self.weights.is_disk_slow
         self._update_visit_backoff()
         is_ready = (
@@ -257,7 +258,8 @@ class SiteEngine:
         self._link_state.advertise(
             is_trainable=is_ready and not is_saving,
             is_saving=is_saving,
-            is_stale=self.replica.state.is_stale,
+            is_stale=state.is_stale,
+            is_catching_up=can_write and not (state.is_caught_up or state.is_stale),
             is_unstable=self.context.suspensions.is_unstable,
             is_durable=is_durable,
             has_slow_disk=has_slow_disk,

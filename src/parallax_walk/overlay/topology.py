@@ -29,6 +29,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_saving: bool = False
     # No site that it asked has the ledger rows that it needs to catch up.
     is_stale: bool = False
+    # The site can write, and will be durable once it has caught up.
+    is_catching_up: bool = False
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
