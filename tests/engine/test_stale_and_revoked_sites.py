@@ -20,8 +20,8 @@ def create_simulation_with_stale_site():
     return simulation
 
 
-def expire_history(simulation):
-    others = simulation.list_others([STALE_SITE])
+def expire_history(simulation, absent_sites=(STALE_SITE,)):
+    others = simulation.list_others(absent_sites)
     for _ in range(HIDING_ELECTION_COUNT):
         simulation.stop_sites(others)
         simulation.start_sites(others)
@@ -128,6 +128,21 @@ def test_emptying_a_stale_acceptor_restores_the_quorum_as_the_status_says():
     wipe_site(simulation, STALE_SITE)
     simulation.start_site(STALE_SITE)
     simulation.expect_resumption()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a neighbor's status ends being caught up"
+)
+def test_stale_site_behind_a_stale_neighbor_leaves_the_route():
+    simulation, absent_sites = ScriptedSimulation(7), (STALE_SITE, 1)
+    simulation.set_isolated(absent_sites, True)
+    expire_history(simulation, absent_sites)
+    endpoints = [simulation.links.endpoints[STALE_SITE][site] for site in range(2, 7)]
+    simulation.links.set_cut([*endpoints, *(item.peer for item in endpoints)], False)
+    simulation.loop.run_for(30)
+    if simulation.get_status(1).reachable_count != 7:
+        pytest.fail("site 1 does not reach all sites through STALE_SITE")
+    assert not simulation.get_status(1).is_caught_up
 
 
 def test_revoked_site_reports_its_revocation():
