@@ -10,7 +10,7 @@ file, only manifest 1 proves the enrolment. Otherwise the site uses no note unti
 got the copy. With no copy, a site that has trained needs limits in `node.toml`. Signing the guarantee into
 the manifest was rejected: it would make every site object to a `set` before the first start.
 
-**Cost.** A site that loses its disk before it has run 0.5.0 must state its limits. If every member returns
-to before the site's first start, the site enrols anew.
+**Cost.** A site that loses its disk before it has run 0.5.0 must state its limits. A restore of all members is
+[a separate case](recovery-erased-the-enrolment.md).
 
 **Test.** `tests/node/test_consent.py`.

@@ -117,3 +117,24 @@ def test_site_that_is_new_to_the_walk_enrols_with_its_manifest():
     consent = Consent(NodeConfig("new"), current)
     EnrolmentBackup(consent, simulation.hosts[site].engine, lambda enrolment: None).start()
     assert consent.enrolment == replace(current, is_confirmed=True)
+
+
+@pytest.mark.parametrize("is_recovered_first", [False, True])
+def test_site_whose_visits_a_restore_erased_does_not_enrol_again(is_recovered_first):
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    backups, others = simulation.create_backups(), simulation.list_others([site])
+    simulation.wait_for_saves(24)
+    simulation.stop_sites([site])
+    simulation.machines[site].wipe_disk(simulation.create_disk(), simulation.loop.now)
+    simulation.restore_sites(others, backups, "file_copy")
+    simulation.start_sites(others)
+    if is_recovered_first:
+        simulation.expect_recovery()
+    simulation.start_site(site)
+    consent, stored = Consent(NodeConfig("rebuilt"), current), []
+    EnrolmentBackup(consent, simulation.hosts[site].engine, stored.append).start()
+    if not is_recovered_first:
+        simulation.expect_recovery()
+    simulation.loop.run_for(5)
+    assert "enrolment is lost" in consent.get_refusal(simulation.manifest) and not stored

@@ -36,7 +36,7 @@ class Consent:
         self._config = config.participation
         self.has_notes = config.participation.trains
         self.enrolment = enrolment
-        # Set if the site has trained before, and no member knows under which guarantee.
+        # Set if the site may have run before, and no member knows under which guarantee.
         self.is_enrolment_lost = False
 
     @property

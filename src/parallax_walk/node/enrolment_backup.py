@@ -27,12 +27,13 @@ class EnrolmentBackup:
 
     def start(self) -> None:
         self._site.spendings.own_change_listeners.append(self._merge_guarantees)
-        self._poll_until_caught_up()
+        self._poll_until_decided()
 
-    def _poll_until_caught_up(self) -> None:
+    def _poll_until_decided(self) -> None:
         self._merge_guarantees()
-        if not self._site.replica.is_caught_up:
-            self._site.context.host.clock.call_later(POLL_INTERVAL_S, self._poll_until_caught_up)
+        is_decided = self._consent.enrolment.is_confirmed or self._consent.is_enrolment_lost
+        if not (is_decided and self._site.replica.is_caught_up):
+            self._site.context.host.clock.call_later(POLL_INTERVAL_S, self._poll_until_decided)
 
     def _merge_guarantees(self) -> None:
         site, enrolment = self._site, self._consent.enrolment
@@ -43,8 +44,11 @@ class EnrolmentBackup:
             guarantee = known.guarantee
         elif not site.replica.is_caught_up:
             return
-        elif known.costs or self._has_trained():
+        elif known.costs or self._has_trained() or self._has_lossy_recovery():
             self._consent.is_enrolment_lost = True
+            return
+        elif not site.replica.has_rejoined:
+            # The other sites may have been restored, and await a recovery.
             return
         else:
             guarantee = enrolment.guarantee
@@ -54,6 +58,12 @@ class EnrolmentBackup:
             self._consent.enrolment = confirmed
             site.context.host.disk.run_io(partial(self._store_enrolment, confirmed), _log_failure)
             site.context.request_poll()
+
+    def _has_lossy_recovery(self) -> bool:
+        """Return whether a recovery may have erased every trace of this site's enrolment."""
+        context = self._site.context
+        joined_generation = context.manifest.sites[context.site].joined_generation
+        return self._site.replica.anchor.lossy_generation > joined_generation
 
     def _has_trained(self) -> bool:
         walk = decode_walk_state(self._site.replica.committed.entries[0].walk_state)
