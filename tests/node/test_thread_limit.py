@@ -5,6 +5,7 @@ import threading
 
 import pytest
 
+from parallax_walk import threads
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.reloading import ReloadedValue
 from parallax_walk.errors import ParallaxError, WorkerError
@@ -18,7 +19,8 @@ def thread_limit(monkeypatch):
     def refuse_start(thread):
         raise RuntimeError("can't start new thread")
 
-    monkeypatch.setattr(scheduler, "THREAD_RETRY_INTERVAL_S", 0.01, raising=False)
+    for module in (scheduler, threads):
+        monkeypatch.setattr(module, "THREAD_RETRY_INTERVAL_S", 0.01)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(threading.Thread, "start", refuse_start)
         yield patch

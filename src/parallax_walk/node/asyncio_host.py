@@ -15,7 +15,7 @@ from parallax_walk.config.signed_manifest import verify_manifest
 from parallax_walk.engine.events import Event
 from parallax_walk.errors import ParallaxError
 from parallax_walk.node.evaluator import WorkerEvaluator
-from parallax_walk.node.scheduler import RetryingExecutor, Scheduler
+from parallax_walk.node.scheduler import Scheduler
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.protocol.verification import verify_ed25519
@@ -25,6 +25,7 @@ from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
 from parallax_walk.storage.marker_files import MARKER_NAME
 from parallax_walk.storage.state_directory import DATABASE_NAME, StateDirectory
 from parallax_walk.storage.store import Store
+from parallax_walk.threads import RetryingExecutor
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from parallax_walk.workers.inference_client import InferenceClient
 from parallax_walk.workers.trainer_client import TrainerClient

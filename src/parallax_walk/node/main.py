@@ -23,13 +23,13 @@ from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.node.evaluator import WorkerEvaluator
 from parallax_walk.node.logs import configure_logging
 from parallax_walk.node.removal_monitor import RemovalMonitor
-from parallax_walk.node.scheduler import RetryingExecutor
 from parallax_walk.node.trainer import WorkerTrainer
 from parallax_walk.overlay.links import LinkLayer
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
 from parallax_walk.overlay.router import ACCEPTOR_PRIORITY
 from parallax_walk.serving.server import ApiServer
 from parallax_walk.storage.continuity import create_runtime_directory
+from parallax_walk.threads import RetryingExecutor
 from parallax_walk.training.privacy.budget import add_budget_copies, open_budget
 from parallax_walk.waiting import wait_until
 from parallax_walk.workers.allocator import configure_allocator, release_memory_when_idle

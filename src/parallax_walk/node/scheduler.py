@@ -10,35 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from parallax_walk.errors import ParallaxError
+from parallax_walk.threads import THREAD_LIMIT_MESSAGE, THREAD_RETRY_INTERVAL_S
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
-
-THREAD_RETRY_INTERVAL_S = 1.0
-THREAD_LIMIT_MESSAGE = "cannot start a thread; check TasksMax, ulimit -u and the memory limit"
-
-
-class RetryingExecutor(ThreadPoolExecutor):
-    """Keeps a job queued while no thread can start. Only the event loop may submit jobs."""
-
-    _is_retry_scheduled = False
-
-    def _adjust_thread_count(self) -> None:
-        # `submit` has already queued the job, so an exception would not keep it from running.
-        try:
-            super()._adjust_thread_count()
-        except RuntimeError:
-            if not self._is_retry_scheduled:
-                self._is_retry_scheduled = True
-                fields = {"cause": THREAD_LIMIT_MESSAGE}
-                logger.warning("thread_not_started", extra={"fields": fields})
-                asyncio.get_running_loop().call_later(THREAD_RETRY_INTERVAL_S, self._retry_start)
-
-    def _retry_start(self) -> None:
-        self._is_retry_scheduled = False
-        if not self._shutdown and not self._work_queue.empty():
-            self._adjust_thread_count()
 
 
 class Scheduler:

@@ -6,7 +6,6 @@ import tempfile
 import threading
 import weakref
 import zipfile
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -40,6 +39,7 @@ from parallax_walk.serving.responses import (
 from parallax_walk.serving.shared_loads import SharedLoads
 from parallax_walk.serving.throttle import Throttle
 from parallax_walk.serving.wire import STEP_HEADER, format_adapter_name
+from parallax_walk.threads import RetryingExecutor
 
 ARCHIVE_CACHE_S = 10.0
 # Below the default timeout of `parallax export`.
@@ -49,14 +49,22 @@ CHUNK_TIMEOUT_S = 30.0
 MAX_SNAPSHOT_HEADER_BYTES = 1 << 20
 
 
+def _close_file(file: IO[bytes]) -> None:
+    """Use a thread, because freeing the file's blocks takes about 25 ms for 64 MB."""
+    try:
+        threading.Thread(target=file.close).start()
+    except RuntimeError:
+        # The process is at its limit of threads.
+        file.close()
+
+
 class Archive:
     """An unlinked zip file that several downloads read. It is closed with its last reference."""
 
     def __init__(self, file: IO[bytes]) -> None:
         self.descriptor = file.fileno()
         self.size = os.fstat(self.descriptor).st_size
-        # Closing frees the file's blocks, which takes about 25 ms for 64 MB.
-        weakref.finalize(self, lambda: threading.Thread(target=file.close).start()).atexit = False
+        weakref.finalize(self, _close_file, file).atexit = False
 
     def read_chunk(self, offset: int) -> bytes:
         return os.pread(self.descriptor, WRITE_SIZE, offset)
@@ -68,7 +76,7 @@ class VersionRoutes:
         self._reader = reader
         self._download_slots = DownloadSlots()
         # Reads that hang must not occupy the threads of the loop's default executor.
-        self._read_executor = ThreadPoolExecutor(MAX_DOWNLOAD_COUNT, "download")
+        self._read_executor = RetryingExecutor(MAX_DOWNLOAD_COUNT, "download")
         self._throttle = throttle
         # Bounds the weights that are held in memory behind a write that hangs.
         self._archive_semaphore = asyncio.Semaphore(MAX_DOWNLOAD_COUNT)

@@ -1,0 +1,32 @@
+"""A thread pool for a process that can reach its limit of threads."""
+
+import asyncio
+import logging
+from concurrent.futures import ThreadPoolExecutor
+
+logger = logging.getLogger(__name__)
+
+THREAD_RETRY_INTERVAL_S = 1.0
+THREAD_LIMIT_MESSAGE = "cannot start a thread; check TasksMax, ulimit -u and the memory limit"
+
+
+class RetryingExecutor(ThreadPoolExecutor):
+    """Keeps a job queued while no thread can start. Only the event loop may submit jobs."""
+
+    _is_retry_scheduled = False
+
+    def _adjust_thread_count(self) -> None:
+        # `submit` has already queued the job, so an exception would not keep it from running.
+        try:
+            super()._adjust_thread_count()
+        except RuntimeError:
+            if not self._is_retry_scheduled:
+                self._is_retry_scheduled = True
+                fields = {"cause": THREAD_LIMIT_MESSAGE}
+                logger.warning("thread_not_started", extra={"fields": fields})
+                asyncio.get_running_loop().call_later(THREAD_RETRY_INTERVAL_S, self._retry_start)
+
+    def _retry_start(self) -> None:
+        self._is_retry_scheduled = False
+        if not self._shutdown and not self._work_queue.empty():
+            self._adjust_thread_count()
