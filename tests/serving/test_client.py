@@ -366,3 +366,24 @@ def test_export_to_a_file_raises_storage_error(start_server, tmp_path):
 def test_parameter_without_a_json_encoding_is_refused(start_server, temperature):
     with pytest.raises(ConfigurationError, match="no JSON encoding"):
         Client(start_server().url).complete("a", temperature=temperature)
+
+
+@pytest.mark.parametrize(
+    ("limit", "message"),
+    [
+        ({"max_completion_tokens": 4}, "api.max_completion_tokens = 4"),
+        ({"max_request_bytes": 100}, "exceeds 100 bytes"),
+    ],
+)
+def test_request_above_the_limit_of_one_site_fails_over(start_server, limit, message):
+    limited_url, other_url = start_server(**limit).url, start_server().url
+    assert Client([limited_url, other_url]).complete("a" * 100, max_tokens=5).url == other_url
+    with pytest.raises(ConfigurationError, match=message):
+        Client([limited_url, start_server(**limit).url]).complete("a" * 100, max_tokens=5)
+
+
+def test_invalid_request_does_not_fail_over(start_server):
+    urls = [start_server().url, start_server().url]
+    with pytest.raises(ConfigurationError, match="temperature") as error:
+        Client(urls).complete("a", temperature=-1)
+    assert urls[1] not in str(error.value)

@@ -18,21 +18,22 @@ Result = TypeVar("Result")
 
 CONNECT_TIMEOUT_S = 3.0
 RETRY_INTERVAL_S = 1.0
-# The request itself is at fault, so every site would refuse it.
-INVALID_REQUEST_STATUSES = (400, 413)
 RETRYABLE_STATUSES = (429, 503)
 
 
 class SiteError(ParallaxError):
     """One site failed a request. `status` is None if no valid HTTP response arrived."""
 
-    def __init__(self, message: str, status: int | None = None) -> None:
+    def __init__(self, message: str, status: int | None = None, param: str | None = None) -> None:
         super().__init__(message)
         self.status = status
+        # Each site sets its own `api.max_request_bytes` and `api.max_completion_tokens`.
+        self.exceeds_site_limit = status == 413 or (status, param) == (400, "max_tokens")
 
 
 class ErrorFields(msgspec.Struct):
     message: str
+    param: str | None = None
 
 
 class ErrorBody(msgspec.Struct):
@@ -143,10 +144,10 @@ class Transport:
         if response.status == 200:
             return response
         try:
-            message = decode_json(response.data, ErrorBody).error.message
+            fields = decode_json(response.data, ErrorBody).error
         except SiteError:
-            message = f"HTTP status {response.status}"
-        raise SiteError(message, response.status)
+            fields = ErrorFields(f"HTTP status {response.status}")
+        raise SiteError(fields.message, response.status, fields.param)
 
     def call_with_failover(self, attempt: Callable[[str], Result]) -> Result:
         """Call `attempt` with each site's URL, starting at the last site that succeeded.
@@ -166,7 +167,8 @@ class Transport:
                 except urllib3.exceptions.HTTPError as error:
                     failures[url] = SiteError(self._describe_failure(error))
                 except SiteError as error:
-                    if error.status in INVALID_REQUEST_STATUSES:
+                    if error.status == 400 and not error.exceeds_site_limit:
+                        # The request itself is at fault, so every site would refuse it.
                         raise ConfigurationError(str(error)) from None
                     failures[url] = error
                 else:
@@ -174,6 +176,8 @@ class Transport:
                     return result
             summary = "; ".join(f"{url}: {error}" for url, error in failures.items())
             if not any(error.status in RETRYABLE_STATUSES for error in failures.values()):
+                if any(error.exceeds_site_limit for error in failures.values()):
+                    raise ConfigurationError(summary)
                 raise SiteError(summary, failures[url].status)
             if time.monotonic() + RETRY_INTERVAL_S > deadline:
                 raise ReadRefusedError(summary)
