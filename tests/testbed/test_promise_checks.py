@@ -6,13 +6,14 @@ from msgspec.structs import replace
 
 from benchmarks.faults.promises.checks import check_committees
 from benchmarks.faults.promises.history import Fault, History, Recovery, StatusSample
+from benchmarks.faults.promises.lookahead_checks import check_lookahead
 from benchmarks.faults.promises.privacy_checks import check_refunds
 from benchmarks.faults.promises.recovery_checks import check_recovery, check_repeated_rollbacks
 from benchmarks.faults.promises.resource_checks import check_processes
 from benchmarks.faults.promises.version_checks import check_damage_pauses, check_exported_losses
 from benchmarks.faults.promises.visit_checks import check_visit_gaps
 from benchmarks.faults.promises.weight_files import list_intact_hashes
-from parallax_walk.protocol.records import Kind, RecoveryDetails
+from parallax_walk.protocol.records import Ancestor, Kind, RecoveryDetails, Visit
 from parallax_walk.protocol.steps import MAX_UPDATE_COUNT
 from parallax_walk.training.contribution import BudgetStatus
 from tests.simulator.scripted import ScriptedSimulation
@@ -99,15 +100,52 @@ def test_committee_needs_every_member_up_to_seven(simulation, size, promises):
     assert list(history.violations) == promises
 
 
-@pytest.mark.parametrize(("ready_at", "promises"), [(50.0, []), (10.0, ["P5"])])
-def test_wait_of_a_faulted_site_counts_from_its_return(simulation, ready_at, promises):
+@pytest.mark.parametrize(
+    ("ended_at", "repaired_at", "ready_at", "promises"),
+    [
+        (40.0, 0.0, 50.0, []),
+        (5.0, 40.0, 50.0, []),
+        (5.0, 0.0, 10.0, ["P5"]),
+        (5.0, 0.0, 50.0, ["P5"]),
+        (5.0, 70.0, 50.0, ["P5"]),
+        (5.0, 40.0, 10.0, ["P5"]),
+    ],
+)
+def test_wait_of_a_faulted_site_counts_from_its_return(
+    simulation, ended_at, repaired_at, ready_at, promises
+):
     records = create_records(simulation, [1, 2, 3, 4] * 15 + [0])
     history = History(
-        faults=[Fault("pause", 1.0, ["s000"], ended_at=5.0, episode_ended_at=62.0)],
+        faults=[Fault("pause", 1.0, ["s000"], ended_at=ended_at, episode_ended_at=62.0)],
         statuses=[create_sample(6.0), create_sample(ready_at, is_trainer_ready=True)],
+        repair_times=[repaired_at],
     )
     check_visit_gaps(history, records, {1: simulation.manifest}, create_proposals(records))
     assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(
+    ("fields", "promises"),
+    [
+        ({}, []),
+        ({"max_age": 5}, ["lookahead"]),
+        ({"max_age": 0}, ["lookahead"]),
+        ({"overtaken_count": 1}, ["lookahead"]),
+        ({"step": 2, "weights_hash": b"r" * 32}, ["lookahead"]),
+    ],
+)
+def test_lookahead_limits_hold_for_abandoned_records(simulation, fields, promises):
+    manifest, history = simulation.manifest, History()
+    manifest = replace(manifest, training=replace(manifest.training, lookahead_depth=1))
+    genesis, *updates = create_records(simulation, [0, 1, 2])
+    ancestor = replace(Ancestor(1, updates[0].weights_hash, 1), **fields)
+    records = [genesis]
+    for record, start in zip(updates, (None, None, ancestor), strict=True):
+        visit = Visit(0, 1, 1, 0.0, None, None, start, bytes(32))
+        records.append(record.replace_fields(parent_hash=records[-1].hash, visit=visit))
+    first = records[2].replace_fields(kind=Kind.RECOVER, generation=1, weights_hash=b"r" * 32)
+    counts = check_lookahead(history, [*records, first], {1: manifest})
+    assert (list(history.violations), counts["early_visit_count"]) == (promises, 1)
 
 
 @pytest.mark.parametrize("kind", [Kind.UPDATE, Kind.SKIP])

@@ -329,7 +329,7 @@ def check_history(cluster: CheckedCluster, history: History) -> dict[str, float]
     if not checks.manifest.training.privacy.enabled and not cluster.options.is_enrolled:
         checks.check_replay()
     counts = checks.counts | check_marker(cluster) | check_statuses(history)
-    counts |= check_lookahead(history, checks.records, checks.manifests)
+    counts |= check_lookahead(history, records, manifests)
     counts |= check_publications(history, records, manifests)
     counts |= check_visit_gaps(history, records, manifests, cluster.events)
     counts |= check_budgets(cluster, records, manifests) | check_refunds(history)

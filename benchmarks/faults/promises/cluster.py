@@ -122,6 +122,7 @@ class CheckedCluster(LocalCluster):
         await self.record_weights(site_id)
         self.log.append_event({"time": time.time(), "event": "node_spawned", "site": site_id})
         await super().start_node(site_id)
+        self.history.repair_times.append(time.time())
 
     async def record_weights(self, site_id: str) -> set[str]:
         """Add the intact weights on the site's disk to its `surviving_hashes`, and return those."""
@@ -204,6 +205,7 @@ class CheckedCluster(LocalCluster):
         options = ("--training-percent", training, "--held-out-percent", held_out)
         await self.run_command("site", "declare-budget", self.get_config_path(site_id), *options)
         self.history.declaration_count += 1
+        self.history.repair_times.append(time.time())
 
     def is_recovery_advised(self, status: dict[str, Any]) -> bool:
         return "parallax recover" in (status["pause_reason"] or "")
@@ -232,6 +234,7 @@ class CheckedCluster(LocalCluster):
             report = await self.run_recover_command(site_id)
         except CommandError as error:
             raise LivenessError(f"`parallax recover` failed after {faults}: {error}") from None
+        self.history.repair_times.append(time.time())
         duration_s = time.time() - started_at
         self.history.check_condition(
             (duration_s >= LEASE_WAIT_S) == (len(absent_sites) >= QUORUM_SIZE),

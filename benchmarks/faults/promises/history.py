@@ -97,6 +97,8 @@ class History(msgspec.Struct):
     # The site and the time of each restore of a privacy budget file.
     budget_restores: list[tuple[str, float]] = []
     declaration_count: int = 0
+    # When the harness started a node, or finished a recovery or the declaration of a budget.
+    repair_times: list[float] = []
     failover_durations_s: list[float] = []
     rollback_hashes: list[bytes] = []
     recovery_durations_s: list[float] = []

@@ -1,7 +1,6 @@
 """Checks the ledger against docs/lookahead.md and the order by readiness of docs/walk.md."""
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
 
 from benchmarks.faults.promises.history import History
@@ -17,31 +16,68 @@ MAX_YIELDS_PER_TURN = 2
 def check_lookahead(
     history: History, records: Sequence[Record], manifests: Mapping[int, Manifest]
 ) -> dict[str, float]:
+    """`records` are ordered by position, and include those that a recovery abandoned."""
+    depths, renames = [0], set[bytes]()
+    for branch in _list_branches(records):
+        _check_branch(history, branch, manifests)
+        for parent, record in pairwise(branch):
+            depths.append(_get_depth(parent, record, manifests))
+            if record.step == parent.step and record.weights_hash != parent.weights_hash:
+                renames.add(record.hash)
+    early = [item for item in records if item.kind == "update" and item.visit.ancestor]
+    return {
+        "max_depth": max(depths),
+        "rename_count": len(renames),
+        "yield_count": sum(item.kind == "yield" for item in records),
+        "early_visit_count": len(early),
+        "linear_hash_count": sum(is_linear_hash(item.weights_hash) for item in early),
+    }
+
+
+def _list_branches(records: Sequence[Record]) -> Iterator[list[Record]]:
+    """Yield the path from the genesis to each record that has no child."""
+    by_hash, parents = {item.hash: item for item in records}, dict[bytes, Record]()
+    for index, record in enumerate(records[1:], 1):
+        # If no ledger has the parent, the branch continues at the last record of an earlier slot.
+        parents[record.hash] = by_hash.get(record.parent_hash) or next(
+            item for item in records[index::-1] if item.slot < record.slot
+        )
+    parent_hashes = {item.hash for item in parents.values()}
+    for record in records:
+        if record.hash not in parent_hashes:
+            branch = [record]
+            while parent := parents.get(branch[-1].hash):
+                branch.append(parent)
+            yield branch[::-1]
+
+
+def _get_depth(parent: Record, record: Record, manifests: Mapping[int, Manifest]) -> int:
+    return manifests[record.manifest_serial].training.get_lookahead_depth(parent.update_count)
+
+
+def _check_branch(
+    history: History, records: Sequence[Record], manifests: Mapping[int, Manifest]
+) -> None:
     """An early visit's ancestor is committed, recent, and not before the last rollback."""
-    check, counts = history.check_condition, Counter[str]()
+    check = history.check_condition
     # A step has two hashes if an idle holder has renamed its weights.
     versions = {(record.step, record.weights_hash) for record in records}
-    rollback_step = turn_count = 0
+    rollback_step = turn_count = yield_count = 0
     # The slot of each site's first yield since its last update.
     yield_slots: dict[int, int] = {}
     for parent, record in pairwise(records):
-        depth = manifests[record.manifest_serial].training.get_lookahead_depth(parent.update_count)
-        counts["max_depth"] = max(counts["max_depth"], depth)
+        depth = _get_depth(parent, record, manifests)
         turn_count += record.kind != "yield"
-        is_renamed = record.step == parent.step and record.weights_hash != parent.weights_hash
-        counts["rename_count"] += is_renamed
         if record.kind == "yield":
-            counts["yield_count"] += 1
+            yield_count += 1
             yield_slots.setdefault(record.author, record.slot)
-            is_bounded = counts["yield_count"] <= MAX_YIELDS_PER_TURN * (turn_count + depth)
+            is_bounded = yield_count <= MAX_YIELDS_PER_TURN * (turn_count + depth)
             check(depth and is_bounded, "P5", f"slot {record.slot} yields at depth {depth}")
         elif record.kind != "update":
             rollback_step = record.step if record.step > parent.step else rollback_step
         elif (ancestor := record.visit.ancestor) is None:
             check(not is_linear_hash(record.weights_hash), "lookahead", f"hash of {record}")
         else:
-            counts["early_visit_count"] += 1
-            counts["linear_hash_count"] += is_linear_hash(record.weights_hash)
             late_count = record.slot - yield_slots.pop(record.author, record.slot)
             check(
                 (ancestor.step, ancestor.weights_hash) in versions
@@ -53,4 +89,3 @@ def check_lookahead(
                 "lookahead",
                 f"slot {record.slot} at step {record.step} and depth {depth} has {record.visit}",
             )
-    return dict(counts)

@@ -11,6 +11,8 @@ from parallax_walk.protocol.records import Record
 # For the advertisement of a site that has returned to reach the holder.
 ADVERTISEMENT_DELAY_S = 1.0
 HANDOFF_DELAY_S = 0.2
+# For a repaired site to start its worker, connect and catch up.
+RETURN_TIMEOUT_S = 10.0
 # The limits of docs/walk.md, by the number of counted failures.
 PENALTY_ROUND_COUNTS = (0, 8, 64, 512)
 RESET_SUCCESS_COUNT = 16
@@ -108,7 +110,8 @@ def _list_affected_sites(history: History, fault: Fault, manifest: Manifest) -> 
 
 
 def _find_return_time(history: History, fault: Fault, site_id: str) -> float:
-    """Judge by the site's links, disk and trainer, and not by whether it offers to train."""
+    """The harness's own repairs set the deadline. A site's status can only make it earlier."""
+    deadline = min(_find_repair_time(history, fault) + RETURN_TIMEOUT_S, fault.episode_ended_at)
     times = (
         sample.sampled_at + ADVERTISEMENT_DELAY_S
         for sample in history.statuses
@@ -118,4 +121,16 @@ def _find_return_time(history: History, fault: Fault, site_id: str) -> float:
         and sample.storage_error is sample.pause_reason is None
         and sample.reachable_count == sample.member_count
     )
-    return min(next(times, fault.episode_ended_at), fault.episode_ended_at)
+    return min(next(times, deadline), deadline)
+
+
+def _find_repair_time(history: History, fault: Fault) -> float:
+    """Return when the harness had undone every fault that affects a site in this episode."""
+    return max(
+        [time for time in history.repair_times if time <= fault.episode_ended_at]
+        + [
+            other.ended_at
+            for other in history.faults
+            if other.episode_ended_at == fault.episode_ended_at and (other.sites or other is fault)
+        ]
+    )
