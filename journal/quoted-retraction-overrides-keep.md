@@ -1,12 +1,14 @@
-# A retraction with the note's text overrode `--deleted-notes keep`
+# A retraction with the note's text overrides `--deleted-notes keep`
 
-**Found.** An independent reading of the import, confirmed by a run. The note stayed out, with exit status 0,
-unless the file also had an earlier version with another text.
+**Found.** An independent reading of the import, confirmed by a run. The note stays out, with exit status 0, unless
+the file also has an earlier version with another text.
 
-**Cause.** The rule that spares the question about such a note also ignored a given answer.
+**Cause.** The rule that spares the question about such a note also ignores a given answer.
 
-**Fix.** A given answer decides. Without one, the note stays retracted and nothing asks.
+**Fix.** None. Letting a given answer decide was tried and reverted: an independent test showed that a truthful
+`keep` for one note then stored the retracted text of others, which no question had named.
 
-**Cost.** `--deleted-notes keep` also applies to these notes of its run.
+**Cost.** Such a note returns only with a later version.
 
-**Test.** `test_answer_to_keep_a_note_prevails_over_a_retraction_with_its_text` in `tests/notes/test_retractions.py`.
+**Test.** `test_answer_to_keep_a_note_stores_no_other_retracted_note` and the expected failure
+`test_answer_to_keep_a_note_prevails_over_a_retraction_with_its_text` in `tests/notes/test_retractions.py`.

@@ -385,6 +385,7 @@ def test_second_host_of_a_server_is_asked_about_once(tmp_path, has_replacement):
     assert "another server" in prepare_document(21, "b.example")
 
 
+@pytest.mark.xfail(strict=True, reason="no question names such a note, so no answer applies to it")
 def test_answer_to_keep_a_note_prevails_over_a_retraction_with_its_text(tmp_path):
     header = ("mrn", "note_id", "text", "state", "changed")
     options = ["--status-column=state", "--version-column=changed", "--deleted-notes=keep"]
@@ -392,3 +393,12 @@ def test_answer_to_keep_a_note_prevails_over_a_retraction_with_its_text(tmp_path
     for _ in range(2):
         assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
         assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_answer_to_keep_a_note_stores_no_other_retracted_note(tmp_path):
+    header = ("mrn", "note_id", "text", "state", "changed")
+    options = ["--status-column=state", "--version-column=changed", "--deleted-notes=keep"]
+    rows = [(1, 1, "", "entered-in-error", ""), (1, 1, "a", "final", 2)]
+    rows += [(1, 2, "b", "entered-in-error", ""), (1, 2, "b", "final", 1)]
+    assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]

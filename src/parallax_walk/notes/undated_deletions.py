@@ -110,14 +110,15 @@ class UndatedDeletions:
         versions = retractions.read_versions(digest)
         if versions and compare_record(record, versions[0]) <= 0:
             return
-        is_kept = record.answers.get_answer(Question.DELETED_NOTES) == DeletedNotes.KEEP
         if (id_digest, record.file_index, hash_text(record.text)) in self._retracted_texts and (
             not versions or id_digest in self._unordered_records
         ):
-            # The retraction quotes this version, so it needs no answer.
+            # The retraction quotes this version.
             self._unordered_records.pop(id_digest, None)
+            is_kept = False
         elif not versions or id_digest in self._unordered_records:
             self._unordered_records[id_digest] = record
+            is_kept = record.answers.get_answer(Question.DELETED_NOTES) == DeletedNotes.KEEP
         else:
             is_kept = _is_document_kept(record)
         if is_kept:
