@@ -145,3 +145,16 @@ def test_posted_documents_with_one_id_and_two_identifiers_ask(tmp_path):
     assert read_all_notes(tmp_path) == ["b"]
     assert post_document("c", 3, "urn:2", "--trust-note-ids") is None
     assert post_document("d", 4, "urn:3") is None
+
+
+def test_document_created_again_within_a_second_survives_a_page_break(tmp_path):
+    entries = [build_timed_deletion("12:00:00"), build_timed_entry("a", "09:00:00")]
+    pages = [
+        wrap_entries(
+            build_timed_entry("b", "12:00:00.400"), type="history", link=[{"relation": "next"}]
+        ),
+        wrap_entries(*entries, type="history"),
+    ]
+    for _ in range(2):
+        assert prepare_resources(tmp_path, *pages)["error"] is None
+        assert read_all_notes(tmp_path) == ["b"]

@@ -269,9 +269,9 @@ def _read_bundle(
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
             if match and _is_recreated(entry, later_versions.get(match[1])):
                 continue
-            is_on_other_page = is_history and match and match[1] in history.document_ids
+            is_on_other_page = bool(is_history and match and match[1] in history.document_ids)
             if not is_on_other_page or _confirm_deletion(entry_position, entry, options):
-                yield _read_deletion(entry_position, entry, bundle, options)
+                yield _read_deletion(entry_position, entry, bundle, options, is_on_other_page)
         elif entry.request.method == "PATCH" and resource_type in (None, "Binary", "Parameters"):
             url = entry.request.url
             is_uncertain = bool(_PATIENT_REQUEST.match(url)) or not _OTHER_RESOURCE.match(url)
@@ -402,7 +402,9 @@ def _find_identifier_system(patient: Patient, patient_id: str) -> str | None:
     return None if patient.id == patient_id else min(filter(None, systems), default=None)
 
 
-def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOptions) -> Row:
+def _read_deletion(
+    position: str, entry: Entry, bundle: Bundle, options: ReadOptions, is_on_earlier_page: bool
+) -> Row:
     if _PATIENT_REQUEST.match(entry.request.url):
         reason = (
             "deletes a Patient, which may be a withdrawal or the end of a merge; for a withdrawal, "
@@ -411,9 +413,12 @@ def _read_deletion(position: str, entry: Entry, bundle: Bundle, options: ReadOpt
         return BadRow(position, reason, is_uncertain=True)
     row = _retract_reference(position, entry.request.url, options)
     if isinstance(row, SourceNote):
-        # A server may omit the fraction of a second here, and keep it in `meta.lastUpdated`.
         time = entry.response.last_modified or bundle.get_time() or ""
-        row.version = read_version(_WHOLE_SECOND.sub(r"\g<0>.999999", time))
+        # A server may omit the fraction of a second here, and keep it in `meta.lastUpdated`.
+        # Within that second, a version on an earlier page of the history follows the deletion.
+        if not (is_on_earlier_page and entry.response.last_modified):
+            time = _WHOLE_SECOND.sub(r"\g<0>.999999", time)
+        row.version = read_version(time)
         if row.version is None:
             row.status, history = NoteStatus.DELETED, options.fhir_history
             if bundle.type == "history" and row.note_id:
