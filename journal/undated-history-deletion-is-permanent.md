@@ -8,7 +8,7 @@ import of the deletion.
 **Fix.** The reader leaves out the versions below it in the same history, and the deletion is stored like any
 other without a time. If another history of the run has the document, the run asks.
 
-**Cost.** The older versions are reported as bad rows. A later import of one of them alone asks once.
+**Cost.** The older versions are reported as bad rows.
 
 **Test.** `test_document_created_after_an_undated_deletion_in_a_history_is_stored` and
 `test_undated_deletion_above_another_history_asks` in `tests/notes/test_fhir_histories.py`.

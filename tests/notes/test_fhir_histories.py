@@ -158,3 +158,11 @@ def test_document_created_again_within_a_second_survives_a_page_break(tmp_path):
     for _ in range(2):
         assert prepare_resources(tmp_path, *pages)["error"] is None
         assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_version_below_an_undated_deletion_stays_out_of_other_exports(tmp_path):
+    prepare_resources(tmp_path, build_version("a", 1))
+    entries = [{"resource": build_version("b", 2)}, {"resource": build_version("a", 1)}]
+    for pages in ([wrap_entries(DELETION, *entries, type="history")], []):
+        assert prepare_resources(tmp_path, *pages, build_version("b", 2))["error"] is None
+        assert read_all_notes(tmp_path) == []

@@ -134,6 +134,9 @@ class NoteImporter:
         if record.status not in CURRENT_STATUSES:
             self._patients.record_skipped_row(record)
         if record.status == NoteStatus.DRAFT:
+            if record.precedes_deletion and record.note_id:
+                digest = self._tables.key.digest_note_id(record.note_id)
+                self._deletions.record_deleted_version(record, digest)
             return
         tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
         text_digest = tables.key.digest_hash(text_hash)

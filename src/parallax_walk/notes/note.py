@@ -87,6 +87,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     successor_id: str | None = None
     # The server of a FHIR subject's id, if known.
     patient_host: str | None = None
+    # With the status DRAFT, whether a history lists this version below a deletion without a time.
+    precedes_deletion: bool = False
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -263,6 +263,7 @@ class SourceReader:
             row.has_draft_line,
             row.successor_id and add_prefix(self._options.note_id_prefix, row.successor_id),
             row.patient_host,
+            row.precedes_deletion,
         )
 
     def _count_note(self, row: SourceNote) -> None:

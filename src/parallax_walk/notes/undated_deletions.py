@@ -14,6 +14,8 @@ from parallax_walk.notes.tables import StoredNote
 _IMPORT_TIME_SUFFIX, _RECREATED_SUFFIX = b"deleted", b"recreated"
 # This row has the latest version that precedes a table's retraction without a version.
 _PRECEDING_VERSION_SUFFIX = b"preceding"
+# This row has the latest version that a history lists below a deletion without a time.
+_DELETED_VERSION_SUFFIX = b"deleted version"
 
 
 class UndatedDeletions:
@@ -31,6 +33,14 @@ class UndatedDeletions:
 
     def add_deletion(self, record: NoteRecord, id_digest: bytes) -> None:
         self.pending[id_digest] = record
+
+    def record_deleted_version(self, record: NoteRecord, id_digest: bytes) -> None:
+        if record.version is not None and not self._is_version_deleted(record, id_digest):
+            self._retractions.write_version(id_digest + _DELETED_VERSION_SUFFIX, record.version)
+
+    def _is_version_deleted(self, record: NoteRecord, id_digest: bytes) -> bool:
+        versions = self._retractions.read_versions(id_digest + _DELETED_VERSION_SUFFIX)
+        return any(record.version and compare_record(record, item) <= 0 for item in versions)
 
     def confirm_deletion(
         self, record: NoteRecord, id_digest: bytes, stored: StoredNote | None
@@ -53,6 +63,8 @@ class UndatedDeletions:
         versions = [stored.version] if stored else retractions.read_versions(id_digest)
         if not is_pending and (stored or not versions):
             return False
+        if self._is_version_deleted(record, id_digest):
+            return True
         version = next(iter(versions), None)
         order = compare_record(record, version)
         if record.version is None and (version is not None or not is_pending):

@@ -347,7 +347,7 @@ def _skip_deleted_version(row: SourceNote | BadRow, options: ReadOptions) -> Row
     index = history.deletion_indices.get(note.note_id or "")
     if index is None or not (index == history.index or _is_deletion_latest(row.position, options)):
         return row
-    note.status = NoteStatus.DRAFT
+    note.status, note.precedes_deletion = NoteStatus.DRAFT, True
     reason = "an earlier version of a deleted document"
     return BadRow(row.position, reason, source=note, is_decoration=True)
 

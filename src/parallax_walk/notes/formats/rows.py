@@ -73,6 +73,7 @@ class SourceNote(msgspec.Struct, gc=False):
     has_draft_line: bool = False
     successor_id: str | None = None
     patient_host: str | None = None
+    precedes_deletion: bool = False
 
 
 class BadRow(NamedTuple):
