@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.notes.note_files import list_units, read_all_notes
+from tests.notes.note_files import list_units, read_all_notes, run_remove
 from tests.notes.test_nightly_exports import prepare_resources
 from tests.notes.test_retractions import DELETION, REPLACEMENT, build_version, wrap_entries
 from tests.notes.test_uncertain_identity import NO_HELD_OUT
@@ -166,3 +166,10 @@ def test_version_below_an_undated_deletion_stays_out_of_other_exports(tmp_path):
     for pages in ([wrap_entries(DELETION, *entries, type="history")], []):
         assert prepare_resources(tmp_path, *pages, build_version("b", 2))["error"] is None
         assert read_all_notes(tmp_path) == []
+
+
+def test_removal_of_a_bundle_ignores_its_other_resources(tmp_path):
+    resources = (build_version("a", 1), {"resourceType": "Encounter"})
+    prepare_resources(tmp_path, wrap_entries(*({"resource": item} for item in resources)))
+    report = run_remove(tmp_path, "--notes", tmp_path / "a.ndjson")
+    assert (report["error"], report["removed_count"]) == (None, 1)

@@ -214,10 +214,12 @@ def read_resource(
                             patient_id, patient_id, resource_id=resource_id, position=position
                         )
         else:
+            # No import stores such a resource, so a removal has nothing to match.
+            is_unrelated = options.is_removal and resource_type not in (None, "Bundle")
             yield BadRow(
                 position,
                 "resourceType is not DocumentReference",
-                is_decoration=resource_type == "OperationOutcome",
+                is_decoration=is_unrelated or resource_type == "OperationOutcome",
             )
     except (msgspec.ValidationError, ValueError):
         reason = f"not a valid {resource_type}; check content[].attachment and meta.lastUpdated"
