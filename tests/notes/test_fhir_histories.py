@@ -173,3 +173,20 @@ def test_removal_of_a_bundle_ignores_its_other_resources(tmp_path):
     prepare_resources(tmp_path, wrap_entries(*({"resource": item} for item in resources)))
     report = run_remove(tmp_path, "--notes", tmp_path / "a.ndjson")
     assert (report["error"], report["removed_count"]) == (None, 1)
+
+
+def prepare_hosted_document(tmp_path, server, document_id, *options):
+    entry = {
+        "fullUrl": f"https://{server}/DocumentReference/{document_id}",
+        "resource": build_version(f"text {document_id}", 1, id=document_id),
+    }
+    return prepare_resources(tmp_path, wrap_entries(entry), options=options)["error"]
+
+
+def test_server_has_several_aliases(tmp_path):
+    prepare_hosted_document(tmp_path, "a.example", "1")
+    for host in ("b.example", "c.example"):
+        option = f"--server-alias=a.example={host}"
+        assert prepare_hosted_document(tmp_path, host, "2", option) is None
+    for host in ("b.example", "c.example"):
+        assert prepare_hosted_document(tmp_path, host, "3") is None

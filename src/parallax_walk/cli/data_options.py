@@ -163,7 +163,7 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
     }
     for value in parameters.get("server_aliases") or ():
         alias, host = _parse_server_alias(value)
-        given[Question.SERVER_ALIAS + alias] = host
+        given[f"{Question.SERVER_ALIAS}{alias}={host}"] = "True"
     if values["note_id_column"] in ("", "id"):
         given[Question.FHIR_NOTE_ID] = values["note_id_column"]
     if values["patient_column"] == "":

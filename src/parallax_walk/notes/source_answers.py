@@ -7,7 +7,7 @@ import msgspec
 
 
 class Question(StrEnum):
-    """The key of an answer. It continues with the value for STATUS, and the host for an alias."""
+    """The key of an answer. It continues with the value for STATUS, and HOST=HOST for an alias."""
 
     STATUS = "status "
     SERVER_ALIAS = "server_alias "
@@ -126,9 +126,9 @@ class SourceAnswers:
     def list_server_hosts(self, host: str) -> set[str]:
         """Return `host` and every other host that the aliases connect with it."""
         pairs = [
-            {question.removeprefix(Question.SERVER_ALIAS), answer}
+            set(question.removeprefix(Question.SERVER_ALIAS).split("="))
             for question in (*self.stored.values, *self._given)
-            if question.startswith(Question.SERVER_ALIAS) and (answer := self.get_answer(question))
+            if question.startswith(Question.SERVER_ALIAS) and self.get_answer(question)
         ]
         hosts = {host}
         while new_hosts := {item for pair in pairs if pair & hosts for item in pair} - hosts:
