@@ -385,3 +385,13 @@ def test_draft_of_a_stored_row_hides_no_amendment(tmp_path, second_text, expecte
     for _ in range(2):
         assert prepare_rows(tmp_path, *rows, header=header)["error"] is None
         assert read_all_notes(tmp_path) == [expected_text]
+
+
+def test_sharded_export_with_a_repeated_row_is_asked_about_once(tmp_path):
+    (tmp_path / "export").mkdir()
+    for index, row in enumerate([(1, 1, "a", 1), (1, 1, "b", 2), (1, 1, "a", 1)]):
+        (tmp_path / f"export/{index}.csv").write_bytes(encode_rows((*HEADER, "line"), row))
+    assert "--complete-notes" in run_unanswered(tmp_path, "export", None)["error"]
+    for options in (["--complete-notes"], []):
+        assert run_unanswered(tmp_path, "export", None, *options)["error"] is None
+        assert read_all_notes(tmp_path) == ["a\nb"]

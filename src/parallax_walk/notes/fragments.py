@@ -10,7 +10,7 @@ from typing import NamedTuple
 from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS, BadRow, SkippedLine, SourceNote
 from parallax_walk.notes.identifiers import normalize_identifier
 from parallax_walk.notes.note import get_note_text
-from parallax_walk.notes.source_answers import SourceAnswers
+from parallax_walk.notes.source_answers import Question, SourceAnswers
 
 _SELECT_FRAGMENTS = """
 SELECT * FROM fragments WHERE version IS NOT NULL OR NOT EXISTS (
@@ -19,7 +19,8 @@ SELECT * FROM fragments WHERE version IS NOT NULL OR NOT EXISTS (
 ORDER BY note_key, path_index, line_number"""
 _SHORTENED_REASON = (
     "a later file repeats only the first lines of this row's note, and the others may be deleted "
-    "or in another file of its export; give each export its own directory or its own run"
+    "or in another file of its export; give each export its own directory or its own run, or "
+    "pass --complete-notes if these files are one export that repeats rows"
 )
 
 
@@ -89,7 +90,10 @@ class FragmentTable:
             zero_based_indices = {
                 line.path_index for lines in versions for line in lines if line.line_number == 0
             }
-            if _may_be_shortened(versions[-1]):
+            answers = self._files[versions[-1][-1].path_index][1]
+            if _may_be_shortened(versions[-1]) and not answers.get_answer(
+                Question.HAS_COMPLETE_NOTES
+            ):
                 yield from self._refuse_lines(versions.pop(), _SHORTENED_REASON)
             for lines in versions:
                 lines.sort(key=lambda line: line.line_number)
