@@ -395,3 +395,11 @@ def test_sharded_export_with_a_repeated_row_is_asked_about_once(tmp_path):
     for options in (["--complete-notes"], []):
         assert run_unanswered(tmp_path, "export", None, *options)["error"] is None
         assert read_all_notes(tmp_path) == ["a\nb"]
+
+
+def test_draft_keeps_a_note_with_a_blank_first_row_and_no_stored_row_count(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a\nb"))
+    header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]
+    rows = [(1, 1, "", 1, "final"), (1, 1, "a", 2, "final"), (1, 1, "b", 3, "draft")]
+    assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
+    assert read_all_notes(tmp_path) == ["a\nb"]

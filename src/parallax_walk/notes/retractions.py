@@ -22,7 +22,7 @@ _IDENTIFIED_INFIX = b"identified"
 # This is between the same digests, if an answer has kept a copy without an identifier.
 _KEPT_INFIX = b"kept"
 # This follows the digests of a joined note and of its text. Instead of a version, the row has the
-# number of joined rows, if that is not the number of lines.
+# number of joined rows, if that is not the number of lines or the first row is blank.
 _ROW_COUNT_SUFFIX = b"row count"
 
 
@@ -144,7 +144,8 @@ class Retractions:
         return bool(self.read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
 
     def write_row_count(self, record: NoteRecord, id_digest: bytes, text_digest: bytes) -> None:
-        if len(record.joined_rows) != record.text.count(b"\n") + 1:
+        is_first_row_blank = not record.joined_rows[0].strip()
+        if is_first_row_blank or len(record.joined_rows) != record.text.count(b"\n") + 1:
             self.write_version(id_digest + text_digest + _ROW_COUNT_SUFFIX, len(record.joined_rows))
 
     def is_truncated_by_draft(self, record: NoteRecord, stored: StoredNote) -> bool:
@@ -153,7 +154,10 @@ class Retractions:
             return False
         text = self._tables.read_text(stored)
         digest = (stored.id_digest or b"") + stored.text_digest + _ROW_COUNT_SUFFIX
-        row_count = cast(int, next(iter(self.read_versions(digest)), text.count(b"\n") + 1))
+        # Format version 3 stored no count, and `text` lacks the blank rows at its start.
+        blank_count = next((i for i, row in enumerate(record.joined_rows) if row.strip()), 0)
+        default_count = blank_count + text.count(b"\n") + 1
+        row_count = cast(int, next(iter(self.read_versions(digest)), default_count))
         line_end, separator, _ = text.removeprefix(record.text).partition(b"\n")
         is_prefix = text.startswith(record.text) and not line_end.decode().strip()
         return is_prefix and bool(separator) and len(record.joined_rows) < row_count
