@@ -322,3 +322,10 @@ def test_note_identifier_of_another_type_is_refused(tmp_path, note_id):
 @pytest.mark.xfail(strict=True, reason="an exporter of trailing separators writes the same file")
 def test_unquoted_separator_in_the_only_row_is_refused(tmp_path):
     assert run_prepare(tmp_path, "a.psv", b"mrn|text|cosigner\n4|d | e|\n")["error"]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(("text", "options"), [('"b"', []), ("b", ["--quoting=standard"])])
+def test_quoting_export_may_have_irregular_trailing_separators(tmp_path, step, text, options):
+    content = "mrn,text,cosigner\n" + "".join(["1,a,x,\n", f"2,{text},\n"][::step])
+    assert run_prepare(tmp_path, "a.csv", content.encode(), *options)["added_count"] == 2

@@ -65,19 +65,25 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     note_column_name = next(header.names[index] for index in layout if index is not None)
     # A separator in any column but the last one shifts the following cells.
     ends_with_text = len(header.names) - 1 in (layout.text, layout.completion)
-    first_row: tuple[str, int] | None = None
-    for position, fields in _read_records(lines, header, layout, options, skips_spaces):
+    may_be_shifted = not ends_with_text and options.quoting != Quoting.STANDARD
+    field_count_positions: list[dict[int, str]] = [{}]
+    for position, fields, record_lines in _read_records(
+        lines, header, layout, options, skips_spaces
+    ):
         if note_column_name in fields and _is_header(position, fields, header.names):
-            first_row = None
+            field_count_positions.append({})
             yield BadRow(position, "repeats the header", is_decoration=True)
         elif any(map(str.strip, fields)):
             field_count = len(fields)
             problem = _check_fields(position, fields, header.names, layout)
-            if not (problem or ends_with_text):
-                first_row = first_row or (position, field_count)
-                problem = _check_field_count(position, field_count, *first_row)
+            if may_be_shifted and not problem:
+                field_count_positions[-1].setdefault(field_count, position)
+                # An exporter that quotes one note also quotes each note with a separator.
+                may_be_shifted = not _has_quoted_note(fields, record_lines, layout)
             values = [*fields, *partitions.values()]
             yield problem or read_values(position, values, layout, options, answers)
+    for positions in field_count_positions if may_be_shifted else ():
+        _check_field_counts(positions)
 
 
 def _check_title_lines(lines: Sequence[str], header: Header, layout: Layout) -> None:
@@ -106,7 +112,8 @@ def _take_lines(lines: Iterator[str], line_count: int) -> list[str]:
 
 def _read_records(
     lines: Iterable[str], header: Header, layout: Layout, options: ReadOptions, skips_spaces: bool
-) -> Iterator[tuple[str, list[str]]]:
+) -> Iterator[tuple[str, list[str], list[str]]]:
+    """Yield the position, the fields and the lines of each record."""
     record_lines: list[str] = []
 
     def record_each_line() -> Iterator[str]:
@@ -129,8 +136,8 @@ def _read_records(
             if options.quoting is None and (len(record_lines) > 1 or len(header.names) == 1):
                 quoting_check.add_record(position, fields, record_lines)
             line_number += len(record_lines)
+            yield position, fields, record_lines
             record_lines.clear()
-            yield position, fields
     except csv.Error:
         raise SourceFileError(
             f"unbalanced quotes, or a field above the size limit; {QUOTING_REMEDY}",
@@ -159,19 +166,23 @@ def _check_fields(
     return None
 
 
-def _check_field_count(
-    position: str, field_count: int, first_position: str, first_count: int
-) -> BadRow | None:
-    """Trailing separators are in every row. In some only, they may follow shifted cells."""
-    if field_count == first_count:
-        return None
-    reason = (
-        f"has {max(field_count, first_count)} fields, and another row has "
-        f"{min(field_count, first_count)}; quote each field that holds a separator"
+def _check_field_counts(positions: dict[int, str]) -> None:
+    """`positions` has the first row of each field count. A wider row may have shifted cells."""
+    if len(positions) > 1:
+        raise SourceFileError(
+            f"has {max(positions)} fields, and another row has {min(positions)}; quote each field "
+            "that holds a separator, or pass --quoting standard if the export does",
+            positions[max(positions)],
+        )
+
+
+def _has_quoted_note(fields: list[str], lines: list[str], layout: Layout) -> bool:
+    indices = (layout.text, layout.prompt, layout.completion, layout.messages)
+    return any(
+        field and '"{}"'.format(field.replace('"', '""')) in "".join(lines)
+        for index, field in enumerate(fields)
+        if index in indices
     )
-    if field_count < first_count:
-        raise SourceFileError(reason, first_position)
-    return BadRow(position, reason, is_uncertain=True)
 
 
 def _is_header(position: str, fields: list[str], names: list[str]) -> bool:
