@@ -329,3 +329,26 @@ def test_unquoted_separator_in_the_only_row_is_refused(tmp_path):
 def test_quoting_export_may_have_irregular_trailing_separators(tmp_path, step, text, options):
     content = "mrn,text,cosigner\n" + "".join(["1,a,x,\n", f"2,{text},\n"][::step])
     assert run_prepare(tmp_path, "a.csv", content.encode(), *options)["added_count"] == 2
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        ",1,,entered-in-error\nmrn,note_id,text,state\n2,2,b,final\n",
+        "a,entered-in-error\ntext,state\nb,final\n",
+    ],
+)
+def test_row_with_a_status_above_the_header_is_refused(tmp_path, content):
+    report = run_prepare(tmp_path, "a.csv", content.encode(), "--status-column=state")
+    assert "--header-line" in (report["error"] or "")
+
+
+@pytest.mark.parametrize("title", ["Run date,05-Jan-2027", "Row count,1532,"])
+def test_title_without_a_note_is_no_row(tmp_path, title):
+    content = f"{title}\nnote_date,mrn,text\n2027-01-01,1,a\n"
+    assert run_prepare(tmp_path, "a.csv", content.encode())["added_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="without an identifier or a status, it equals a title")
+def test_row_without_identifiers_above_the_header_is_refused(tmp_path):
+    assert run_prepare(tmp_path, "a.csv", b"east,a\nward,text\nwest,b\n")["error"]

@@ -1,5 +1,6 @@
 """CSV and other delimited text with a header row."""
 
+import contextlib
 import csv
 import itertools
 import re
@@ -27,9 +28,11 @@ from parallax_walk.notes.formats.rows import (
     ReadOptions,
     Row,
     SourceFileError,
+    SourceNote,
     read_lines,
 )
 from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.source_answers import SourceAnswers
 
 # The underline and the row count that SQL clients print, and a spreadsheet's last row.
 _REPORT_DECORATION = re.compile(r"[-+= ]{3,}|\(?\d+ rows?( affected| selected)?\)?\.?|totals?:?")
@@ -54,7 +57,7 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         raise SourceFileError(str(error), f"line {header.line_number}") from None
     answers = open_table_source(names, layout, options)
     if options.header_line is None:
-        _check_title_lines(first_lines[: header.line_number - 1], header, layout)
+        _check_title_lines(first_lines[: header.line_number - 1], header, layout, options, answers)
     if any(line.strip() for line in first_lines[: header.line_number - 1]):
         yield Notice(f"the header is line {header.line_number}; the lines above it are skipped.")
     # A space that starts a completion or a line is part of it, unless the header is padded too.
@@ -86,14 +89,44 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         _check_field_counts(positions)
 
 
-def _check_title_lines(lines: Sequence[str], header: Header, layout: Layout) -> None:
+def _has_row_identifiers(cells: Sequence[str], layout: Layout) -> bool:
+    """Whether `cells` have every identifier, and either a note or the identifier of one."""
+    values = {index: cell.strip() for index, cell in enumerate(cells)}
+    identifiers = [values[index] for index in (layout.patient, layout.note_id) if index in values]
+    indices = (layout.text, layout.completion, layout.messages, layout.note_id)
+    has_note = any(values[index] for index in indices if index in values)
+    return has_note and bool(identifiers) and all(map(_IDENTIFIER.fullmatch, identifiers))
+
+
+def _has_known_status(
+    cells: Sequence[str], layout: Layout, options: ReadOptions, answers: SourceAnswers
+) -> bool:
+    if layout.status is None or layout.status >= len(cells) or not cells[layout.status].strip():
+        return False
+    values = [*cells, *options.partition_values.values()]
+    with contextlib.suppress(SourceFileError):
+        return isinstance(read_values("", values, layout, options, answers), SourceNote)
+    return False
+
+
+def _check_title_lines(
+    lines: Sequence[str],
+    header: Header,
+    layout: Layout,
+    options: ReadOptions,
+    answers: SourceAnswers,
+) -> None:
     """Raise SourceFileError if one of `lines`, which precede `header`, may be a row."""
     column_count = len(header.names)
-    indices = [index for index in (layout.patient, layout.note_id) if index in range(column_count)]
-    for line_number, cells in split_records(lines, header.separator):
-        identifiers = [cell.strip() for index, cell in enumerate(cells) if index in indices]
-        is_row = 1 < len(cells) <= column_count and len(identifiers) == len(indices) > 0
-        if is_row and all(map(_IDENTIFIER.fullmatch, identifiers)):
+    for line_number, fields in split_records(lines, header.separator, keeps_empty_cells=True):
+        cells = fields[:column_count]
+        has_row_width = (
+            1 < len(cells) == column_count and not "".join(fields[column_count:]).strip()
+        )
+        if has_row_width and (
+            _has_row_identifiers(cells, layout)
+            or _has_known_status(cells, layout, options, answers)
+        ):
             raise SourceFileError(
                 f"this may be a row above the header in line {header.line_number}, as after "
                 "sorting; move the header above the rows, or pass --header-line if it is a title",

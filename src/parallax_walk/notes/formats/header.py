@@ -82,12 +82,14 @@ def is_header_like(cells: Sequence[str]) -> bool:
     return not any(len(cell) > 128 or _VALUE_PATTERN.search(cell.strip()) for cell in cells)
 
 
-def split_records(lines: Sequence[str], separator: str) -> Iterator[tuple[int, list[str]]]:
-    """Yield the number of each record's last line, and its cells up to the last non-empty one."""
+def split_records(
+    lines: Sequence[str], separator: str, keeps_empty_cells: bool = False
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield each record's last line number and its cells, by default without empty last ones."""
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
     with contextlib.suppress(csv.Error):
         for cells in reader:
-            while cells and not cells[-1].strip():
+            while cells and not (keeps_empty_cells or cells[-1].strip()):
                 cells.pop()
             yield reader.line_num, cells
 
