@@ -11,6 +11,7 @@ regeneration was rejected, because it would have spread hop by hop. Beyond the l
 certificate of a site whose rows extend its anchor. If neighbors lack the rows, it asks other sites. Missing rows prove nothing.
 
 **Cost.** About 90 bytes in each record; old records keep their hashes. A site needs an empty state directory to rejoin if no site has
-the rows of the next nine elections after its anchor (of the next one, for records of 0.4.0). Its status says so.
+the rows of the next nine elections after its anchor (of the next one, for records of 0.4.0), and none
+[remembers its election](absent-site-never-caught-up.md). Its status says so.
 
 **Tests.** `tests/engine/test_hidden_forks.py`. It forks through enrolment images, because a blackout no longer can.

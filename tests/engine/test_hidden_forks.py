@@ -1,14 +1,25 @@
 """No site takes certificates, rows or versions of a history that is not shown to be its own."""
 
+from types import SimpleNamespace
+
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from parallax_walk.engine.consensus.election_history import ElectionHistory
 from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
-from parallax_walk.protocol.forks import Fork, is_history_abandoned, list_kept_elections
+from parallax_walk.protocol.forks import (
+    Fork,
+    is_ancestry_hidden,
+    is_history_abandoned,
+    list_kept_elections,
+)
 from parallax_walk.protocol.records import LedgerRow, RecoveryDetails
 from parallax_walk.status import PauseCause
+from parallax_walk.storage.layout import ELECTIONS_KEY
 from tests.simulator.forked import ForkedSimulation, disable_checker
+from tests.simulator.scripted import ScriptedSimulation
 
 # More than a record lists.
 HIDING_ELECTION_COUNT = 10
@@ -32,13 +43,15 @@ def create_fork(monkeypatch, election_count, is_suspended=False, first_election_
     return simulation, anchor
 
 
-def delete_all_rows(simulation, sites):
+def delete_all_rows(simulation, sites, keeps_elections=False):
     """First let `sites` store a recent anchor, without which they would need the rows too."""
     simulation.loop.run_for(2 * LAZY_WRITE_INTERVAL_S)
     simulation.stop_sites(sites)
     for site in sites:
         disk = simulation.machines[site].disk
         disk.delete_rows(list(disk.rows))
+        if not keeps_elections:
+            disk.write_batch({ELECTIONS_KEY: b""}, [])
         disk.sync()
     simulation.start_sites(sites)
 
@@ -63,10 +76,11 @@ def test_witness_keeps_its_history_despite_later_elections(
     assert simulation.event_counts["fork_detected"] == len(simulation.sites)
 
 
-def test_witness_keeps_its_state_to_itself_if_no_row_can_decide(monkeypatch):
+@pytest.mark.parametrize("keeps_elections", [False, True])
+def test_witness_keeps_its_state_to_itself_if_no_row_can_decide(monkeypatch, keeps_elections):
     simulation, anchor = create_fork(monkeypatch, HIDING_ELECTION_COUNT)
     witness, others = simulation.witness, simulation.others
-    delete_all_rows(simulation, others)
+    delete_all_rows(simulation, others, keeps_elections)
     own_hashes = list_stored_hashes(simulation, [witness])
     simulation.start_site(witness)
     simulation.loop.run_for(30)
@@ -93,6 +107,41 @@ def test_site_that_missed_many_elections_of_its_own_history_catches_up():
     simulation.set_paused(simulation.witness, False)
     positions = simulation.checker.last_update_positions
     assert simulation.loop.run_until(lambda: positions[simulation.witness] > position, 30)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_site_catches_up_after_many_elections_whose_rows_have_expired(is_restored):
+    simulation, site = ScriptedSimulation(5, ledger_retention_slots=8), 0
+    others, backups = simulation.list_others([site]), simulation.create_backups()
+    simulation.stop_sites([site])
+    if is_restored:
+        simulation.restore_sites([site], backups, "file_copy")
+    for _ in range(2 * HIDING_ELECTION_COUNT):
+        simulation.stop_sites(others)
+        simulation.start_sites(others)
+        simulation.wait_for_saves(3)
+    simulation.start_site(site)
+    anchor, newest = simulation.hosts[site].engine.replica.anchor, simulation.checker.chosen[-1]
+    rows = [row for item in others for row in simulation.machines[item].disk.rows.values()]
+    assert rows and all(is_ancestry_hidden(anchor, row.record) for row in rows)
+    positions = simulation.checker.last_update_positions
+    assert simulation.loop.run_until(lambda: positions[site] > newest.position, 30)
+
+
+def test_election_history_drops_elections_that_the_anchor_does_not_link_to():
+    simulation = ScriptedSimulation(5)
+    engine = simulation.hosts[0].engine
+    anchor = engine.replica.anchor.replace_fields(
+        election_slot=40, election_id=4, earlier_elections=((30, 3),)
+    )
+    for stored, expected_ids in (
+        ([(35, 9), (30, 3), (20, 2)], [None, 2, 3, 4]),
+        ([(30, 9), (20, 2)], [None, None, 3, 4]),
+    ):
+        simulation.machines[0].disk.write_batch({ELECTIONS_KEY: msgpack.encode(stored)}, [])
+        replica = SimpleNamespace(anchor=anchor, add_commit_listener=lambda _: None)
+        history = ElectionHistory(engine.context, replica)
+        assert [history.get_election_id(slot) for slot in (19, 29, 39, 40)] == expected_ids
 
 
 def test_version_list_of_another_history_is_not_merged(monkeypatch):

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.engine.consensus.election_history import ElectionHistory
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol import surveys
 from parallax_walk.protocol.holder import MAX_EARLIER_ELECTION_COUNT
@@ -24,7 +25,9 @@ def request_plan(simulation, site):
 
 
 @pytest.mark.parametrize("is_abandoned", [False, True])
-def test_site_that_cannot_verify_a_newer_ledger_refuses_to_plan(is_abandoned):
+def test_site_that_cannot_verify_a_newer_ledger_refuses_to_plan(is_abandoned, monkeypatch):
+    # Neither a row nor a stored election links the backups to the newer ledger.
+    monkeypatch.setattr(ElectionHistory, "get_election_id", lambda self, slot: None)
     simulation, restored, intact = ScriptedSimulation(5, ledger_retention_slots=8), range(4), 4
     backups = simulation.create_backups()
     for _ in range(MAX_EARLIER_ELECTION_COUNT + 2):

@@ -3,6 +3,7 @@
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.consensus.election_history import ElectionHistory
 from parallax_walk.engine.ledger import stored_rows
 from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
 from parallax_walk.protocol import startup
@@ -92,6 +93,7 @@ def test_stale_site_without_linking_rows_trains_after_the_runbook(is_walk_paused
 def test_stale_site_that_ignores_linking_rows_is_a_violation(is_walk_paused, policy, monkeypatch):
     simulation = create_stale_site(True, is_walk_paused, policy)
     monkeypatch.setattr(startup, "is_same_history", lambda first, second: False)
+    monkeypatch.setattr(ElectionHistory, "get_election_id", lambda self, slot: None)
     with pytest.raises(ViolationError, match=r"site 0\b"):
         list_pause_causes(simulation)
     assert "has the ledger rows" in simulation.get_pause(STALE_SITE).reason

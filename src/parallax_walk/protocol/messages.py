@@ -78,6 +78,8 @@ class AncestryReply(Message, frozen=True, tag=45):
     slot: int
     rows: list[LedgerRow]
     committed: Chain
+    # That of the ancestor of `committed` in `slot`, if the sender knows it.
+    election_id: int | None = None
 
 
 ProtocolMessage = (

@@ -2,7 +2,8 @@
 
 A certificate cannot show its ancestry beyond the elections that its record lists. A site that
 adopted one from another history would lose its own. So a site that is further behind, after a start
-or an outage, adopts only the certificate of a site whose ledger extends its anchor.
+or an outage, adopts only the certificate of a site whose ledger or list of elections shows that it
+extends the anchor.
 """
 
 from collections.abc import Mapping
@@ -45,20 +46,22 @@ def check_ancestry(ready: Ready, anchors: Mapping[int, Record]) -> None:
 
 
 def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryReply) -> None:
-    """Adopt the sender's certificate if its rows extend the anchor. Missing rows prove nothing."""
+    """Adopt the sender's certificate if it extends the anchor. Missing rows prove nothing."""
     state, anchor, committed = ready.state, ready.state.anchor, reply.committed
     if state.fork is not None or not is_chain_usable(environment, committed):
         return
     if not is_ancestry_hidden(anchor, committed.anchor):
         return
     rows = [row for row in reply.rows if row.record.slot >= anchor.slot]
+    # The records that follow one election form a single line.
+    has_same_election = (reply.slot, reply.election_id) == (anchor.slot, anchor.election_id)
     if conflicts := [row for row in rows if is_conflict(anchor, row.record)]:
         # Only a row with a certificate proves the fork to other sites.
         row = min(conflicts, key=lambda row: row.certificate is None)
         if row.certificate is not None:
             check_certificate(environment, row.record, row.certificate)
         record_fork(ready, Fork(LedgerRow(anchor, state.committed.certificate), row))
-    elif any(is_same_history(anchor, row.record) for row in rows):
+    elif has_same_election or any(is_same_history(anchor, row.record) for row in rows):
         check_certificate(environment, committed.anchor, committed.certificate)
         commit_chain(ready, committed.get_prefix(1))
     elif reply.slot == anchor.slot and state.unconfirmed_hash != anchor.hash:

@@ -1,6 +1,7 @@
 """Repeating a site's ancestry requests, answering them, and spreading a fork's proof."""
 
 from parallax_walk.engine import timeouts
+from parallax_walk.engine.consensus.election_history import ElectionHistory
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
@@ -20,6 +21,7 @@ class ForkChecks:
         self._context = context
         self._replica = replica
         self._neighbors = neighbors
+        self._elections = ElectionHistory(context, replica)
         self._requested_at = self._proof_sent_at = float("-inf")
         context.network.subscribe(AncestryRequest, self._receive_request)
         replica.subscribe(RequestAncestry, self._send_request)
@@ -50,7 +52,8 @@ class ForkChecks:
 
         def send_rows(result: list[LedgerRow] | ParallaxError) -> None:
             rows = [] if isinstance(result, ParallaxError) else result
-            reply = AncestryReply(slot, rows, self._replica.committed)
+            election_id = self._elections.get_election_id(slot)
+            reply = AncestryReply(slot, rows, self._replica.committed, election_id)
             if origin in self._neighbors.statuses:
                 self._context.network.send_to_neighbors([origin], reply)
             else:
