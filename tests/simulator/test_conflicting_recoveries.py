@@ -1,5 +1,7 @@
 """Two copies of the authority recover separately, and an operator reconciles their manifests."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -146,6 +148,22 @@ def test_recovery_keeps_the_history_of_the_planning_site(recovery_counts, copy_s
     details = simulation.recover_at(other_site).entry.record.recovery
     assert details.source_step_offset != anchors[other_site].step_offset
     assert discarded.isdisjoint(details.versions)
+
+
+def test_no_site_answers_a_read_until_a_recovery_has_chosen_a_history():
+    simulation = TwoAuthoritySimulation((1, 2))
+    simulation.reconcile_in_copy_of(FIRST_SITE)
+
+    def count_answers():
+        answered_sites = []
+        for site in simulation.sites:
+            simulation.send_read(site, 0, partial(answered_sites.append, site))
+        simulation.loop.run_for(7)
+        return len(answered_sites)
+
+    assert count_answers() == 0
+    simulation.recover_at(FIRST_SITE)
+    assert count_answers() == len(simulation.sites)
 
 
 def test_site_with_a_higher_serial_adopts_no_generation_of_the_other_copy():

@@ -77,7 +77,9 @@ class Replica:
         if self._context.manifest.sites[self._context.site].removed:
             return "this site was removed from the consortium; stop its node"
         if (fork := self.state.fork) is None:
-            return self._context.manifest_conflict
+            if self._context.manifest_conflict or not self._context.manifest.conflicting_recoveries:
+                return self._context.manifest_conflict
+            return "two copies of the authority signed recoveries; run `parallax recover`"
         first, second = sorted((fork.own_row.record, fork.other_row.record), key=_describe_record)
         return (
             f"the ledger has two histories: {_describe_record(first)} and "
