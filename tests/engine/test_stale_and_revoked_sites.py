@@ -163,3 +163,12 @@ def test_revoked_site_reports_its_revocation():
     simulation.stop_sites([4])
     simulation.loop.run_for(10)
     assert "s000 can return only with a new key" in simulation.get_pause(1).reason
+
+
+def test_site_at_a_retired_index_asks_for_a_restart():
+    simulation = ScriptedSimulation(5)
+    simulation.set_isolated([0], True)
+    moved, *others = simulation.manifest.sites
+    sites = (replace(moved, site_id="retired-index-0", removed=True), *others, moved)
+    simulation.hosts[0].engine.context.set_manifest(replace(simulation.manifest, sites=sites))
+    assert simulation.get_pause(0).reason.endswith("a new index; restart its node")

@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import Link
 from parallax_walk.testbed.link_network import Network
 from parallax_walk.waiting import wait_until
 from tests.overlay.test_links import create_refused_manifest
@@ -31,6 +32,27 @@ def test_refused_connection_carries_the_newer_manifest(tmp_path, defect, newer_s
         await wait_until(lambda: stale.received_manifests)
         assert stale.received_manifests[0] == SIGNED_MANIFEST
         assert not (newer.received_manifests or newer.changes or stale.changes or stale.frames)
+
+    network.run_scenario(scenario)
+
+
+@pytest.mark.parametrize("dialer", [0, 1])
+def test_site_under_its_former_index_gets_the_manifest_and_no_link(tmp_path, dialer):
+    network = Network(tmp_path, site_count=3)
+    network.edit_site(dialer, address=None)
+    first, moved, third = network.manifest.sites
+    retired = replace(moved, site_id="retired-index-1", removed=True)
+    manifest = replace(
+        network.manifest, serial=2, sites=(first, retired, third, moved), links=(Link(0, 3),)
+    )
+
+    async def scenario():
+        newer = await network.start_site(0, manifest)
+        newer.signed_manifest = SIGNED_MANIFEST
+        stale = await network.start_site(1)
+        await wait_until(lambda: stale.received_manifests or newer.changes or stale.changes)
+        assert stale.received_manifests == [SIGNED_MANIFEST]
+        assert not (newer.changes or stale.changes)
 
     network.run_scenario(scenario)
 

@@ -69,6 +69,7 @@ class Handshake(ConnectionHandler):
         self._has_hello = False
         self._refusal: LinkRefusedError | None = None
         self._hello_sent_at = 0.0
+        self._site_indexes: tuple[int, int] | None = None
         self._timer = self._start_timer("handshake", timeout_s)
 
     async def dial_address(
@@ -122,8 +123,7 @@ class Handshake(ConnectionHandler):
                 self.round_trip_s = time.monotonic() - self._hello_sent_at
             else:
                 self._send_hello()
-            if self._refusal is None and message.refusal is not None:
-                self._refusal = LinkRefusedError(f"refused by the peer: {message.refusal}")
+            self._refusal = self._refusal or self._find_refusal(message)
             if self._refusal is not None:
                 if not self._start_manifest_exchange():
                     raise self._refusal
@@ -146,6 +146,17 @@ class Handshake(ConnectionHandler):
     def handle_close(self, error: ParallaxError) -> None:
         self.finish_handshake(self._refusal or error)
 
+    def _find_refusal(self, hello: LinkHello) -> LinkRefusedError | None:
+        if hello.refusal is not None:
+            return LinkRefusedError(f"refused by the peer: {hello.refusal}")
+        own, other = self._site_indexes, hello.site_indexes
+        if own and other and own != other[::-1]:
+            return LinkRefusedError(
+                f"manifest {hello.manifest_serial} of {self.identity.site_id} gives one of the "
+                "two sites another index; restart the node that `reconcile` has moved"
+            )
+        return None
+
     def _start_manifest_exchange(self) -> bool:
         """Return whether the connection must stay open for a manifest in either direction."""
         exchange, manifest = self._owner.manifest_exchange, self._owner.manifest
@@ -166,6 +177,7 @@ class Handshake(ConnectionHandler):
         owner = self._owner
         if self._refusal is None:
             hello = owner.create_hello(self.peer)
+            self._site_indexes = hello.site_indexes
         else:
             hello = create_hello(owner.genesis_hash, refusal=str(self._refusal))
         self.connection.send_link_message(replace(hello, manifest_serial=owner.manifest.serial))

@@ -22,7 +22,8 @@ class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
     `boot_id` identifies the sender's process, and `link_count` is the number of connections to
     the receiver that this process has established, the last of which is still up if `has_link`.
     `time` is the sender's Unix time. `refusal` says why the sender's manifest admits no link, and
-    the connection then only carries the manifest with the higher serial.
+    the connection then only carries the manifest with the higher serial. So does one whose ends
+    disagree about `site_indexes`, those of the sender and the receiver.
     """
 
     version: int
@@ -35,6 +36,7 @@ class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
     wire_versions: tuple[int, ...] = (1,)
     manifest_serial: int = 0
     refusal: str | None = None
+    site_indexes: tuple[int, int] | None = None
 
 
 class Accept(msgspec.Struct, frozen=True, tag="accept"):

@@ -229,6 +229,7 @@ class LinkLayer:
             boot_id=self._boot_id,
             link_count=neighbor.link_count,
             has_link=neighbor.link is not None,
+            site_indexes=(self._site, peer),
         )
 
     def handle_hello(self, handshake: Handshake) -> None:

@@ -6,6 +6,7 @@ from typing import Any, TypeVar, get_args
 
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest_validation import is_retired_index
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.catalog import WeightCatalog
 from parallax_walk.engine.consensus.environment import SiteEnvironment
@@ -74,7 +75,10 @@ class Replica:
     @property
     def alarm(self) -> str | None:
         """Why this site answers no read: it was removed, or it has seen two histories."""
-        if self._context.manifest.sites[self._context.site].removed:
+        site = self._context.manifest.sites[self._context.site]
+        if is_retired_index(site):
+            return "`parallax consortium reconcile` gave this site a new index; restart its node"
+        if site.removed:
             return "this site was removed from the consortium; stop its node"
         if (fork := self.state.fork) is None:
             if self._context.manifest_conflict or not self._context.manifest.conflicting_recoveries:
