@@ -72,6 +72,8 @@ def confirm_link(withdrawals: Withdrawals, link: PatientLink, answers: Answers) 
         return True
     digest, location = tables.key.digest_patient_id(value), f"{link.file!r}, {link.position}"
     is_known = units[digest] or withdrawals.is_withdrawn((Kind.PATIENT, digest))
+    if link.mixed_system is not None:
+        return bool(is_known) and _confirm_mixed_link(tables, link.mixed_system, location, answers)
     query = "SELECT 1 FROM identifier_systems WHERE digest = ?"
     if is_known and not tables.writer.read_integer(query, digest):
         answer = answers.given.get(Question.MOVED_NOTES)
@@ -87,6 +89,23 @@ def confirm_link(withdrawals: Withdrawals, link: PatientLink, answers: Answers) 
     if _replace_system(tables, digest, system):
         raise UncertainSourcesError(location, _PATIENT_SYSTEM_REASON)
     return True
+
+
+def _confirm_mixed_link(tables: NoteTables, system: str, location: str, answers: Answers) -> bool:
+    """The link compares an identifier with an id. One denial shows that `system` has no ids."""
+    digest = tables.key.digest_hash(f"unlike ids {system}".encode(errors="surrogatepass"))
+    answer = answers.given.get(Question.MOVED_NOTES)
+    if answer == SameText.OTHER_PATIENT:
+        _replace_system(tables, digest, system)
+    query = "SELECT 1 FROM identifier_systems WHERE digest = ?"
+    if answer is None and not tables.writer.read_integer(query, digest):
+        raise UncertainSourcesError(
+            location,
+            "a link names one patient by id and another by identifier, and its target equals a "
+            "known patient's number; pass --moved-notes same-patient if they are one patient, or "
+            "--moved-notes other-patient once if the values of that system are not ids",
+        )
+    return answer == SameText.SAME_PATIENT
 
 
 def _replace_system(tables: NoteTables, digest: bytes, system: str) -> bool:

@@ -90,6 +90,7 @@ class NoteImporter:
 
     def import_records(self, records: Iterable[SourceRecord]) -> InsertionCounts:
         """Raise UncertainSourcesError if a note or a patient cannot be identified."""
+        mixed_links: list[PatientLink] = []
         for record in records:
             if isinstance(record, PatientForms):
                 self._earlier_subjects.record_forms(record)
@@ -97,13 +98,19 @@ class NoteImporter:
             if isinstance(record, PatientLink):
                 self._converter.convert_patient(record.former_patient_id)
                 self._converter.convert_patient(record.patient_id)
-                if confirm_link(self._withdrawals, record, self._answers):
+                if record.mixed_system is not None:
+                    # Its target may be the subject of a later row.
+                    mixed_links.append(record)
+                elif confirm_link(self._withdrawals, record, self._answers):
                     self._patients.record_link(record)
                 continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._earlier_subjects.record_subject(record)
             self._import_record(record)
+        for link in mixed_links:
+            if confirm_link(self._withdrawals, link, self._answers):
+                self._patients.record_link(link)
         self._withdrawal_filter.apply_deferred_records()
         self._deletions.check_answers()
         for id_digest, deletion in self._deletions.pending.items():

@@ -103,6 +103,8 @@ class PatientLink(msgspec.Struct, gc=False):
     last_unit_id: int | None = None
     # The value and system of the linked identifier, if the Patient's own has another system.
     foreign_identifier: tuple[str, str] | None = None
+    # If one of the two is a resource id, the source's prefix and the other's identifier system.
+    mixed_system: str | None = None
     # If set, the source states only that the FHIR Patient with this id now has `patient_id`.
     resource_id: str | None = None
     # The id and the version of the Patient in a FHIR history that states this link.

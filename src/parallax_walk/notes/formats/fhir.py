@@ -393,9 +393,24 @@ def _read_links(
             former_id, patient_id = patient_ids if is_replaced else patient_ids[::-1]
             row = PatientLink(former_id, patient_id, position=position)
             own_system, other_system = map(_find_identifier_system, patients, patient_ids)
-            if own_system and other_system and own_system != other_system:
+            if not system and (mixed_system := _find_mixed_system(*patients)) is not None:
+                row.mixed_system = f"{options.note_id_prefix}/{mixed_system}"
+                row.foreign_identifier = (patient_ids[1], mixed_system)
+            elif own_system and other_system and own_system != other_system:
                 row.foreign_identifier = (patient_ids[1], other_system)
             yield row
+
+
+def _find_mixed_system(patient: Patient, other: Patient) -> str | None:
+    """If only one has an id, return the other's identifier system, unless that id is its value."""
+    if bool(patient.id) == bool(other.id):
+        return None
+    with_id, without_id = (patient, other) if patient.id else (other, patient)
+    systems = {item.system or "" for item in without_id.identifier}
+    is_id_system = any(
+        item.value == with_id.id and (item.system or "") in systems for item in with_id.identifier
+    )
+    return None if is_id_system else min(systems)
 
 
 def _find_identifier_system(patient: Patient, patient_id: str) -> str | None:

@@ -1,0 +1,43 @@
+"""A FHIR reference names only the resource that its export means."""
+
+import pytest
+
+from tests.notes.note_files import (
+    build_document,
+    encode_json_lines,
+    list_units,
+    read_all_notes,
+    run_remove,
+    run_unanswered,
+)
+from tests.notes.test_fhir_histories import prepare_hosted_document
+from tests.notes.test_nightly_exports import prepare_resources
+from tests.notes.test_retractions import wrap_entries
+from tests.notes.test_uncertain_identity import NO_HELD_OUT
+
+
+def build_note(text, patient_id="p", **fields):
+    return build_document(text, subject={"reference": f"Patient/{patient_id}"}, **fields)
+
+
+def build_linked_patient(value, system="other"):
+    link = {"type": "seealso", "other": {"identifier": {"system": system, "value": value}}}
+    identifiers = [{"system": "own", "value": "5"}]
+    return {"resourceType": "Patient", "id": "5", "identifier": identifiers, "link": [link]}
+
+
+@pytest.mark.parametrize(("answer", "unit_count"), [("other-patient", 2), ("same-patient", 1)])
+def test_linked_identifier_that_equals_an_id_is_asked_about_once(tmp_path, answer, unit_count):
+    resources = [build_linked_patient("123"), build_note("a", 5), build_note("b", 123)]
+    assert "--moved-notes" in (prepare_resources(tmp_path, *resources)["error"] or "")
+    for options in ([f"--moved-notes={answer}", *NO_HELD_OUT], []):
+        assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
+        assert len(list_units(tmp_path)) == unit_count
+
+
+@pytest.mark.parametrize(("system", "unit_count"), [("other", 2), ("own", 1)])
+def test_linked_identifier_names_a_later_id_only_in_the_system_of_ids(tmp_path, system, unit_count):
+    patient = build_linked_patient("123", system)
+    prepare_resources(tmp_path, patient, build_note("a", 5), options=NO_HELD_OUT)
+    assert prepare_resources(tmp_path, build_note("b", 123), options=NO_HELD_OUT)["error"] is None
+    assert len(list_units(tmp_path)) == unit_count
