@@ -41,3 +41,25 @@ def test_linked_identifier_names_a_later_id_only_in_the_system_of_ids(tmp_path, 
     prepare_resources(tmp_path, patient, build_note("a", 5), options=NO_HELD_OUT)
     assert prepare_resources(tmp_path, build_note("b", 123), options=NO_HELD_OUT)["error"] is None
     assert len(list_units(tmp_path)) == unit_count
+
+
+def write_export(tmp_path, prefix, number, documents, **fields):
+    identifiers = [{"system": "own", "value": number}]
+    patient = {"resourceType": "Patient", "id": "p", "identifier": identifiers, **fields}
+    for name, resources in (("DocumentReference", documents), ("Patient", [patient])):
+        path = tmp_path / f"exports/{prefix}{name}.ndjson"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(encode_json_lines(resources))
+
+
+@pytest.mark.parametrize(("separator", "is_dated"), [("/", False), ("-", True), ("-", False)])
+def test_documents_take_the_record_number_of_their_own_export(tmp_path, separator, is_dated):
+    documents = [build_note(text, id=text) for text in "abc"]
+    for day, number in ((1, "100"), (2, "200")):
+        meta = {"lastUpdated": f"2026-01-0{day}"} if is_dated else {}
+        write_export(tmp_path, f"{day}{separator}", number, documents * (day - 1), meta=meta)
+    error = run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"]
+    if separator == "-" and not is_dated:
+        assert "its own directory" in (error or "")
+    else:
+        assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3

@@ -81,6 +81,7 @@ def read_source(path: Path, file: IO[bytes], options: ReadOptions) -> Iterator[R
         raise SourceFileError(
             f"the suffix is not one of {', '.join(SUFFIX_FORMATS)}; name the format with --format"
         )
+    options.fhir_patients.start_file(path)
     matches = filter(None, map(_PARTITION.fullmatch, path.parent.parts))
     options = replace(
         options, partition_values={unquote(match[1]): unquote(match[2]) for match in matches}

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import functools
 import re
 from collections.abc import Iterator, Mapping
 from email.message import Message
@@ -19,10 +20,10 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
 )
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.identifiers import normalize_identifier, parse_url_host
+from parallax_walk.notes.identifiers import parse_url_host
 from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers, SourceKey
-from parallax_walk.notes.versions import compare_versions
+from parallax_walk.notes.versions import DECIMAL_FORMAT, compare_versions
 
 MAX_BUNDLE_DEPTH = 4
 _MISSING_SUBJECT_REASON = (
@@ -108,6 +109,7 @@ class Patient(msgspec.Struct):
     id: str | None = None
     identifier: list[Identifier] = []
     link: list[Link] = []
+    meta: Meta | None = None
 
 
 class DocumentReference(Resource):
@@ -201,14 +203,14 @@ def read_resource(
         elif resource_type == "Patient":
             patient = msgspec.convert(resource, Patient)
             if patient.id and context.depth == 0:
-                options.fhir_patients[normalize_identifier(patient.id)] = patient
+                options.fhir_patients.add_patient(patient.id, patient)
             yield from _read_links(position, patient, options, context)
             yield from _read_forms(position, patient, options)
             if (system := get_patient_system(options)) is not None:
                 with contextlib.suppress(ValueError):
                     patient_id = _select_patient_id(patient, system)
                     yield from _link_earlier_forms(patient, patient_id, options)
-                    if system and normalize_identifier(patient.id or "") in options.fhir_patients:
+                    if system and options.fhir_patients.list_nearest(patient.id or ""):
                         resource_id = f"{options.note_id_prefix}/Patient/{patient.id}"
                         yield PatientLink(
                             patient_id, patient_id, resource_id=resource_id, position=position
@@ -246,7 +248,7 @@ def _read_bundle(
             patient = msgspec.convert(entry.resource, Patient)
             references = (entry.full_url or "", f"Patient/{patient.id}")
             if patient.id and entry.request.method != "POST":
-                options.fhir_patients[normalize_identifier(patient.id)] = patient
+                options.fhir_patients.add_patient(patient.id, patient)
             # A server ignores the id of a POST, so the sender need not keep it between Bundles.
             is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
             if is_doubtful and get_patient_system(options) is None:
@@ -610,10 +612,8 @@ def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions)
             continue
         if former_id == patient_id:
             continue
-        if (
-            form == "id"
-            and options.fhir_patients.get(normalize_identifier(patient_id), patient).id
-            != patient.id
+        if form == "id" and any(
+            other.id != patient.id for other in options.fhir_patients.list_nearest(patient_id)
         ):
             raise SourceFileError(
                 "a record number is also the id under which another Patient may be stored; keep "
@@ -642,8 +642,41 @@ def _resolve_reference(
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference
         if system and all(item.system != system for item in patient.identifier):
-            patient = options.fhir_patients.get(normalize_identifier(reference), patient)
+            candidates = options.fhir_patients.list_nearest(reference)
+            patient = _select_version(candidates, system) if candidates else patient
     return patient
+
+
+def _select_version(patients: list[Patient], system: str) -> Patient:
+    """Return the latest of `patients`. Raise ValueError if its record number is in doubt."""
+    if len(patients) == 1:
+        return patients[0]
+    with contextlib.suppress(ValueError):
+        versions = [read_version(item.meta and item.meta.last_updated) for item in patients]
+        latest = functools.reduce(_select_later_version, versions)
+        patients = [
+            item
+            for item, version in zip(patients, versions, strict=True)
+            if latest in (None, version)
+        ]
+    numbers = {
+        frozenset(
+            item.value for item in patient.identifier if item.system == system and item.use != "old"
+        )
+        for patient in patients
+    }
+    if len(numbers) > 1:
+        raise ValueError(
+            "Patient resources with the subject's id have different record numbers, and no "
+            "meta.lastUpdated orders them; give each export its own directory or its own run"
+        )
+    return patients[-1]
+
+
+def _select_later_version(first: bytes | None, second: bytes | None) -> bytes | None:
+    if first is None or second is None:
+        return None
+    return first if compare_versions(first, second, DECIMAL_FORMAT) >= 0 else second
 
 
 def _select_patient_id(patient: Patient, system: str | None) -> str:

@@ -12,6 +12,7 @@ from parallax_walk.config.model import TrainingSettings
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.fhir_history import FhirHistory
+from parallax_walk.notes.formats.fhir_patients import FhirPatients
 from parallax_walk.notes.note import Note, NoteStatus, PatientForms, PatientLink
 from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 
@@ -130,8 +131,8 @@ class ReadOptions:
     is_removal: bool = False
     note_id_prefix: str = ""
     answers: Answers = field(default_factory=Answers)
-    # The FHIR Patient resources of all files of the run, by their normalized `id`.
-    fhir_patients: dict[bytes, Any] = field(default_factory=dict)
+    # The FHIR Patient resources of all files of the run.
+    fhir_patients: FhirPatients[Any] = field(default_factory=FhirPatients)
     fhir_history: FhirHistory = field(default_factory=FhirHistory)
     # The columns that the directories of the current file hold, as in `year=2026/`.
     partition_values: dict[str, str] = field(default_factory=dict)
