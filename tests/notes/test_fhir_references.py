@@ -63,3 +63,39 @@ def test_documents_take_the_record_number_of_their_own_export(tmp_path, separato
         assert "its own directory" in (error or "")
     else:
         assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3
+
+
+def build_successor(identifier, **fields):
+    target = {"reference": "DocumentReference/881", "identifier": identifier}
+    return build_note("b", relatesTo=[{"code": "replaces", "target": target}], **fields)
+
+
+@pytest.mark.parametrize(
+    ("fields", "step"),
+    [
+        ({"id": "882"}, 1),
+        *(({"masterIdentifier": {"system": "s", "value": "2"}}, step) for step in (1, -1)),
+    ],
+)
+def test_replacement_finds_a_document_without_an_id(tmp_path, fields, step):
+    identifier = {"system": "s", "value": "1"}
+    documents = [
+        build_note("a", masterIdentifier=identifier),
+        build_successor(identifier, **fields),
+    ]
+    for document in documents[::step] * 2:
+        assert prepare_resources(tmp_path, document)["error"] is None
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_identifier_of_a_replaced_document_names_no_equal_id(tmp_path):
+    successor = build_successor({"system": "s", "value": "1"}, id="882")
+    assert prepare_resources(tmp_path, build_note("a", id="1"), successor)["error"] is None
+    assert read_all_notes(tmp_path) == ["a", "b"]
+
+
+def test_replacement_of_an_unknown_id_asks_if_documents_have_none(tmp_path):
+    prepare_resources(tmp_path, build_note("a"))
+    assert "not stored" in (prepare_resources(tmp_path, build_successor(None))["error"] or "")
+    for options in (["--skip-bad-rows"], []):
+        assert prepare_resources(tmp_path, build_successor(None), options=options)["error"] is None

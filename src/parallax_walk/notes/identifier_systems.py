@@ -108,6 +108,12 @@ def _confirm_mixed_link(tables: NoteTables, system: str, location: str, answers:
     return answer == SameText.SAME_PATIENT
 
 
+def has_identifier_system(tables: NoteTables, digest: bytes, system: str) -> bool:
+    query = "SELECT 1 FROM identifier_systems WHERE digest = ? AND system_digest = ?"
+    system_digest = tables.key.digest_hash(system.encode(errors="surrogatepass"))
+    return bool(tables.writer.read_integer(query, digest, system_digest))
+
+
 def _replace_system(tables: NoteTables, digest: bytes, system: str) -> bool:
     """Return whether `digest` had another system."""
     row = (digest, tables.key.digest_hash(system.encode(errors="surrogatepass")))

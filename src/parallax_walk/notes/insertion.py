@@ -107,6 +107,8 @@ class NoteImporter:
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
             self._earlier_subjects.record_subject(record)
+            if other := self._replacements.find_other_target(record, self._skips_bad_rows):
+                self._import_record(other)
             self._import_record(record)
         for link in mixed_links:
             if confirm_link(self._withdrawals, link, self._answers):

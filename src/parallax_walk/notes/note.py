@@ -61,6 +61,16 @@ RETRACTED_STATUSES = (
 )
 
 
+class ReplacedDocument(msgspec.Struct, gc=False):
+    """What else finds the target of a FHIR replacement, which may be stored without its id."""
+
+    # The value and the system of the target's identifier.
+    note_id: str | None
+    note_system: str | None
+    # Set if the successor has no id and `note_id` may not be how its source names documents.
+    successor_patient_id: str | None
+
+
 class NoteRecord(msgspec.Struct, gc=False):
     """An encoded note, as its source identifies it. A retraction may have an empty `text`."""
 
@@ -89,6 +99,7 @@ class NoteRecord(msgspec.Struct, gc=False):
     patient_host: str | None = None
     # With the status DRAFT, whether a history lists this version below a deletion without a time.
     precedes_deletion: bool = False
+    replaced_document: ReplacedDocument | None = None
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -264,6 +264,7 @@ class SourceReader:
             row.successor_id and add_prefix(self._options.note_id_prefix, row.successor_id),
             row.patient_host,
             row.precedes_deletion,
+            row.replaced_document,
         )
 
     def _count_note(self, row: SourceNote) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from parallax_walk.notes.answers import UncertainSourcesError
+from parallax_walk.notes.identifier_systems import has_identifier_system
 from parallax_walk.notes.note import NoteRecord, NoteStatus
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions, compare_record
@@ -21,6 +22,34 @@ class Replacements:
         # Replacements across two patients, whom this run may still merge. Each has the `id_digest`
         # of the replaced document, and the digest of the successor's patient.
         self._deferred: list[tuple[NoteRecord, bytes, bytes]] = []
+
+    def find_other_target(self, record: NoteRecord, skips_bad_rows: bool) -> NoteRecord | None:
+        """Return `record` for the identifier under which its target is stored, if not its id.
+
+        Raise UncertainSourcesError if the target may be any note of the successor's patient.
+        """
+        tables, target = self._tables, record.replaced_document
+        if target is None:
+            return None
+        if target.note_id and target.note_system:
+            digest = tables.key.digest_note_id(target.note_id)
+            if has_identifier_system(tables, digest, target.note_system):
+                return msgspec.structs.replace(record, note_id=target.note_id)
+        patient = self._patients.find_patient(target.successor_patient_id)
+        if patient is None or skips_bad_rows:
+            return None
+        digest = tables.key.digest_note_id(record.note_id or "")
+        is_known = tables.find_note("id_digest = ?", digest) or self._retractions.read_versions(
+            digest
+        )
+        if not is_known and tables.find_note("unit_id = ?", patient.unit_id):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "a document without an id replaces an id that is not stored, and its patient has "
+                "notes; add the target's identifier to the export, or erase any replaced note with "
+                "`parallax data remove` and pass --skip-bad-rows",
+            )
+        return None
 
     def confirm_replacement(
         self, record: NoteRecord, id_digest: bytes, stored: StoredNote | None

@@ -20,8 +20,14 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
 )
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.identifiers import parse_url_host
-from parallax_walk.notes.note import CURRENT_STATUSES, NoteStatus, PatientForms, PatientLink
+from parallax_walk.notes.identifiers import add_prefix, parse_url_host
+from parallax_walk.notes.note import (
+    CURRENT_STATUSES,
+    NoteStatus,
+    PatientForms,
+    PatientLink,
+    ReplacedDocument,
+)
 from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers, SourceKey
 from parallax_walk.notes.versions import DECIMAL_FORMAT, compare_versions
 
@@ -470,6 +476,28 @@ def _read_replacement(
     return row
 
 
+def _add_target_identifier(
+    row: SourceNote,
+    identifier: Identifier,
+    successor: SourceNote,
+    has_id: bool,
+    options: ReadOptions,
+) -> Iterator[SourceNote]:
+    """Yield the replacement `row`. A target that was posted is stored under its `identifier`."""
+    value, system = identifier.value, identifier.system
+    if value and value == successor.note_id:
+        # The successor amends it.
+        yield row
+    elif value and not has_id and successor.note_id and system == successor.note_system:
+        yield row
+        yield msgspec.structs.replace(row, note_id=value, note_system=system)
+    else:
+        note_id = value and add_prefix(options.note_id_prefix, value)
+        patient_id = None if has_id else successor.patient_id
+        row.replaced_document = ReplacedDocument(note_id, system, patient_id)
+        yield row
+
+
 def _read_document(
     position: str, document: DocumentReference, options: ReadOptions, context: Context
 ) -> Iterator[Row]:
@@ -505,7 +533,14 @@ def _read_document(
         reference = relation.target.reference or ""
         is_itself = f"DocumentReference/{document.id}/" in f"{reference}/"
         if relation.is_replacement and not (is_itself or options.is_removal):
-            yield _read_replacement(row, reference, options, context)
+            replacement = _read_replacement(row, reference, options, context)
+            if isinstance(replacement, SourceNote):
+                identifier = relation.target.identifier or Identifier()
+                yield from _add_target_identifier(
+                    replacement, identifier, row, bool(document.id), options
+                )
+            else:
+                yield replacement
     is_final = is_final and document.status in (None, "current")
     if is_current and not (is_final or options.is_removal):
         # An unknown code may be a retraction.
