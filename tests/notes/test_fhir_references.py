@@ -99,3 +99,21 @@ def test_replacement_of_an_unknown_id_asks_if_documents_have_none(tmp_path):
     assert "not stored" in (prepare_resources(tmp_path, build_successor(None))["error"] or "")
     for options in (["--skip-bad-rows"], []):
         assert prepare_resources(tmp_path, build_successor(None), options=options)["error"] is None
+
+
+def prepare_posted_document(tmp_path, text, *options, **fields):
+    entry = {"resource": build_note(text, id="1", **fields), "request": {"method": "POST"}}
+    return prepare_resources(tmp_path, wrap_entries(entry), options=options)["error"]
+
+
+def test_posted_id_with_two_texts_is_asked_about_once(tmp_path):
+    assert [prepare_posted_document(tmp_path, "a") for _ in range(2)] == [None, None]
+    assert "--trust-note-ids" in (prepare_posted_document(tmp_path, "b") or "")
+    assert prepare_posted_document(tmp_path, "b", "--trust-note-ids") is None
+    assert (prepare_posted_document(tmp_path, "c"), read_all_notes(tmp_path)) == (None, ["c"])
+
+
+@pytest.mark.xfail(strict=True, reason="an export of a server's amended document is the same")
+def test_posted_id_with_two_texts_and_versions_asks(tmp_path):
+    prepare_posted_document(tmp_path, "a", meta={"lastUpdated": "2026-01-01"})
+    assert prepare_posted_document(tmp_path, "b", meta={"lastUpdated": "2026-01-02"})

@@ -24,7 +24,7 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
             raise UncertainSourcesError(
                 record.format_location(),
                 "a document of another identifier system has the same value, or a posted one with "
-                "another identifier has the same id; import each system with its own "
+                "another identifier or text has the same id; import each system with its own "
                 "--note-id-prefix NAME, omit the id of a POST, or pass --trust-note-ids if it is "
                 "one note",
             )

@@ -27,6 +27,7 @@ from parallax_walk.notes.note import (
     PatientForms,
     PatientLink,
     ReplacedDocument,
+    get_note_text,
 )
 from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers, SourceKey
 from parallax_walk.notes.versions import DECIMAL_FORMAT, compare_versions
@@ -560,6 +561,10 @@ def _read_document(
         if not is_retracted_by_id:
             yield BadRow(position, str(error), source=row)
             return
+    is_placeholder = context.is_posted and document.id and not (row.note_system or row.version)
+    if is_placeholder and is_current and row.note_id:
+        # Without an identifier, only the text shows that a sender has used the id again.
+        row.note_system = f"|{get_note_text(row.note)}"
     if document.subject is None and is_current and not options.is_removal:
         subject_problem = _check_missing_subject(position, options)
     if subject_problem and not is_retracted_by_id:
