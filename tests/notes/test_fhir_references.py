@@ -117,3 +117,14 @@ def test_posted_id_with_two_texts_is_asked_about_once(tmp_path):
 def test_posted_id_with_two_texts_and_versions_asks(tmp_path):
     prepare_posted_document(tmp_path, "a", meta={"lastUpdated": "2026-01-01"})
     assert prepare_posted_document(tmp_path, "b", meta={"lastUpdated": "2026-01-02"})
+
+
+@pytest.mark.parametrize(
+    ("server", "alias"),
+    [("a.example/y", "a.example/x=a.example/y"), ("b.example/y", "a.example=b.example")],
+)
+def test_second_base_path_is_asked_about_once(tmp_path, server, alias):
+    prepare_hosted_document(tmp_path, "a.example/x", "1")
+    assert "another server" in (prepare_hosted_document(tmp_path, server, "2") or "")
+    assert prepare_hosted_document(tmp_path, server, "2", f"--server-alias={alias}") is None
+    assert prepare_hosted_document(tmp_path, server, "3") is None

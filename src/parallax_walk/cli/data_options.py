@@ -8,7 +8,7 @@ import typer
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.rows import Quoting, ReadOptions, SourceFormat
-from parallax_walk.notes.identifiers import parse_url_host
+from parallax_walk.notes.identifiers import parse_server_base
 from parallax_walk.notes.note import NoteStatus
 from parallax_walk.notes.source_answers import (
     BinaryIds,
@@ -172,10 +172,11 @@ def create_read_options(parameters: dict[str, Any]) -> ReadOptions:
 
 
 def _parse_server_alias(value: str) -> tuple[str, str]:
-    hosts = [parse_url_host(f"https://{name.strip()}/") for name in value.split("=")]
+    hosts = [parse_server_base(f"https://{name.strip()}/Patient/1") for name in value.split("=")]
     match hosts:
-        case [str(alias), str(host)] if "/" not in value:
+        case [str(alias), str(host)] if "//" not in value:
             return alias, host
     raise ConfigurationError(
-        f"--server-alias must be two hosts, as in proxy.example=fhir.example:8443, got {value!r}"
+        "--server-alias must be two hosts, as in proxy.example=fhir.example:8443, or two base "
+        f"paths, as in fhir.example/r4=fhir.example/r5, got {value!r}"
     )

@@ -40,24 +40,28 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
 
 def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: bytes) -> None:
     """A patient has a row for each server, whose `digest` continues `patient_digest`."""
-    host = record.patient_host or ""
-    digests = {
-        name: tables.key.digest_hash(name.encode(errors="surrogatepass"))
-        for name in record.answers.list_server_hosts(host)
-    }
-    query = "SELECT system_digest FROM identifier_systems WHERE digest > ? AND digest <= ?"
+
+    def digest_name(name: str) -> bytes:
+        return tables.key.digest_hash(name.encode(errors="surrogatepass"))
+
+    base = record.patient_host or ""
+    bases, other_hosts = record.answers.list_equivalent_servers(base)
+    query = "SELECT * FROM identifier_systems WHERE digest > ? AND digest <= ?"
     bounds = (patient_digest, patient_digest + b"\xff" * DIGEST_BYTES)
-    host_digests = {digest for (digest,) in tables.execute(query, bounds)}
-    if host_digests.intersection(digests.values()):
+    host_digests = dict(tables.execute(query, bounds))
+    if any(patient_digest + digest_name(name) in host_digests for name in bases) or any(
+        digest_name(name) in host_digests.values() for name in other_hosts
+    ):
         return
     if host_digests and record.answers.get_answer(Question.MOVED_NOTES) != SameText.SAME_PATIENT:
         raise UncertainSourcesError(
             record.format_location(),
             "a subject on another server has the same id; pass --server-alias HOST=HOST if both "
-            "hosts are one server, --moved-notes same-patient if only these are one patient, or "
+            "hosts are one server (HOST/PATH=HOST/PATH for two base paths of one host), "
+            "--moved-notes same-patient if only these are one patient, or "
             "else name subjects by identifier and pass --patient-system URL",
         )
-    row = (patient_digest + digests[host], digests[host])
+    row = (patient_digest + digest_name(base), digest_name(base.partition("/")[0]))
     tables.execute("INSERT INTO identifier_systems VALUES (?, ?)", row)
 
 

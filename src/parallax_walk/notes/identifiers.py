@@ -12,6 +12,7 @@ _INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
 _EXPONENT_FORM = re.compile(r"([1-9])e\+(0[5-9]|1[0-4])")
 _VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
 _URL_HOST = re.compile(r"https?://([^/]+?)(?::80|:443)?/")
+_BASE_PATH = re.compile(r"\w+://[^/]+(.*?)/+(?:Patient|DocumentReference)/[^/]+(?:/_history/.*)?")
 INTEGER_BYTE_COUNTS = (2, 4, 8)
 _MAX_ZERO_COUNT = 18
 _ZEROS = ["0" * count for count in range(1, _MAX_ZERO_COUNT + 1)]
@@ -34,6 +35,12 @@ def parse_url_host(url: str) -> str | None:
     """Return it in lower case and without a default port, or None for a relative `url`."""
     match = _URL_HOST.match(url.lower())
     return match[1] if match else None
+
+
+def parse_server_base(url: str) -> str | None:
+    """Return the host of a resource's `url`, and any path before its type, in lower case."""
+    host, match = parse_url_host(url), _BASE_PATH.fullmatch(url)
+    return host and host + (match[1].lower() if match else "")
 
 
 def may_be_integer(value: bytes) -> bool:

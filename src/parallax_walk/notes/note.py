@@ -95,7 +95,7 @@ class NoteRecord(msgspec.Struct, gc=False):
     has_draft_line: bool = False
     # With the status REPLACED, the `note_id` of the replacing document.
     successor_id: str | None = None
-    # The server of a FHIR subject's id, if known.
+    # The host and base path of the server of a FHIR subject's id, if known.
     patient_host: str | None = None
     # With the status DRAFT, whether a history lists this version below a deletion without a time.
     precedes_deletion: bool = False

@@ -135,6 +135,11 @@ class SourceAnswers:
             hosts |= new_hosts
         return hosts
 
+    def list_equivalent_servers(self, base: str) -> tuple[set[str], set[str]]:
+        """Return the aliases of the host and path `base`, and the other hosts of its server."""
+        host = base.partition("/")[0]
+        return self.list_server_hosts(base), self.list_server_hosts(host) - {host}
+
     def is_contradicted(self, question: str) -> bool:
         earlier_answers = self.stored.values.get(question, ())
         return any(answer != self._given[question] for answer in earlier_answers)

@@ -20,7 +20,7 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
 )
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.identifiers import add_prefix, parse_url_host
+from parallax_walk.notes.identifiers import add_prefix, parse_server_base
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     NoteStatus,
@@ -39,7 +39,8 @@ _MISSING_SUBJECT_REASON = (
 )
 _OTHER_SERVER_REASON = (
     "links or replaces a URL that may be another server's; if it is not, make it relative, or "
-    "pass --server-alias HOST=HOST with its host and that of the entry's fullUrl"
+    "pass --server-alias HOST=HOST with its host and that of the entry's fullUrl, each with its "
+    "base path if the hosts are equal"
 )
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
@@ -174,12 +175,13 @@ class Context(msgspec.Struct):
 
     def is_local_reference(self, reference: str, options: ReadOptions) -> bool | None:
         """Return None if `reference` is a URL and the server of the entry is unknown."""
-        host, own_host = parse_url_host(reference), parse_url_host(self.url)
+        host, own_host = parse_server_base(reference), parse_server_base(self.url)
         if host is None:
             return True
         if own_host is None:
             return None
-        return host in open_fhir_source(options).list_server_hosts(own_host)
+        bases, other_hosts = open_fhir_source(options).list_equivalent_servers(own_host)
+        return host in bases or host.partition("/")[0] in other_hosts
 
 
 def open_fhir_source(options: ReadOptions) -> SourceAnswers:
@@ -521,8 +523,8 @@ def _read_document(
             row.patient_id = _get_patient_id(patient, options)
             row.patient_system = _find_identifier_system(patient, row.patient_id)
             if row.patient_id == patient.id:
-                subject_host = parse_url_host(document.subject.reference or "")
-                row.patient_host = subject_host or parse_url_host(context.url)
+                subject_host = parse_server_base(document.subject.reference or "")
+                row.patient_host = subject_host or parse_server_base(context.url)
             yield from _link_earlier_forms(patient, row.patient_id, options)
             yield from _read_forms(position, patient, options)
             if (document.subject.reference or "").startswith("#"):
