@@ -12,7 +12,7 @@ from tests.notes.note_files import (
 )
 from tests.notes.test_fhir_histories import prepare_hosted_document
 from tests.notes.test_nightly_exports import prepare_resources
-from tests.notes.test_retractions import wrap_entries
+from tests.notes.test_retractions import DELETION, wrap_entries
 from tests.notes.test_uncertain_identity import NO_HELD_OUT
 
 
@@ -128,3 +128,21 @@ def test_second_base_path_is_asked_about_once(tmp_path, server, alias):
     assert "another server" in (prepare_hosted_document(tmp_path, server, "2") or "")
     assert prepare_hosted_document(tmp_path, server, "2", f"--server-alias={alias}") is None
     assert prepare_hosted_document(tmp_path, server, "3") is None
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        None,
+        {"request": "PUT"},
+        {"resource": {"resourceType": "Patient", "id": "p", "identifier": "5"}},
+        {"resource": {"resourceType": "Patient", "id": "q", "meta": {"lastUpdated": "soon"}}},
+        DELETION | {"response": {"lastModified": "soon"}},
+    ],
+)
+def test_invalid_entry_hides_no_other_entry(tmp_path, entry):
+    prepare_resources(tmp_path, build_note("a", id="1"))
+    bundle = wrap_entries(entry, DELETION, {"resource": build_note("b", id="2")}, type="history")
+    assert "entry 1" in prepare_resources(tmp_path, bundle)["error"]
+    assert prepare_resources(tmp_path, bundle, options=["--skip-bad-rows"])["bad_row_count"] == 1
+    assert read_all_notes(tmp_path) == ["b"]

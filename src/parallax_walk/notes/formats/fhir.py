@@ -155,7 +155,8 @@ class Bundle(Resource):
     type: str = ""
     timestamp: str | None = None
     link: list[BundleLink] | None = None
-    entry: list[Entry] = []
+    # Each is converted separately, so that an invalid one does not hide the others.
+    entry: list[Any] = []
 
     def get_time(self) -> str | None:
         return self.timestamp or (self.meta.last_updated if self.meta else None)
@@ -243,18 +244,42 @@ def _read_bundle(
     if not bundle.entry:
         yield BadRow(position, "Bundle has no entry", is_decoration=True)
     is_history, history = bundle.type == "history", options.fhir_history
-    entries = dict(enumerate(bundle.entry, 1))
+    entries: dict[int, Entry] = {}
+    for number, item in enumerate(bundle.entry, 1):
+        try:
+            entry = msgspec.convert(item, Entry)
+            if is_history:
+                _read_patient_version(entry)
+            entries[number] = entry
+        except (msgspec.ValidationError, ValueError):
+            yield BadRow(
+                f"{position}, entry {number}", "not a valid Bundle entry", is_uncertain=True
+            )
+    labels = _list_labels(bundle).difference(_UNRESTRICTED_LABELS, options.allowed_security_labels)
+    is_summary = bool(labels) and not labels.difference(
+        *(_list_labels(msgspec.convert(entry.resource, Resource)) for entry in entries.values())
+    )
+    if labels and not is_summary and len(entries) < len(bundle.entry):
+        raise ValueError("the Bundle's label may be that of an invalid entry")
     if is_history:
         has_next_page = any(link.relation == "next" for link in bundle.link or ())
         history.start_page(bundle.get_time(), has_next_page)
-        for number in _list_outdated_patients(bundle, options):
+        for number in list(_list_outdated_patients(entries, options)):
             del entries[number]
             reason = "an earlier version of a Patient"
             yield BadRow(f"{position}, entry {number}", reason, is_decoration=True)
     patients = dict(context.patients)
     for entry in entries.values():
         if entry.resource.get("resourceType") == "Patient":
-            patient = msgspec.convert(entry.resource, Patient)
+            try:
+                patient = msgspec.convert(entry.resource, Patient)
+            except msgspec.ValidationError:
+                # `read_resource` reports it. Without an identifier, a posted id is in doubt.
+                resource_id = entry.resource.get("id")
+                is_stable = isinstance(resource_id, str) and entry.request.method != "POST"
+                patient = Patient(resource_id if is_stable else None)
+                patients |= dict.fromkeys((entry.full_url or "", f"Patient/{resource_id}"), patient)
+                continue
             references = (entry.full_url or "", f"Patient/{patient.id}")
             if patient.id and entry.request.method != "POST":
                 options.fhir_patients.add_patient(patient.id, patient)
@@ -263,10 +288,6 @@ def _read_bundle(
             if is_doubtful and get_patient_system(options) is None:
                 patient = Patient()
             patients |= dict.fromkeys(references, patient)
-    labels = _list_labels(bundle).difference(_UNRESTRICTED_LABELS, options.allowed_security_labels)
-    is_summary = bool(labels) and not labels.difference(
-        *(_list_labels(msgspec.convert(entry.resource, Resource)) for entry in bundle.entry)
-    )
     has_summary_label = is_summary or context.has_summary_label
     restrictions = msgspec.structs.replace(bundle, meta=None) if is_summary else bundle
     # A history lists the newest change first.
@@ -332,10 +353,10 @@ def _read_patient_version(entry: Entry) -> tuple[str, bytes] | None:
     return (resource_id, version) if resource_id and version else None
 
 
-def _list_outdated_patients(bundle: Bundle, options: ReadOptions) -> Iterator[int]:
+def _list_outdated_patients(entries: dict[int, Entry], options: ReadOptions) -> Iterator[int]:
     """Yield the number of each entry of a history whose Patient has a later version."""
     patient_ids: set[str] = set()
-    for number, entry in enumerate(bundle.entry, 1):
+    for number, entry in entries.items():
         if entry.resource.get("resourceType") != "Patient" or not entry.resource.get("id"):
             continue
         if version := _read_patient_version(entry):
@@ -446,7 +467,11 @@ def _read_deletion(
         # Within that second, a version on an earlier page of the history follows the deletion.
         if not (is_on_earlier_page and entry.response.last_modified):
             time = _WHOLE_SECOND.sub(r"\g<0>.999999", time)
-        row.version = read_version(time)
+        try:
+            row.version = read_version(time)
+        except ValueError:
+            reason = "the time of a deletion is invalid; check response.lastModified and timestamp"
+            return BadRow(position, reason, is_uncertain=True)
         if row.version is None:
             row.status, history = NoteStatus.DELETED, options.fhir_history
             if bundle.type == "history" and row.note_id:
