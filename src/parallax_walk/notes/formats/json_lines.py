@@ -7,6 +7,7 @@ from typing import IO, Any
 
 import msgspec
 
+from parallax_walk.notes.answers import TableAnswer, fold_names
 from parallax_walk.notes.formats.columns import (
     Layout,
     describe_note_columns,
@@ -32,6 +33,7 @@ from parallax_walk.notes.source_answers import SourceAnswers
 MAX_WRAPPER_DEPTH = 4
 # Another list, such as `entities`, may have a field `text` that is not a note.
 WRAPPER_FIELDS = ("data", "rows", "records", "items", "results", "value", "notes", "documents")
+_FURTHER_LIST_REASON = "an object has a further list of notes; join the lists into one array"
 
 
 def read_json_lines(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
@@ -123,7 +125,9 @@ class RecordParser:
         """Read the objects in `{"data": [...]}`. They inherit the wrapper's other fields."""
         items = _list_wrapped_items(fields)
         if not items or depth == MAX_WRAPPER_DEPTH:
-            yield self._read_incomplete_fields(position, fields)
+            row = self._read_incomplete_fields(position, fields)
+            is_empty = isinstance(row, BadRow) and row.is_decoration
+            yield (is_empty and self._check_other_lists(position, fields)) or row
             return
         shared = {name: value for name, value in fields.items() if not isinstance(value, list)}
         for name, value in fields.items():
@@ -131,11 +135,31 @@ class RecordParser:
                 # As a column, the list is asked about.
                 shared[f"{name}[]"] = None
                 if self._has_notes(value):
-                    reason = "an object has a further list of notes; join the lists into one array"
-                    yield BadRow(position, reason, is_uncertain=True)
+                    yield BadRow(position, _FURTHER_LIST_REASON, is_uncertain=True)
         for number, item in enumerate(items, 1):
             record = shared | item if isinstance(item, dict) else item
             yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
+
+    def _check_other_lists(self, position: str, fields: dict[str, Any]) -> BadRow | None:
+        """A list beside an empty list of notes may hold deletions, so it is asked about too."""
+        lists = {
+            f"{name}[]": value
+            for name, value in fields.items()
+            if value and isinstance(value, list)
+        }
+        if any(map(self._has_notes, lists.values())):
+            return BadRow(position, _FURTHER_LIST_REASON, is_uncertain=True)
+        answers, prefix = self._options.answers, self._options.note_id_prefix
+        known_names = [fold_names(table.names) for table in answers.list_tables(prefix)]
+        if names := fold_names(lists).difference(*known_names):
+            if not self._options.ignores_other_columns:
+                raise SourceFileError(
+                    "an object has no notes, and another list whose meaning is not known; export "
+                    "any deletions as rows with a status, or pass --ignore-other-columns once",
+                    position,
+                )
+            answers.add_table(TableAnswer(names, {}, note_id_prefix=prefix))
+        return None
 
     def _check_patient_field(self, row: SourceNote) -> None:
         """Exporters omit a null field, and such a note must not become a unit of its own."""
