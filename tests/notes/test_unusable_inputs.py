@@ -23,3 +23,13 @@ def test_unknown_list_beside_an_empty_wrapper_is_asked_about_once(tmp_path):
         assert prepare_resources(tmp_path, export, options=options)["error"] is None
     assert prepare_resources(tmp_path, note)["error"] is None
     assert prepare_resources(tmp_path, {"data": [], "deleted": note["data"]})["error"]
+
+
+@pytest.mark.parametrize("log_name", ["_delta_log", ".hoodie"])
+@pytest.mark.parametrize("source", [".", "table", "table/year=2026"])
+def test_table_with_a_transaction_log_is_refused(tmp_path, log_name, source):
+    for name in (log_name, "year=2026"):
+        (tmp_path / "table" / name).mkdir(parents=True)
+    (tmp_path / "table/year=2026/stale.parquet").write_bytes(encode_parquet(["a"]))
+    with pytest.raises(ConfigurationError, match="Delta or Hudi"):
+        run_unanswered(tmp_path, source, None, "--ignore-other-columns")

@@ -2,6 +2,7 @@
 
 import codecs
 import gzip
+import os
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -26,6 +27,7 @@ IGNORED_NAME = re.compile(
 )
 # How Spark, Hive and Arrow write a column by which a table is partitioned.
 _PARTITION = re.compile(r"([^=]+)=(?:__HIVE_DEFAULT_PARTITION__)?(.*)")
+_TABLE_LOG_NAMES = ("_delta_log", ".hoodie")
 SUFFIX_FORMATS = {
     **dict.fromkeys((".jsonl", ".ndjson"), SourceFormat.JSONL),
     ".json": SourceFormat.JSON,
@@ -50,6 +52,7 @@ def find_source_files(sources: Sequence[Path], output_directory: Path) -> Iterat
 
 
 def _list_directory(directory: Path, excluded: Path) -> Iterator[Path]:
+    _check_table_log(directory)
     for path in sorted(directory.iterdir()):
         if IGNORED_NAME.fullmatch(path.name):
             continue
@@ -57,6 +60,22 @@ def _list_directory(directory: Path, excluded: Path) -> Iterator[Path]:
             yield path
         elif path.resolve() != excluded:
             yield from _list_directory(path, excluded)
+
+
+def _check_table_log(directory: Path) -> None:
+    """Raise ConfigurationError for a Delta or Hudi table, or one of its partitions."""
+    table = directory.resolve()
+    while _PARTITION.fullmatch(table.name) and not _has_table_log(table):
+        table = table.parent
+    if _has_table_log(table):
+        raise ConfigurationError(
+            f"source {directory} is in a Delta or Hudi table, whose files include deleted and "
+            "uncommitted rows; export the table's current rows as plain Parquet or CSV files"
+        )
+
+
+def _has_table_log(directory: Path) -> bool:
+    return any(os.path.isdir(directory / name) for name in _TABLE_LOG_NAMES)
 
 
 def get_source_format(path: Path, options: ReadOptions) -> SourceFormat | None:
