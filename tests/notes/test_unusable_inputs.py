@@ -9,6 +9,7 @@ import pytest
 
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes import database, writer
+from parallax_walk.notes.initialization import open_tables
 from tests.notes.note_files import encode_parquet, run_data_command, run_unanswered
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
@@ -33,3 +34,28 @@ def test_table_with_a_transaction_log_is_refused(tmp_path, log_name, source):
     (tmp_path / "table/year=2026/stale.parquet").write_bytes(encode_parquet(["a"]))
     with pytest.raises(ConfigurationError, match="Delta or Hudi"):
         run_unanswered(tmp_path, source, None, "--ignore-other-columns")
+
+
+@pytest.mark.parametrize("command", ["status", "erase", "prepare"])
+def test_command_waits_for_a_first_import(tmp_path, monkeypatch, command):
+    monkeypatch.setattr(database, "BUSY_TIMEOUT_S", 0.01)
+    directory, is_locked = tmp_path / "out", threading.Event()
+    (tmp_path / "a.txt").write_text("a")
+    writer.create_database_file(directory)
+
+    def run_first_import():
+        with closing(writer.StoreWriter(directory)) as importer, importer.open_transaction():
+            open_tables(importer)
+            # A transaction that exceeds the cache takes SQLite's exclusive lock.
+            importer.execute("PRAGMA cache_size = 1")
+            importer.write_setting("padding", bytes(1 << 20))
+            is_locked.set()
+            time.sleep(0.5)
+            monkeypatch.setattr(database, "BUSY_TIMEOUT_S", 60)
+
+    with ThreadPoolExecutor() as executor:
+        first_import = executor.submit(run_first_import)
+        assert is_locked.wait(60)
+        arguments = [tmp_path / "a.txt", "--output"] if command == "prepare" else []
+        assert run_data_command(command, *arguments, directory).get("error") is None
+        first_import.result()

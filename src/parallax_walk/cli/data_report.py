@@ -8,9 +8,11 @@ from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.insertion import InsertionCounts
 from parallax_walk.notes.reading import CHARACTERS_PER_TOKEN, ReadReport
 from parallax_walk.notes.store import NoteStore
+from parallax_walk.notes.writer import wait_for_first_import
 
 
 def read_store_counts(directory: Path) -> dict[str, int]:
+    wait_for_first_import(directory)
     with contextlib.closing(NoteStore(directory)) as store, store.hold_snapshot():
         return {
             **{f"{split}_note_count": store.count_notes(split) for split in SPLITS},

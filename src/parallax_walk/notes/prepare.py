@@ -22,7 +22,7 @@ from parallax_walk.notes.site_files import (
 )
 from parallax_walk.notes.withdrawal_list import apply_list
 from parallax_walk.notes.withdrawals import Withdrawals
-from parallax_walk.notes.writer import StoreWriter, create_database_file
+from parallax_walk.notes.writer import StoreWriter, create_database_file, wait_for_first_import
 
 MAX_HELD_OUT_FRACTION = 0.5
 
@@ -62,6 +62,7 @@ def prepare_notes(
             f"--held-out-fraction must be from 0 to {MAX_HELD_OUT_FRACTION}, "
             f"got {options.held_out_fraction}"
         )
+    wait_for_first_import(output_directory)
     has_store = has_notes_store(output_directory)
     reader = SourceReader(sources, output_directory, read_options, report_progress, has_store)
     report, answers = PrepareReport(reader.report), read_options.answers

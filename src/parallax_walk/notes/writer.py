@@ -33,6 +33,7 @@ class StoreWriter(NotesDatabase):
 
     def __init__(self, directory: Path, lock_timeout_s: float = COMMAND_LOCK_TIMEOUT_S) -> None:
         self._lock_timeout_s = lock_timeout_s
+        wait_for_first_import(directory, lock_timeout_s)
         super().__init__(directory)
         self.execute = self._connection.execute
         self.execute_many = self._connection.executemany
@@ -119,19 +120,30 @@ class StoreWriter(NotesDatabase):
             time.sleep(CHECKPOINT_INTERVAL_S)
         raise StorageError("a running visit still reads the earlier notes")
 
-    @contextlib.contextmanager
-    def _lock_directory(self) -> Iterator[None]:
-        """Exclude other writers. SQLite fails a concurrent checkpoint instead of waiting."""
-        deadline = time.monotonic() + self._lock_timeout_s
-        descriptor = os.open(self.directory, os.O_RDONLY)
-        try:
-            while not _acquire_lock(descriptor):
-                if time.monotonic() >= deadline:
-                    raise StorageError(f"another command is still changing {self.directory}")
-                time.sleep(LOCK_INTERVAL_S)
-            yield
-        finally:
-            os.close(descriptor)
+    def _lock_directory(self) -> contextlib.AbstractContextManager[None]:
+        return _hold_directory_lock(self.directory, self._lock_timeout_s)
+
+
+def wait_for_first_import(directory: Path, timeout_s: float = COMMAND_LOCK_TIMEOUT_S) -> None:
+    """A first import has a rollback journal, and excludes readers beyond SQLite's timeout."""
+    if os.path.exists(directory / f"{DATABASE_NAME}-journal"):
+        with _hold_directory_lock(directory, timeout_s):
+            pass
+
+
+@contextlib.contextmanager
+def _hold_directory_lock(directory: Path, timeout_s: float) -> Iterator[None]:
+    """Exclude other writers. SQLite fails a concurrent checkpoint instead of waiting."""
+    deadline = time.monotonic() + timeout_s
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        while not _acquire_lock(descriptor):
+            if time.monotonic() >= deadline:
+                raise StorageError(f"another command is still changing {directory}")
+            time.sleep(LOCK_INTERVAL_S)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def _acquire_lock(descriptor: int) -> bool:
