@@ -59,3 +59,12 @@ def test_command_waits_for_a_first_import(tmp_path, monkeypatch, command):
         arguments = [tmp_path / "a.txt", "--output"] if command == "prepare" else []
         assert run_data_command(command, *arguments, directory).get("error") is None
         first_import.result()
+
+
+def test_unreadable_previous_directory_is_not_taken_as_absent(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    with open(tmp_path / "out/notes.sqlite", "r+b") as file:
+        file.write(bytes(100))
+    with pytest.raises(ConfigurationError, match="--no-previous"):
+        run_unanswered(tmp_path, "a.csv", None, output="new")
+    assert run_unanswered(tmp_path, "a.csv", None, "--no-previous", output="new")["error"] is None

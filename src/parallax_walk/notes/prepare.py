@@ -16,6 +16,7 @@ from parallax_walk.notes.relocation import record_registry
 from parallax_walk.notes.removal import complete_removal
 from parallax_walk.notes.site_files import (
     Site,
+    check_previous_directory,
     find_previous_directories,
     find_site,
     has_notes_store,
@@ -109,6 +110,7 @@ def _select_previous_directory(
             find_previous_directories(output_directory, site) if options.finds_previous else []
         )
     if len(candidates) == 1:
+        check_previous_directory(candidates[0])
         report.notices.append(f"Splits, merges and answers are taken over from {candidates[0]}.")
         return candidates[0]
     if candidates:

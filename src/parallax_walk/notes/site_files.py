@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.notes_config import NotesConfig
-from parallax_walk.errors import ParallaxError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.database import DATABASE_NAME, NotesDatabase
 from parallax_walk.notes.withdrawal_list import (
     CONFIG_FILE_NAME,
@@ -36,14 +36,47 @@ def find_site(directory: Path, config_file: Path | None) -> Site:
 
 
 def find_previous_directories(output_directory: Path, site: Site) -> list[Path]:
-    """Return the site's store, else the stores beside `output_directory`."""
-    if site.notes_directory is not None and has_notes_store(site.notes_directory):
-        return [site.notes_directory]
+    """Return the site's store, else the stores beside `output_directory`, even unreadable ones."""
+    output_directory, directory = output_directory.resolve(), site.notes_directory
+    if directory and directory.resolve() != output_directory and _may_have_store(directory):
+        return [directory]
+    # A directory that this user cannot enter, such as `lost+found`, is another user's.
     return [
         path
-        for path in sorted(output_directory.resolve().parent.glob("*"))
-        if has_notes_store(path)
+        for path in sorted(output_directory.parent.glob("*"))
+        if path != output_directory
+        and os.path.exists(path / DATABASE_NAME)
+        and _may_have_store(path)
     ]
+
+
+def check_previous_directory(directory: Path) -> None:
+    """Raise ConfigurationError unless `directory` has a store that this user can read."""
+    try:
+        if _read_format_version(directory) > 0:
+            return
+        cause = "no import into it has succeeded"
+    except (ParallaxError, OSError) as error:
+        cause = str(error)
+    raise ConfigurationError(
+        f"cannot take over the splits, merges and retractions of {directory}: {cause}; correct "
+        "that, name another directory with --previous, or pass --no-previous to forget them"
+    )
+
+
+def _may_have_store(directory: Path) -> bool:
+    try:
+        (directory / DATABASE_NAME).stat()
+        return _read_format_version(directory) > 0
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    except (ParallaxError, OSError):
+        return True
+
+
+def _read_format_version(directory: Path) -> int:
+    with contextlib.closing(NotesDatabase(directory)) as database:
+        return database.read_format_version()
 
 
 def has_notes_store(directory: Path) -> bool:
@@ -51,8 +84,7 @@ def has_notes_store(directory: Path) -> bool:
     if not os.access(directory / DATABASE_NAME, os.R_OK):
         return False
     try:
-        with contextlib.closing(NotesDatabase(directory)) as database:
-            return database.read_format_version() > 0
+        return _read_format_version(directory) > 0
     except ParallaxError:
         return False
 
