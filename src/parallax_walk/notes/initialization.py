@@ -139,6 +139,7 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
                 if name == "last_version_3_unit_id" or name.startswith("earlier_"):
                     writer.write_setting(name, value)
             _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
+            _inherit_template_splits(writer, previous)
             inherit_note_owners(writer, previous)
 
 
@@ -174,6 +175,21 @@ def _inherit_note_splits(writer: StoreWriter, previous: NotesDatabase, selection
         )
         if is_withheld:
             writer.execute("INSERT INTO withheld_texts VALUES (?)", (text_digest,))
+
+
+def _inherit_template_splits(writer: StoreWriter, previous: NotesDatabase) -> None:
+    """Record the split of each withheld note whose text others have, as for an erased note."""
+    query = """SELECT id_digest, text_digest, digest, notes.is_held_out
+        FROM notes CROSS JOIN units USING (unit_id)
+        WHERE is_patient AND notes.is_held_out != units.is_held_out AND EXISTS (
+            SELECT 1 FROM notes AS other
+            WHERE other.text_digest = notes.text_digest AND other.note_id != notes.note_id)"""
+    for id_digest, text_digest, unit_digest, is_held_out in previous.read_rows(query):
+        writer.execute(
+            "INSERT OR IGNORE INTO units (digest, is_patient, is_held_out) VALUES (?, 0, ?)",
+            (id_digest or text_digest + unit_digest, is_held_out),
+        )
+        writer.execute("INSERT OR IGNORE INTO withheld_texts VALUES (?)", (text_digest,))
 
 
 def _copy_version_2_withdrawals(writer: StoreWriter, key: DigestKey, store: NotesDatabase) -> None:

@@ -295,9 +295,10 @@ class NoteImporter:
         if patient is not None:
             self._patients.compare_text(record, patient, holder, text_hash)
             self._patients.compare_former_owner(record, patient, id_digest, text_digest)
-        split = text_unit and text_unit.is_held_out
-        if split is None and patient:
-            split = self._withdrawals.find_retained_split(patient, id_digest, text_digest)
+        split = patient and self._withdrawals.find_retained_split(patient, id_digest, text_digest)
+        # In a replaced directory, `text_unit` may have the split of another patient's equal text.
+        if split is None and text_unit:
+            split = text_unit.is_held_out
         self._tables.add_note(
             unit.unit_id, record.text, text_digest, id_digest, record.version, split
         )
