@@ -5,7 +5,6 @@ import pytest
 from tests.notes.note_files import (
     encode_rows,
     list_units,
-    read_all_notes,
     read_splits,
     run_unanswered,
 )
@@ -43,3 +42,26 @@ def test_withheld_template_stays_withheld_in_a_replaced_directory(tmp_path):
     rows = [(patient, patient, patient), (patient, 100, "template"), (other, 101, "template")]
     assert prepare_rows(tmp_path, *rows)["withheld_note_count"] == 1
     assert replace_directory(tmp_path, *rows)["withheld_note_count"] == 1
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ["a", "template"],
+        pytest.param(
+            ["form", "template"],
+            marks=pytest.mark.xfail(strict=True, reason="a new patient has the same rows"),
+        ),
+    ],
+)
+def test_changed_number_with_template_texts_asks(tmp_path, texts):
+    def prepare_texts(*rows, options=()):
+        return prepare_rows(
+            tmp_path, *rows, header=("mrn", "text"), options=[*NO_HELD_OUT, *options]
+        )
+
+    prepare_texts((9, "form"), (9, "template"), (9, "z"), *((1, text) for text in texts))
+    rows = [(2, text) for text in texts]
+    assert "--same-text" in (prepare_texts(*rows)["error"] or "")
+    assert prepare_texts(*rows, options=["--same-text=same-patient"])["error"] is None
+    assert len(list_units(tmp_path)) == 2

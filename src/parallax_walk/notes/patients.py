@@ -56,6 +56,11 @@ SELECT count(*) FROM notes AS own WHERE unit_id = ?2 AND +id_digest IS NULL
     AND EXISTS (SELECT 1 FROM notes WHERE text_digest = own.text_digest AND unit_id = ?1)
     AND NOT EXISTS (
         SELECT 1 FROM notes WHERE text_digest = own.text_digest AND unit_id NOT IN (?1, ?2))"""
+# The notes of unit ?1 without an identifier whose text the unit ?2 also has without one.
+_COPIED_TEXT_COUNT = """
+SELECT count(*) FROM notes AS own WHERE unit_id = ?1 AND +id_digest IS NULL AND EXISTS (
+    SELECT 1 FROM notes WHERE text_digest = own.text_digest AND unit_id = ?2
+        AND +id_digest IS NULL)"""
 # The last holder of a text, if they have copied several texts in an earlier file.
 _LATEST_HOLDER = """
 SELECT target FROM copies CROSS JOIN evidence USING (source, target)
@@ -471,6 +476,10 @@ class PatientTracker:
         if not is_withdrawn and not self._tables.get_unit(source).is_patient:
             return False
         min_match_count = 1 if self._is_withdrawn(target) else min(2, note_count)
+        # With only one text that no third patient has, the others still suggest a changed number.
+        if not is_withdrawn and target > self._last_old_unit_id and match_count < min_match_count:
+            match_total = self._read_integer(_COPIED_TEXT_COUNT, source, target)
+            min_match_count = 1 if match_total == note_count else min_match_count
         if note_count == 0 or match_count < min_match_count:
             return False
         # Beside a copy of one patient's texts, a single text of another patient is a template.
