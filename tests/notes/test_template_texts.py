@@ -29,7 +29,7 @@ def test_returning_note_keeps_its_split_despite_an_inherited_text(tmp_path):
     patient, other = prepare_both_splits(tmp_path)
     replace_directory(tmp_path, (patient, patient, patient), (other, other, other))
     header = (*HEADER, "state", "changed")
-    options = ["--status-column=state", "--version-column=changed"]
+    options = ["--status-column=state", "--version-column=changed", "--same-text=other-patient"]
     for version, status in enumerate(["final", "entered-in-error", "final"], 1):
         row = (patient, patient, other, status, version)
         report = prepare_rows(tmp_path, row, header=header, options=options)
@@ -65,3 +65,11 @@ def test_changed_number_with_template_texts_asks(tmp_path, texts):
     assert "--same-text" in (prepare_texts(*rows)["error"] or "")
     assert prepare_texts(*rows, options=["--same-text=same-patient"])["error"] is None
     assert len(list_units(tmp_path)) == 2
+
+
+def test_inherited_text_sets_no_split_of_new_patients(tmp_path):
+    _, other = prepare_both_splits(tmp_path)
+    replace_directory(tmp_path, (other, other, other))
+    rows = [(number, number, other) for number in range(100, 120)]
+    report = prepare_rows(tmp_path, *rows, options=[*NO_HELD_OUT, "--same-text=other-patient"])
+    assert (report["training_unit_count"], report["held_out_unit_count"]) == (20, 1)

@@ -48,6 +48,16 @@ class FormerNotes:
         self._source_ids.add(owner.unit_id)
         return owner
 
+    def is_new_note(self, patient: Unit, id_digest: bytes | None, text_digest: bytes) -> bool:
+        """Whether there is a replaced directory, and no row for this note of `patient`."""
+        if not self._has_table:
+            return False
+        tables, query = self._tables, "SELECT unit_id FROM former_notes WHERE digest = ?"
+        unit_id = tables.writer.read_integer(query, id_digest or text_digest)
+        if id_digest or not unit_id:
+            return not unit_id
+        return tables.get_survivor(tables.get_unit(unit_id)).unit_id != patient.unit_id
+
     def delete_row(self, digest: bytes) -> None:
         if self._has_table:
             self._tables.execute("DELETE FROM former_notes WHERE digest = ?", (digest,))

@@ -7,6 +7,7 @@ from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.earlier_subjects import EarlierSubjects
+from parallax_walk.notes.former_notes import FormerNotes
 from parallax_walk.notes.identifier_systems import check_identifier_systems, confirm_link
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
@@ -68,6 +69,7 @@ class NoteImporter:
     ) -> None:
         self._withdrawals, self._tables = withdrawals, withdrawals.tables
         self._patients = PatientTracker(withdrawals, answers, held_out_fraction)
+        self._former_notes = FormerNotes(self._tables)
         self._returned_notes = ReturnedNotes(withdrawals)
         self._answers, self._restores_withdrawn = answers, restores_withdrawn
         self._withdrawal_filter = WithdrawalFilter(withdrawals, self._patients, restores_withdrawn)
@@ -293,6 +295,10 @@ class NoteImporter:
             return
         unit = patient or text_unit or self._patients.add_text_unit(text_hash, text_digest)
         if patient is not None:
+            # An inherited split is that of one note, and not of each further copy of its text.
+            is_template = text_unit and holder and self._tables.get_unit(holder.unit_id).is_patient
+            if is_template and self._former_notes.is_new_note(patient, id_digest, text_digest):
+                text_unit = None
             self._patients.compare_text(record, patient, holder, text_hash)
             self._patients.compare_former_owner(record, patient, id_digest, text_digest)
         split = patient and self._withdrawals.find_retained_split(patient, id_digest, text_digest)
