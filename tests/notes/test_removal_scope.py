@@ -339,3 +339,10 @@ def test_row_that_names_no_note_is_reported_after_the_other_requests(tmp_path, r
     assert "removed nothing" in (report["error"] or "") and read_all_notes(tmp_path) == ["b"]
     arguments = ("--notes", tmp_path / "removal.jsonl", "--skip-bad-rows")
     assert run_remove(tmp_path, *arguments)["error"] is None
+
+
+def test_old_row_of_an_amended_template_is_removed_with_its_copy(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "filled"), (1, 2, "template"), (1, 3, "a"))
+    records = [{"mrn": 1, "note_id": number, "text": "template"} for number in (1, 2)]
+    assert remove_records(tmp_path, *records)["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]

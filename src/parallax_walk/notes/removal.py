@@ -2,7 +2,7 @@
 
 import collections
 import contextlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -21,6 +21,10 @@ from parallax_walk.notes.unconfirmed_merges import list_unconfirmed_sources, res
 from parallax_walk.notes.withdrawal_list import CONFIG_FILE_NAME, apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 from parallax_walk.notes.writer import StoreWriter
+
+
+class _TwoNotesError(UncertainSourcesError):
+    """A row has the identifier of one stored note, and the text of another."""
 
 
 @dataclass
@@ -150,6 +154,21 @@ def _apply_requests(
         is_matched = digest in separated_digests or withdrawals.removed_count > removed_count
         return _apply_request(withdrawals, entries, is_matched)
 
+    def withdraw_records() -> Iterator[bool]:
+        results: list[bool] = []
+        deferred_records: dict[int, NoteRecord] = {}
+        for record in records:
+            if isinstance(record, NoteRecord) and (record.text or record.note_id):
+                try:
+                    results.append(withdraw_record(record))
+                except _TwoNotesError:
+                    # A later row may remove the other note.
+                    deferred_records[len(results)] = record
+                    results.append(False)
+        for index, record in deferred_records.items():
+            results[index] = _withdraw_record(withdrawals, record)
+        yield from results
+
     def withdraw_record(record: NoteRecord) -> bool:
         record.text = select_text_form(withdrawals, record)
         converter.convert_record(record)
@@ -166,11 +185,7 @@ def _apply_requests(
             withdraw_record(NoteRecord(b"", note_id=note_id, answers=answers))
             for note_id in note_ids
         ),
-        "note": (
-            withdraw_record(record)
-            for record in records
-            if isinstance(record, NoteRecord) and (record.text or record.note_id)
-        ),
+        "note": withdraw_records(),
     }
 
 
@@ -252,7 +267,7 @@ def _check_identity(tables: NoteTables, record: NoteRecord, stored: StoredNote) 
         is_same_note = tables.find_note("text_digest = ?", text_digest) is None
     condition = "text_digest = ? AND unit_id = ? AND id_digest IS NOT NULL"
     if is_same_note and tables.find_note(condition, text_digest, owner.unit_id):
-        raise UncertainSourcesError(
+        raise _TwoNotesError(
             record.format_location(),
             "one stored note of this patient has this identifier, and another has this text; pass "
             "--note-id-prefix NAME if the export numbers its notes separately, or remove the "
