@@ -132,6 +132,8 @@ def test_undated_deletion_above_another_history_asks(tmp_path, answer, expected_
     assert "--deleted-notes" in (prepare_resources(tmp_path, *pages)["error"] or "")
     assert not prepare_resources(tmp_path, *pages, options=[f"--deleted-notes={answer}"])["error"]
     assert read_all_notes(tmp_path) == expected_notes
+    assert not prepare_resources(tmp_path, *pages)["error"]
+    assert read_all_notes(tmp_path) == expected_notes
 
 
 def test_posted_documents_with_one_id_and_two_identifiers_ask(tmp_path):

@@ -97,7 +97,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     successor_id: str | None = None
     # The host and base path of the server of a FHIR subject's id, if known.
     patient_host: str | None = None
-    # With the status DRAFT, whether a history lists this version below a deletion without a time.
+    # Whether a history lists this version below a deletion without a time. Unless the status is
+    # DRAFT, the two may be in different histories.
     precedes_deletion: bool = False
     replaced_document: ReplacedDocument | None = None
 
