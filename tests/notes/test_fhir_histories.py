@@ -2,7 +2,13 @@
 
 import pytest
 
-from tests.notes.note_files import list_units, read_all_notes, run_remove
+from tests.notes.note_files import (
+    encode_json_lines,
+    list_units,
+    read_all_notes,
+    run_remove,
+    run_unanswered,
+)
 from tests.notes.test_nightly_exports import prepare_resources
 from tests.notes.test_retractions import DELETION, REPLACEMENT, build_version, wrap_entries
 from tests.notes.test_uncertain_identity import NO_HELD_OUT
@@ -192,3 +198,15 @@ def test_server_has_several_aliases(tmp_path):
         assert prepare_hosted_document(tmp_path, host, "2", option) is None
     for host in ("b.example", "c.example"):
         assert prepare_hosted_document(tmp_path, host, "3") is None
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_entry_times_order_documents_without_a_version(tmp_path, step):
+    for index, (text, day) in enumerate([("b", 2), ("a", 1)][::step]):
+        response = {"lastModified": f"2026-01-0{day}T09:00:00Z"}
+        entry = {"resource": build_version(text, day, meta={}), "response": response}
+        (tmp_path / f"{index}.json").write_bytes(
+            encode_json_lines([wrap_entries(entry, type="history")])
+        )
+    assert run_unanswered(tmp_path, ".", None)["error"] is None
+    assert read_all_notes(tmp_path) == ["b"]

@@ -311,6 +311,8 @@ def _read_bundle(
             is_uncertain = bool(_PATIENT_REQUEST.match(url)) or not _OTHER_RESOURCE.match(url)
             reason = "a PATCH is not applied, and may retract a note; export the changed resource"
             yield BadRow(entry_position, reason, is_uncertain)
+        elif is_history and resource_type == "DocumentReference" and _is_outdated(entry, options):
+            yield BadRow(entry_position, "an earlier version of a document", is_decoration=True)
         else:
             status = _apply_restrictions(context.status, restrictions, [entry], options)
             inner_context = Context(
@@ -328,6 +330,15 @@ def _read_bundle(
                     row = _skip_deleted_version(row, options)
                 yield row
     history.document_ids.update(later_versions)
+
+
+def _is_outdated(entry: Entry, options: ReadOptions) -> bool:
+    """Without `meta.lastUpdated`, the times of a history's entries order a document's versions."""
+    with contextlib.suppress(msgspec.ValidationError, ValueError):
+        resource_id, time = entry.resource.get("id"), read_version(entry.response.last_modified)
+        if resource_id and time and not (options.is_removal or _read_resource_version(entry)):
+            return not options.fhir_history.record_document(str(resource_id), time)
+    return False
 
 
 def _is_recreated(deletion: Entry, versions: list[bytes | None] | None) -> bool:

@@ -13,6 +13,7 @@ class FhirHistory:
         self._page_time: str | None = None
         self._has_next_page = False
         self._patient_versions: dict[str, bytes] = {}
+        self._document_times: dict[str, bytes] = {}
 
     def start_page(self, page_time: str | None, has_next_page: bool) -> None:
         """A page continues the previous one if that has a `next` link or the same `page_time`."""
@@ -28,6 +29,13 @@ class FhirHistory:
     def is_patient_outdated(self, resource_id: str, version: bytes) -> bool:
         latest_version = self._patient_versions.get(resource_id, version)
         return compare_versions(version, latest_version, DECIMAL_FORMAT) < 0
+
+    def record_document(self, resource_id: str, time: bytes) -> bool:
+        """Return False if another entry of the document has a later `time`."""
+        if compare_versions(time, self._document_times.get(resource_id, time), DECIMAL_FORMAT) < 0:
+            return False
+        self._document_times[resource_id] = time
+        return True
 
     def reset_pages(self) -> None:
         self._page_time, self._has_next_page = None, False
