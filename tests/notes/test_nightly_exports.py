@@ -360,8 +360,9 @@ def test_later_file_shortens_a_sharded_note(tmp_path):
     rows = [(1, 1, text, number) for number, text in enumerate("abc", 1)]
     for index, shard in enumerate([rows[:2], rows[2:], rows[:2]]):
         (tmp_path / f"exports/{index}.csv").write_bytes(encode_rows((*HEADER, "line"), *shard))
-    error = run_unanswered(tmp_path, "exports", None)["error"]
-    assert error or read_all_notes(tmp_path) == ["a\nb"]
+    report = run_unanswered(tmp_path, "exports", None)
+    assert "its own directory" in (report["error"] or "")
+    assert report["training_note_count"] == report["held_out_note_count"] == 0
 
 
 def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
@@ -370,7 +371,7 @@ def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
     prepare_rows(tmp_path, first_row, (1, 1, "b\nx", 2, "final"), header=header, options=options)
     rows = [first_row, (1, 1, "b", 2, "final"), (1, 1, "c", 3, "draft")]
     error = prepare_rows(tmp_path, *rows, header=header)["error"]
-    assert error or read_all_notes(tmp_path) == ["a\nb"]
+    assert (error, read_all_notes(tmp_path)) == (None, ["a\nb"])
 
 
 @pytest.mark.parametrize(

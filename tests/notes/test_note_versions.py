@@ -136,10 +136,12 @@ def test_sharded_exports_of_one_run_keep_every_line(tmp_path, nights, separator)
             path.parent.mkdir(exist_ok=True)
             rows = [(1, 1, 1 + "abc".index(text), text) for text in texts]
             path.write_bytes(encode_rows(LINE_HEADER, *rows))
-    error = run_unanswered(tmp_path, ".", None)["error"]
+    report = run_unanswered(tmp_path, ".", None)
+    error = report["error"]
     if separator == "-" and nights[1][0] == "c":
         # The same files result if the first export has line c, and the second one deletes it.
         assert "its own directory" in error
+        assert report["training_note_count"] == report["held_out_note_count"] == 0
     else:
         assert error is None and read_all_notes(tmp_path) == ["a\nb\nc"]
 
