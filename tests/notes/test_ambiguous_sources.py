@@ -352,3 +352,9 @@ def test_title_without_a_note_is_no_row(tmp_path, title):
 @pytest.mark.xfail(strict=True, reason="without an identifier or a status, it equals a title")
 def test_row_without_identifiers_above_the_header_is_refused(tmp_path):
     assert run_prepare(tmp_path, "a.csv", b"east,a\nward,text\nwest,b\n")["error"]
+
+
+@pytest.mark.parametrize("note_id", [False, [], [None]])
+def test_null_marker_is_a_missing_note_identifier(tmp_path, note_id):
+    content = json.dumps({"mrn": 1, "note_id": note_id, "text": "a"}).encode()
+    assert run_prepare(tmp_path, "a.jsonl", content)["added_count"] == 1

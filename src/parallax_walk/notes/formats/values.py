@@ -86,7 +86,7 @@ def _read_row(
             return row
     if layout.note_id is not None:
         row.note_id = _read_identifier(value := values[layout.note_id])
-        if row.note_id is None and value != [] and not isinstance(value, _OPTIONAL_ID_TYPES):
+        if row.note_id is None and not _may_mark_missing_id(value):
             reason = "the note identifier is neither a string nor a number; check --note-id-column"
             return BadRow(position, reason, is_uncertain=True)
     # Its identifier suffices to retract a note, so the other cells of such a row may be empty.
@@ -121,6 +121,12 @@ def _read_row(
             reason = "no line number or no note identifier; --line-column '' makes each row a note"
             return BadRow(position, reason, is_uncertain=True)
     return row
+
+
+def _may_mark_missing_id(value: object) -> bool:
+    if isinstance(value, list):
+        return all(item is None for item in value)
+    return value is False or isinstance(value, _OPTIONAL_ID_TYPES)
 
 
 def _read_line_number(value: object) -> int | None:
