@@ -7,6 +7,7 @@ retractions included.
 
 **Fix.** A file with a quoted note is exempt, and so is a run with `--quoting standard`. Otherwise the whole file
 fails, and no row is skipped.
+A row that is no wider than the header, with its trailing separators, is exempt too.
 
 **Cost.** `--skip-bad-rows` cannot leave out a shifted row of this kind.
 

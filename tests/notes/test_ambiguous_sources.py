@@ -358,3 +358,8 @@ def test_row_without_identifiers_above_the_header_is_refused(tmp_path):
 def test_null_marker_is_a_missing_note_identifier(tmp_path, note_id):
     content = json.dumps({"mrn": 1, "note_id": note_id, "text": "a"}).encode()
     assert run_prepare(tmp_path, "a.jsonl", content)["added_count"] == 1
+
+
+def test_row_may_lack_the_trailing_separator_of_the_header(tmp_path):
+    content = b"mrn|text|author|\n1|a|x|\n2|b|y"
+    assert run_prepare(tmp_path, "a.psv", content)["added_count"] == 2

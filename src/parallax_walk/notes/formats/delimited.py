@@ -85,8 +85,10 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                 may_be_shifted = not _has_quoted_note(fields, record_lines, layout)
             values = [*fields, *partitions.values()]
             yield problem or read_values(position, values, layout, options, answers)
-    for positions in field_count_positions if may_be_shifted else ():
-        _check_field_counts(positions)
+    header_lines = [first_lines[header.line_number - 1]]
+    for _, cells in split_records(header_lines, header.separator, keeps_empty_cells=True):
+        for positions in field_count_positions if may_be_shifted else ():
+            _check_field_counts(positions, len(cells))
 
 
 def _has_row_identifiers(cells: Sequence[str], layout: Layout) -> bool:
@@ -199,9 +201,9 @@ def _check_fields(
     return None
 
 
-def _check_field_counts(positions: dict[int, str]) -> None:
+def _check_field_counts(positions: dict[int, str], header_field_count: int) -> None:
     """`positions` has the first row of each field count. A wider row may have shifted cells."""
-    if len(positions) > 1:
+    if len(positions) > 1 and max(positions) > header_field_count:
         raise SourceFileError(
             f"has {max(positions)} fields, and another row has {min(positions)}; quote each field "
             "that holds a separator, or pass --quoting standard if the export does",
