@@ -65,5 +65,6 @@ async def start_upgraded_nodes(cluster: CheckedCluster, random: Random) -> None:
     await asyncio.gather(*map(cluster.ensure_running, cluster.members))
     if cluster.is_private:
         await cluster.apply_change("calibrate")
+    fault.ended_at = time.time()
     await cluster.wait_for_recovery()
     fault.episode_ended_at = time.time()
