@@ -1,10 +1,13 @@
 """Each check of the promise check passes a true record, and fails once the record is altered."""
 
+import asyncio
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.faults.promises.checks import check_committees
+from benchmarks.faults.promises.cluster import CheckedCluster, create_checked_scenario
 from benchmarks.faults.promises.history import Fault, History, Recovery, StatusSample
 from benchmarks.faults.promises.lookahead_checks import check_lookahead
 from benchmarks.faults.promises.privacy_checks import check_refunds
@@ -269,3 +272,16 @@ def test_exported_loss_has_the_limit_of_the_manifest(simulation, increase, recov
     losses = {0: 5 + noise[0], 10: 3 + noise[1], 20: 3 + increase + noise[2]}
     check_exported_losses(history, losses, [recovery], 0.2)
     assert list(history.violations) == promises
+
+
+@pytest.mark.parametrize(("is_running", "expected_locks"), [(True, [True]), (False, [])])
+def test_declaration_does_not_overlap_a_restore(tmp_path, is_running, expected_locks):
+    history = History(statuses=[create_sample(1.0, privacy_budget=BudgetStatus(0.5, 0.5, 4, 8))])
+    cluster, locks = CheckedCluster(create_checked_scenario(0, 7, True), tmp_path, history), []
+
+    async def run_command(*arguments):
+        locks.append(cluster.site_locks["s000"].locked())
+
+    cluster.run_command, cluster.is_node_running = run_command, lambda site_id: is_running
+    asyncio.run(cluster._declare_budget("s000"))
+    assert locks == expected_locks

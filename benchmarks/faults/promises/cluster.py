@@ -203,7 +203,12 @@ class CheckedCluster(LocalCluster):
             for name in ("spent_share", "held_out_spent_share")
         )
         options = ("--training-percent", training, "--held-out-percent", held_out)
-        await self.run_command("site", "declare-budget", self.get_config_path(site_id), *options)
+        config_path = self.get_config_path(site_id)
+        # A fault replaces a site's files only after `kill_node`, which waits for this lock.
+        async with self.site_locks[site_id]:
+            if not self.is_node_running(site_id):
+                return
+            await self.run_command("site", "declare-budget", config_path, *options)
         self.history.declaration_count += 1
         self.history.repair_times.append(time.time())
 
