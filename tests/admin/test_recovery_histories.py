@@ -3,17 +3,17 @@
 import pytest
 
 from parallax_walk.config.manifest import RecoveryHistory
-from parallax_walk.config.recovery_histories import select_history, set_histories
+from parallax_walk.config.recovery_histories import (
+    is_history_ambiguous,
+    list_possible_histories,
+    set_histories,
+)
 from parallax_walk.protocol.records import Entry, Kind
 from tests.admin.consortia import create_consortium
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="records of 0.4.0 list no earlier elections"
-)
 
-
-@pytest.mark.parametrize("has_earlier_elections", [True, pytest.param(False, marks=OPEN_BUG)])
-def test_record_selects_the_recovery_from_which_it_descends(tmp_path, has_earlier_elections):
+@pytest.mark.parametrize("has_earlier_elections", [True, False])
+def test_record_excludes_a_recovery_only_by_its_elections(tmp_path, has_earlier_elections):
     manifest = create_consortium(tmp_path, site_count=5).load_manifest()
     other_root, own_root = (
         manifest.genesis.replace_fields(
@@ -29,4 +29,8 @@ def test_record_selects_the_recovery_from_which_it_descends(tmp_path, has_earlie
         earlier_elections=((2, own_root.election_id),) if has_earlier_elections else (),
     )
     histories = [RecoveryHistory(Entry(root, b""), ()) for root in (other_root, own_root)]
-    assert select_history(set_histories(manifest, histories), record).recovery.record == own_root
+    manifest = set_histories(manifest, histories)
+    roots = {history.entry.record for history in list_possible_histories(manifest, record)}
+    assert roots == ({own_root} if has_earlier_elections else {own_root, other_root})
+    assert is_history_ambiguous(manifest, record) != has_earlier_elections
+    assert not is_history_ambiguous(manifest, own_root)

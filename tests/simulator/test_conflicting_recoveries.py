@@ -9,6 +9,11 @@ from parallax_walk.admin.audit import audit_rows
 from parallax_walk.admin.changes import start_generation
 from parallax_walk.admin.distribution import is_recovery_pending
 from parallax_walk.admin.reconciliation import merge_manifests
+from parallax_walk.engine.consensus import recovery
+from parallax_walk.protocol import holder
+from parallax_walk.protocol.forks import is_history_abandoned
+from parallax_walk.protocol.inputs import Receive
+from parallax_walk.protocol.messages import AncestryReply, ForkProof
 from tests.simulator.forked import disable_checker
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -18,9 +23,11 @@ FIRST_SITE, SECOND_SITE = 4, 0
 class TwoAuthoritySimulation(ScriptedSimulation):
     """FIRST_SITE keeps the first copy's history, and all other sites get the second copy's."""
 
-    def __init__(self, recovery_counts, first_serial_increment=0):
+    def __init__(self, recovery_counts, first_serial_increment=0, first_save_count=0):
         super().__init__(5)
         self.base, backups, self.copies = self.manifest, self.create_backups(), {}
+        self.wait_for_saves(first_save_count)
+        first_backups = self.create_backups()
         site_lists = self.sites, self.list_others([FIRST_SITE])
         for site, sites, count in zip(
             (FIRST_SITE, SECOND_SITE), site_lists, recovery_counts, strict=True
@@ -30,7 +37,9 @@ class TwoAuthoritySimulation(ScriptedSimulation):
             if site == FIRST_SITE and first_serial_increment:
                 self.sign_manifest(replace(self.base, serial=1 + first_serial_increment))
             for _ in range(count):
-                self.restore_sites(sites, backups, "file_copy")
+                self.restore_sites(
+                    sites, first_backups if site == FIRST_SITE else backups, "file_copy"
+                )
                 self.start_sites(sites)
                 self.loop.run_for(3)
                 self.recover_at(site)
@@ -171,3 +180,60 @@ def test_site_with_a_higher_serial_adopts_no_generation_of_the_other_copy():
     anchor = simulation.get_anchor(FIRST_SITE)
     simulation.loop.run_for(5)
     assert simulation.get_anchor(FIRST_SITE) == anchor
+
+
+def create_simulation_without_recovery_ids(monkeypatch):
+    """Return two recoveries with neither step offsets nor earlier elections, as in release 0.4.0.
+
+    The first has the later slot.
+    """
+    with monkeypatch.context() as patch:
+        patch.setattr(recovery, "compute_step_offset", lambda *_: 0)
+        patch.setattr(holder, "MAX_EARLIER_ELECTION_COUNT", 0)
+        return TwoAuthoritySimulation((1, 1), first_save_count=30)
+
+
+@pytest.mark.parametrize("copy_site", [FIRST_SITE, SECOND_SITE])
+@pytest.mark.parametrize("kept_site", [FIRST_SITE, SECOND_SITE])
+def test_recoveries_with_equal_ids_keep_their_rows(monkeypatch, copy_site, kept_site):
+    simulation = create_simulation_without_recovery_ids(monkeypatch)
+    other_site = FIRST_SITE + SECOND_SITE - kept_site
+    simulation.loop.run_for(5)
+    backups, other_anchor = simulation.create_backups(), simulation.get_anchor(other_site)
+    simulation.reconcile_in_copy_of(copy_site)
+    simulation.stop_sites(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    simulation.loop.run_for(7)
+    for machine, backup in zip(simulation.machines, backups, strict=True):
+        assert machine.disk.rows.items() >= backup.rows.items()
+
+    if kept_site == FIRST_SITE:
+        plan = simulation.recover_at(kept_site)
+        assert (
+            f"4 of 5 answering sites have them, up to step {other_anchor.step} " in plan.explanation
+        )
+    else:
+        # `recover` refuses to abandon later steps whose ancestry it cannot verify.
+        simulation.stop_sites([other_site])
+        plan = simulation.recover_at(kept_site)
+        simulation.start_site(other_site)
+    assert is_history_abandoned(other_anchor, plan.entry.record)
+    simulation.loop.run_for(20)
+    kept_records = {row.record for row in backups[kept_site].rows.values()}
+    for site, machine in enumerate(simulation.machines):
+        assert simulation.list_audit_errors(site) == []
+        assert kept_records <= {row.record for row in machine.disk.rows.values()}
+
+
+def test_recovery_row_proves_a_fork_to_the_site_that_requested_it(monkeypatch):
+    simulation = create_simulation_without_recovery_ids(monkeypatch)
+    root = simulation.copies[FIRST_SITE].recovery.record
+    row = simulation.machines[FIRST_SITE].disk.rows[root.slot]
+    replica, other_replica, sender = (
+        simulation.hosts[site].engine.replica for site in (SECOND_SITE, 1, FIRST_SITE)
+    )
+    reply = AncestryReply(replica.anchor.slot, [row], sender.committed)
+    replica.apply_input(Receive(FIRST_SITE, reply))
+    assert replica.fork.other_row == row
+    other_replica.apply_input(Receive(SECOND_SITE, ForkProof(replica.fork)))
+    assert other_replica.fork is None

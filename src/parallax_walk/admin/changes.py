@@ -19,7 +19,7 @@ from parallax_walk.config.manifest import (
     WalkSettings,
 )
 from parallax_walk.config.model import TrainingSettings
-from parallax_walk.config.recovery_histories import select_history, set_histories
+from parallax_walk.config.recovery_histories import list_kept_positions, set_histories
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry
 from parallax_walk.protocol.versions import Version
@@ -62,9 +62,10 @@ def get_member_index(manifest: Manifest, site_id: str) -> int:
 
 
 def start_generation(manifest: Manifest, recovery: Entry) -> Manifest:
+    positions = manifest.recovery_positions
     if (details := recovery.record.recovery) and details.earlier_recovery_ids:
-        manifest = select_history(manifest, recovery.record, details.earlier_recovery_ids[-1])
-    return set_histories(manifest, [RecoveryHistory(recovery, manifest.recovery_positions)])
+        positions = list_kept_positions(manifest, recovery.record, details.earlier_recovery_ids[-1])
+    return set_histories(manifest, [RecoveryHistory(recovery, positions)])
 
 
 def add_site(manifest: Manifest, site: Site, neighbor_ids: Sequence[str]) -> Manifest:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from parallax_walk.config.manifest import Manifest, RecoveryHistory
 from parallax_walk.protocol.forks import has_other_election, is_conflict
 from parallax_walk.protocol.inventory import get_recovery_id
-from parallax_walk.protocol.records import Record, RecoveryId
+from parallax_walk.protocol.records import Position, Record, RecoveryId
 
 
 def list_recovery_ids(history: RecoveryHistory) -> tuple[RecoveryId, ...]:
@@ -17,26 +17,58 @@ def list_recovery_ids(history: RecoveryHistory) -> tuple[RecoveryId, ...]:
     return *earlier_ids, get_recovery_id(record)
 
 
+def list_possible_histories(
+    manifest: Manifest, record: Record, recovery_id: RecoveryId | None = None
+) -> list[RecoveryHistory]:
+    """Return the histories whose newest generation can contain `record`, highest step first.
+
+    Recoveries without a step offset of their own, such as those of release 0.4.0, can share an id.
+    `recovery_id` replaces that of a `record` that starts a further generation.
+    """
+    histories = [
+        history
+        for history in manifest.recovery_histories
+        if get_recovery_id(root := history.entry.record) == (recovery_id or get_recovery_id(record))
+        and root.slot <= record.slot
+        and not (is_conflict(root, record) or has_other_election(root, record))
+    ]
+    started = [history for history in histories if history.entry.record == record]
+    return started or sorted(histories, key=lambda history: -history.entry.record.step)
+
+
+def is_history_ambiguous(manifest: Manifest, record: Record) -> bool:
+    """If so, the recovery that `select_history` returns may not be that of `record`."""
+    return bool(manifest.conflicting_recoveries) and (
+        len(list_possible_histories(manifest, record)) > 1
+    )
+
+
+def list_kept_positions(
+    manifest: Manifest, record: Record, recovery_id: RecoveryId
+) -> tuple[Position, ...]:
+    """Return the positions of the recoveries from which the recovery `record` surely descends."""
+    positions = select_history(manifest, record, recovery_id).recovery_positions
+    for history in list_possible_histories(manifest, record, recovery_id):
+        shared = set_histories(manifest, [history]).recovery_positions
+        positions = tuple(item for item in positions if item in shared)
+    return positions
+
+
 def select_history(
     manifest: Manifest, record: Record, recovery_id: RecoveryId | None = None
 ) -> Manifest:
     """Return `manifest` with the history that contains `record` as its `recovery`.
 
-    `recovery_id` replaces that of a `record` that starts a further generation. A record that
-    several histories share, or that none has, selects the first.
+    A record that precedes the newest recovery of several histories, or that none has, selects the
+    first. `recovery_id` is as in `list_possible_histories`.
     """
     if not manifest.conflicting_recoveries:
         return manifest
     recovery_id = recovery_id or get_recovery_id(record)
-
-    def get_rank(history: RecoveryHistory) -> tuple[bool, bool]:
-        root, (*earlier_ids, last_id) = history.entry.record, list_recovery_ids(history)
-        is_unrelated = (
-            record.slot < root.slot or is_conflict(root, record) or has_other_election(root, record)
-        )
-        return recovery_id == last_id and not is_unrelated, recovery_id in earlier_ids
-
-    return set_histories(manifest, sorted(manifest.recovery_histories, key=get_rank, reverse=True))
+    possible = list_possible_histories(manifest, record, recovery_id)
+    others = [history for history in manifest.recovery_histories if history not in possible]
+    others.sort(key=lambda history: recovery_id not in list_recovery_ids(history)[:-1])
+    return set_histories(manifest, [*possible, *others])
 
 
 def set_histories(manifest: Manifest, histories: list[RecoveryHistory]) -> Manifest:

@@ -82,13 +82,14 @@ def record_fork(ready: Ready, fork: Fork) -> None:
 
 
 def receive_fork_proof(ready: Ready, environment: Environment, fork: Fork) -> None:
-    """A fork that was found in rows without certificates stops only the site that found it."""
+    """A fork that was found in rows without votes stops only the site that found it."""
     if ready.state.fork is not None:
         return
     for row in (fork.own_row, fork.other_row):
-        if row.certificate is None or row.record.manifest_serial > environment.manifest_serial:
+        certificate = row.signed_certificate
+        if certificate is None or row.record.manifest_serial > environment.manifest_serial:
             return
-        check_certificate(environment, row.record, row.certificate)
+        check_certificate(environment, row.record, certificate)
     record_fork(ready, fork)
 
 

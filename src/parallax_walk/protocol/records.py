@@ -301,6 +301,11 @@ class LedgerRow(msgspec.Struct, frozen=True, array_like=True):
     record: Record
     certificate: Certificate | None
 
+    @property
+    def signed_certificate(self) -> Certificate | None:
+        """`certificate`, unless it is that of a recovery record, which has no votes."""
+        return None if self.record.kind is Kind.RECOVER else self.certificate
+
 
 def compute_hash(data: bytes) -> bytes:
     return blake3(data).digest()

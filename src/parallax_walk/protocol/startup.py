@@ -56,10 +56,10 @@ def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryRepl
     # The records that follow one election form a single line.
     has_same_election = (reply.slot, reply.election_id) == (anchor.slot, anchor.election_id)
     if conflicts := [row for row in rows if is_conflict(anchor, row.record)]:
-        # Only a row with a certificate proves the fork to other sites.
-        row = min(conflicts, key=lambda row: row.certificate is None)
-        if row.certificate is not None:
-            check_certificate(environment, row.record, row.certificate)
+        # Only a row with votes proves the fork to other sites.
+        row = min(conflicts, key=lambda row: row.signed_certificate is None)
+        if row.signed_certificate is not None:
+            check_certificate(environment, row.record, row.signed_certificate)
         record_fork(ready, Fork(LedgerRow(anchor, state.committed.certificate), row))
     elif has_same_election or any(is_same_history(anchor, row.record) for row in rows):
         check_certificate(environment, committed.anchor, committed.certificate)

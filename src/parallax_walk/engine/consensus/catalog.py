@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
-from parallax_walk.config.recovery_histories import select_history
+from parallax_walk.config.recovery_histories import is_history_ambiguous, select_history
 from parallax_walk.engine.consensus.writer import DurableWriter
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.weights.store import WeightStore
@@ -157,7 +157,9 @@ class WeightCatalog:
         anchor = state.anchor
         labels = [create_label(version, anchor) for version in self.listed_versions]
         labels += list_record_labels(anchor)
-        if recovery := select_history(self._context.manifest, anchor).recovery:
+        manifest = self._context.manifest
+        recovery = select_history(manifest, anchor).recovery
+        if recovery and not is_history_ambiguous(manifest, anchor):
             labels += list_record_labels(recovery.record)
         labels += list_proposal_labels(anchor, [item.record for item in state.uncommitted.values()])
         merge_labels(self._labels, labels)

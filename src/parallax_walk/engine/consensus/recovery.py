@@ -8,7 +8,11 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.recovery_histories import list_recovery_ids, select_history
+from parallax_walk.config.recovery_histories import (
+    is_history_ambiguous,
+    list_recovery_ids,
+    select_history,
+)
 from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
@@ -23,11 +27,12 @@ from parallax_walk.protocol.inventory import (
     Provenance,
     WeightLabel,
     create_label,
+    get_recovery_id,
     list_record_labels,
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
-from parallax_walk.protocol.records import Record, RecoveryDetails
+from parallax_walk.protocol.records import LedgerRow, Record, RecoveryDetails
 from parallax_walk.protocol.recovery import (
     NO_CHOICES,
     create_recovery_entry,
@@ -101,7 +106,7 @@ class RecoveryPlanner:
                 error = self._find_unverified_ledger(survey)
                 self._surveys.close_survey(survey)
                 finish = partial(self._finish_request, request, reports, inventories)
-                hashes, fork = list_unknown_hashes(inventories.values()), self._replica.state.fork
+                hashes, fork = list_unknown_hashes(inventories.values()), self._find_fork()
                 if error is not None:
                     request.callback(error)
                 elif hashes or fork is not None:
@@ -111,6 +116,16 @@ class RecoveryPlanner:
                     )
                 else:
                     finish(_LedgerSearch([]))
+
+    def _find_fork(self) -> Fork | None:
+        """Return the site's fork, or else two recovery records with the anchor's recovery id."""
+        rows = [
+            LedgerRow(history.entry.record, None)
+            for history in self._context.manifest.recovery_histories
+            if get_recovery_id(history.entry.record) == get_recovery_id(self._replica.anchor)
+        ]
+        rows.sort(key=lambda row: row.record.slot)
+        return self._replica.state.fork or (Fork(*rows[:2]) if len(rows) > 1 else None)
 
     def _find_unverified_ledger(self, survey: Survey) -> ConfigurationError | None:
         """Return an error if a plan would abandon a newer ledger that this site cannot adopt."""
@@ -138,6 +153,8 @@ class RecoveryPlanner:
     def _has_own_history(self, anchor: Record) -> bool:
         """After a fork or conflicting recoveries, `anchor` must show this site's history."""
         state, manifest = self._replica.state, self._context.manifest
+        if any(is_history_ambiguous(manifest, item) for item in (state.anchor, anchor)):
+            return is_same_history(anchor, state.anchor)
         own, other = (select_history(manifest, item).recovery for item in (state.anchor, anchor))
         return own == other and (state.fork is None or is_same_history(anchor, state.anchor))
 
@@ -220,13 +237,14 @@ class RecoveryPlanner:
         state = self._replica.state
         previous = manifest.recovery.record if manifest.recovery else None
         listed = [manifest.genesis.published, *self._archive.versions]
-        choices = _create_choices(manifest, state.fork, [*search.records, newest.tail])
+        choices = _create_choices(manifest, self._find_fork(), [*search.records, newest.tail])
         inventories = drop_abandoned_weights(site_inventories.values(), choices, previous)
         point = RecoveryPoint(newest.entries[-1], create_label(newest.tail))
         is_available = newest.tail.weights_hash in sources
         if not is_available or explain_loss(state, newest, point.weights, reports):
             labels = [*search.labels, *map(create_label, listed)]
-            labels += list_record_labels(previous) if previous else []
+            if previous and not is_history_ambiguous(manifest, state.anchor):
+                labels += list_record_labels(previous)
             point = select_recovery_point(newest, inventories, labels, sources)
         parent, weights = point.parent.record, point.weights
         loss = explain_loss(state, newest, weights, reports)

@@ -10,7 +10,7 @@ from itertools import dropwhile
 from typing import TypeVar
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.recovery_histories import select_history
+from parallax_walk.config.recovery_histories import is_history_ambiguous, select_history
 from parallax_walk.engine import events
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.disk_queue import DiskBusyError
@@ -30,7 +30,7 @@ from parallax_walk.overlay.framing import CONTROL_PRIORITY
 from parallax_walk.overlay.router import LEDGER_PRIORITY, TOKEN_PRIORITY
 from parallax_walk.protocol.forks import is_same_history
 from parallax_walk.protocol.messages import Message
-from parallax_walk.protocol.records import Kind, LedgerRow, Record
+from parallax_walk.protocol.records import LedgerRow, Record
 from parallax_walk.protocol.verification import check_child
 from parallax_walk.storage.layout import MANIFEST_KEY
 
@@ -110,7 +110,13 @@ class LedgerSync:
     def _get_manifest(self) -> Manifest:
         return select_history(self._context.manifest, self._replica.anchor)
 
+    def _is_history_ambiguous(self) -> bool:
+        """If so, no row is deleted or copied until the next recovery has chosen a history."""
+        return is_history_ambiguous(self._context.manifest, self._replica.anchor)
+
     def _scan_ledger(self, preferred_source: int | None) -> None:
+        if self._is_history_ambiguous():
+            return
         manifest, last_slot = self._get_manifest(), self._replica.anchor.slot
         # Rows that were in memory when a recovery arrived must not be written after the pruning.
         if self._is_scanning or (
@@ -184,7 +190,8 @@ class LedgerSync:
     def _receive_request(self, origin: int, request: LedgerRequest) -> None:
         """Send only rows that are shown to be of the history of `request.anchor`."""
         anchor, manifest = self._replica.anchor, self._get_manifest()
-        requested = request.gaps[:MAX_GAP_COUNT] if is_same_history(anchor, request.anchor) else []
+        is_shown = is_same_history(anchor, request.anchor) and not self._is_history_ambiguous()
+        requested = request.gaps[:MAX_GAP_COUNT] if is_shown else []
         limit = MAX_URGENT_ROW_COUNT if request.is_urgent else MAX_ROW_COUNT
         priority = TOKEN_PRIORITY if request.is_urgent else LEDGER_PRIORITY
 
@@ -267,9 +274,9 @@ class LedgerSync:
 
     def _is_intact(self, row: LedgerRow) -> bool:
         """A child's hash covers the record of `row`, but not its certificate."""
-        if row.certificate is not None and row.record.kind is not Kind.RECOVER:
+        if row.signed_certificate is not None:
             try:
-                self._context.verify_certificate(row.record, row.certificate)
+                self._context.verify_certificate(row.record, row.signed_certificate)
             except InvalidMessageError:
                 return False
         return True
@@ -290,7 +297,7 @@ class LedgerSync:
 
 
 def _has_votes(row: LedgerRow) -> bool:
-    return row.certificate is not None and row.record.kind is not Kind.RECOVER
+    return row.signed_certificate is not None
 
 
 def _split_into_runs(rows: list[LedgerRow], generation: int) -> list[list[LedgerRow]]:
