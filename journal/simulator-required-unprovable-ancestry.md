@@ -12,11 +12,11 @@ both rules.
 
 **Fix.** The checker judges from the true disks what can be proven, without the engine's functions. Every held row that leads to the
 last recovery record by hashes or listed elections must still reach every site. The pause of a stale site is true only if no connected
-disk has a row that decides. The simulated operator then empties that site's state directory, and all checks repeat.
+disk has a row or a [stored list of elections](absent-site-never-caught-up.md) that decides. The simulated operator then empties that site's state directory, and all checks repeat.
 
 **Not done.** In the first seed, the id of an earlier recovery could have linked the older rows. That would be a new kind of proof for
 rows that their holders keep anyway, and would not help without such a recovery.
 
 **Cost.** None. The engine is unchanged.
 
-**Test.** `tests/simulator/test_unprovable_ancestry.py`. Planted bugs that withhold provable rows, or ignore rows that decide, are violations.
+**Test.** `tests/simulator/test_unprovable_ancestry.py`. Planted bugs that withhold provable rows, or ignore rows or lists that decide, are violations.

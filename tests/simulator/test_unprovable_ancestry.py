@@ -64,7 +64,7 @@ def test_provable_rows_below_a_gap_that_are_not_copied_are_a_violation(monkeypat
         list_pause_causes(simulation)
 
 
-def create_stale_site(has_linking_rows, is_walk_paused, policy="sweep"):
+def create_stale_site(has_linking_rows, is_walk_paused, policy="sweep", keeps_elections=False):
     """Return a simulation in which STALE_SITE has missed more elections than a record lists."""
     simulation = ScriptedSimulation(5, walk=WalkSettings(policy=policy))
     others = simulation.list_others([STALE_SITE])
@@ -72,7 +72,7 @@ def create_stale_site(has_linking_rows, is_walk_paused, policy="sweep"):
     simulation.stop_sites([STALE_SITE])
     run_elections(simulation, others, HIDING_ELECTION_COUNT)
     if not has_linking_rows:
-        delete_all_rows(simulation, others)
+        delete_all_rows(simulation, others, keeps_elections)
     if is_walk_paused:
         simulation.restore_sites(others, simulation.create_backups(), "file_copy")
     simulation.start_sites(simulation.sites)
@@ -93,6 +93,15 @@ def test_stale_site_without_linking_rows_trains_after_the_runbook(is_walk_paused
 def test_stale_site_that_ignores_linking_rows_is_a_violation(is_walk_paused, policy, monkeypatch):
     simulation = create_stale_site(True, is_walk_paused, policy)
     monkeypatch.setattr(startup, "is_same_history", lambda first, second: False)
+    monkeypatch.setattr(ElectionHistory, "get_election_id", lambda self, slot: None)
+    with pytest.raises(ViolationError, match=r"site 0\b"):
+        list_pause_causes(simulation)
+    assert "has the ledger rows" in simulation.get_pause(STALE_SITE).reason
+
+
+@pytest.mark.parametrize(("is_walk_paused", "policy"), CASES)
+def test_stale_site_that_ignores_election_lists_is_a_violation(is_walk_paused, policy, monkeypatch):
+    simulation = create_stale_site(False, is_walk_paused, policy, keeps_elections=True)
     monkeypatch.setattr(ElectionHistory, "get_election_id", lambda self, slot: None)
     with pytest.raises(ViolationError, match=r"site 0\b"):
         list_pause_causes(simulation)

@@ -1,11 +1,15 @@
 """Checks the pause that each site reports against the true state of the simulation."""
 
+import msgspec
+
 from parallax_walk.engine.pauses import Pause, get_pause
-from parallax_walk.protocol.records import Kind
+from parallax_walk.protocol.records import Kind, Record
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.status import PauseCause
+from parallax_walk.storage.layout import ELECTIONS_KEY
 from parallax_walk.testbed.scenario import find_components
 from parallax_walk.testbed.simulator.checker import has_synced_weights
+from parallax_walk.testbed.simulator.disk import SimulatedDisk
 from parallax_walk.testbed.simulator.exemption import list_members
 from parallax_walk.testbed.simulator.history import can_prove_ancestor, get_required_vote_count
 from parallax_walk.testbed.simulator.simulation import Simulation
@@ -39,7 +43,7 @@ def find_false_pause(simulation: Simulation, connected: set[int], sites: list[in
 
 
 def list_stale_sites(simulation: Simulation, connected: set[int]) -> list[int]:
-    """Return the sites that truly report that no ledger row links their anchor to the newest."""
+    """Return the sites that truly report that no disk links their anchor to the newest."""
     return [
         site
         for site in sorted(connected)
@@ -97,10 +101,21 @@ def _are_linking_rows_missing(simulation: Simulation, connected: set[int], site:
     if not anchor.has_walk_started or can_prove_ancestor(newest, anchor.slot):
         return False
     return not any(
-        row.record.slot >= anchor.slot and can_prove_ancestor(row.record, anchor.slot)
+        _can_disk_prove_ancestor(simulation.machines[other].disk, other_anchor, anchor)
         for other, other_anchor in anchors.items()
         if not can_prove_ancestor(other_anchor, anchor.slot)
-        for row in simulation.machines[other].disk.rows.values()
+    )
+
+
+def _can_disk_prove_ancestor(disk: SimulatedDisk, anchor: Record, ancestor: Record) -> bool:
+    """Return whether a row or the election list on `disk` links its `anchor` to `ancestor`."""
+    stored = disk.read_value(ELECTIONS_KEY)
+    elections = msgspec.msgpack.decode(stored, type=set[tuple[int, int]]) if stored else set()
+    if elections >= {(item.election_slot, item.election_id) for item in (anchor, ancestor)}:
+        return True
+    return any(
+        row.record.slot >= ancestor.slot and can_prove_ancestor(row.record, ancestor.slot)
+        for row in disk.rows.values()
     )
 
 
