@@ -210,3 +210,11 @@ def test_entry_times_order_documents_without_a_version(tmp_path, step):
         )
     assert run_unanswered(tmp_path, ".", None)["error"] is None
     assert read_all_notes(tmp_path) == ["b"]
+
+
+def test_posted_id_in_a_history_is_no_placeholder(tmp_path):
+    for day, text in enumerate("ab", 1):
+        document = build_version(text, day, masterIdentifier={"value": text})
+        entry = {"resource": document, "request": {"method": "POST"}}
+        assert prepare_resources(tmp_path, wrap_entries(entry, type="history"))["error"] is None
+    assert read_all_notes(tmp_path) == ["b"]

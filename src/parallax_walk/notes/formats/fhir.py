@@ -321,7 +321,8 @@ def _read_bundle(
                 context.depth + 1,
                 has_summary_label,
                 entry.full_url or "",
-                entry.request.method == "POST",
+                # A history has the ids that the server assigned.
+                entry.request.method == "POST" and not is_history,
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
                 if is_history and isinstance(row, PatientLink) and row.resource_id is None:
