@@ -376,7 +376,7 @@ def test_draft_addendum_does_not_skip_an_amendment(tmp_path):
 
 @pytest.mark.parametrize(
     ("second_text", "expected_text"),
-    [("b\nxy", "a\nb\nxy\nc"), ("b\nx", "a\nb\nx"), ("B", "a\nB")],
+    [("b\nxy", "a\nb\nxy\nc"), ("b\nx", "a\nb\nx"), ("B", "a\nB"), ("b", "a\nb")],
 )
 def test_draft_of_a_stored_row_hides_no_amendment(tmp_path, second_text, expected_text):
     header, options = (*HEADER, "line", "state"), ["--status-column=state", "--draft-status=draft"]

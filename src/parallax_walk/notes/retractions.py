@@ -22,8 +22,8 @@ _IDENTIFIED_INFIX = b"identified"
 # This is between the same digests, if an answer has kept a copy without an identifier.
 _KEPT_INFIX = b"kept"
 # This follows the digests of a joined note and of its text. Instead of a version, the row has the
-# number of joined rows, if that is not the number of lines or the first row is blank.
-_ROW_COUNT_SUFFIX = b"row count"
+# line count of each joined row, if one has several lines or the first is blank.
+_ROW_COUNT_SUFFIX = b"row lines"
 
 
 class Retractions:
@@ -144,9 +144,10 @@ class Retractions:
         return bool(self.read_versions((note.id_digest or b"") + text_digest + _REPLACED_SUFFIX))
 
     def write_row_count(self, record: NoteRecord, id_digest: bytes, text_digest: bytes) -> None:
-        is_first_row_blank = not record.joined_rows[0].strip()
-        if is_first_row_blank or len(record.joined_rows) != record.text.count(b"\n") + 1:
-            self.write_version(id_digest + text_digest + _ROW_COUNT_SUFFIX, len(record.joined_rows))
+        rows = record.joined_rows
+        if not rows[0].strip() or any(b"\n" in row for row in rows):
+            digest = id_digest + text_digest + _ROW_COUNT_SUFFIX
+            self.write_version(digest, _encode_line_counts(rows))
 
     def is_truncated_by_draft(self, record: NoteRecord, stored: StoredNote) -> bool:
         """Whether `record` has the first rows of `stored` unchanged, and the next is a draft."""
@@ -154,13 +155,16 @@ class Retractions:
             return False
         text = self._tables.read_text(stored)
         digest = (stored.id_digest or b"") + stored.text_digest + _ROW_COUNT_SUFFIX
-        # Format version 3 stored no count, and `text` lacks the blank rows at its start.
-        blank_count = next((i for i, row in enumerate(record.joined_rows) if row.strip()), 0)
-        default_count = blank_count + text.count(b"\n") + 1
-        row_count = cast(int, next(iter(self.read_versions(digest)), default_count))
+        if line_counts := next(iter(self.read_versions(digest)), None):
+            prefix = _encode_line_counts(record.joined_rows) + b","
+            has_further_row = cast(bytes, line_counts).startswith(prefix)
+        else:
+            # Format version 3 stored no count, and `text` lacks the blank rows at its start.
+            blank_count = next((i for i, row in enumerate(record.joined_rows) if row.strip()), 0)
+            has_further_row = len(record.joined_rows) <= blank_count + text.count(b"\n")
         line_end, separator, _ = text.removeprefix(record.text).partition(b"\n")
         is_prefix = text.startswith(record.text) and not line_end.decode().strip()
-        return is_prefix and bool(separator) and len(record.joined_rows) < row_count
+        return is_prefix and bool(separator) and has_further_row
 
     def write_withdrawn_version(self, id_digest: bytes, version: Version | None) -> None:
         if version is not None:
@@ -179,6 +183,10 @@ class Retractions:
     def read_versions(self, digest: bytes) -> list[Version | None]:
         query = "SELECT version FROM retractions WHERE digest = ?"
         return [version for (version,) in self._tables.execute(query, (digest,))]
+
+
+def _encode_line_counts(rows: tuple[bytes, ...]) -> bytes:
+    return b",".join(b"%d" % (row.count(b"\n") + 1) for row in rows)
 
 
 def compare_record(record: NoteRecord, version: Version | None) -> int:
