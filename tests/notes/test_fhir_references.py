@@ -146,3 +146,9 @@ def test_invalid_entry_hides_no_other_entry(tmp_path, entry):
     assert "entry 1" in prepare_resources(tmp_path, bundle)["error"]
     assert prepare_resources(tmp_path, bundle, options=["--skip-bad-rows"])["bad_row_count"] == 1
     assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, reason="the target may as well precede the first export")
+def test_successor_with_an_id_asks_about_a_target_without_one(tmp_path):
+    prepare_resources(tmp_path, build_note("a"))
+    assert prepare_resources(tmp_path, build_successor(None, id="882"))["error"]
