@@ -11,12 +11,12 @@ as done, and the kept order had a lower serial.
 **Fix.** `admin/membership_merge.py` merges sites by id. A contested index is retired under a name of
 its own, and its sites get new indexes with their keys and links. A site that would be cut off gets the
 other copy's links, or proposed ones. `admin/change_validation.py` checks what `init`, `reconcile` and
-every change sign. An order that the node has not seen gets the new serial. One that it may have carried
-out is withdrawn with a warning, because a second rollback would discard training. An order that the
+every change sign. An order that [a node may have carried
+out](reconcile-repeated-or-skipped-an-order.md) is withdrawn with a warning, because a second rollback would discard training. An order that the
 other copy canceled stays canceled: an independent test of the operator's tools had seen a canceled
 `rollback 0` reset the model. `consortium show` names the order.
 
-**Cost.** A node whose index changes must be restarted. After an offline `reconcile`, a pending order
+**Cost.** A node whose index changes must be restarted. After `reconcile`, a pending order
 must be given again.
 
 **Test.** `tests/admin/test_reconciliation.py`.

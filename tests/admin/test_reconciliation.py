@@ -14,6 +14,7 @@ from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.client import Client
 from tests.admin.consortia import run_command
 from tests.admin.test_manifest_conflicts import sign_new_site, sign_setting
 
@@ -75,21 +76,34 @@ def test_member_keeps_the_link_that_replaced_its_removed_neighbor(authorities):
     assert merged.sites[7].address == "new:1"
 
 
-@pytest.mark.parametrize("is_pushed", [False, True])
-def test_order_is_carried_out_once_or_withdrawn_with_a_warning(authorities, is_pushed):
+@pytest.mark.parametrize("has_incoming_order", [False, True])
+def test_own_order_is_withdrawn_although_the_node_has_not_seen_it(
+    authorities, has_incoming_order, monkeypatch
+):
     authority, copy = authorities
-    own = sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
     sign_setting(copy, "walk.publish_interval_s=5")
+    if has_incoming_order:
+        sign_edit(copy, changes.order_rollback, SECOND_VERSION)
+    monkeypatch.setattr(
+        Client, "list_signed_manifests", lambda _: [copy.manifest_file.read_bytes()]
+    )
+    result = run_command("consortium", "reconcile", "--authority", authority.directory)
+    assert authority.load_manifest().rollback is None
+    assert any("step 3 is withdrawn" in warning for warning in result["warnings"])
+
+
+@pytest.mark.parametrize(("setting_count", "is_kept"), [(0, False), (1, True)])
+def test_incoming_order_is_kept_only_above_a_canceled_order(authorities, setting_count, is_kept):
+    authority, copy = authorities
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_edit(authority, changes.order_rollback, None)
+    for _ in range(setting_count):
+        sign_setting(copy, "walk.publish_interval_s=5")
     incoming = sign_edit(copy, changes.order_rollback, SECOND_VERSION)
-    merged, warnings = sign_reconciliation(authority, [incoming, own][: 1 + is_pushed], True)
-    if is_pushed:
-        assert merged.rollback is None
-        assert any("step 3 is withdrawn" in warning for warning in warnings)
-    else:
-        assert merged.rollback.version == FIRST_VERSION
-        shown = run_command("consortium", "show", "--authority", authority.directory)
-        assert shown["order"] == "a rollback to step 3"
-        assert merged.rollback.serial == merged.serial > incoming.rollback.serial
+    merged, warnings = sign_reconciliation(authority, [incoming])
+    assert merged.rollback == (incoming.rollback if is_kept else None)
+    assert any("step 7 is withdrawn" in warning for warning in warnings) != is_kept
 
 
 def test_canceled_order_is_not_revived(authorities):
@@ -97,7 +111,7 @@ def test_canceled_order_is_not_revived(authorities):
     sign_reconciliation(copy, [sign_edit(authority, changes.order_rollback, FIRST_VERSION)])
     sign_setting(authority, "walk.publish_interval_s=5")
     canceled = sign_edit(copy, changes.order_rollback, None)
-    assert sign_reconciliation(authority, [canceled], True)[0].rollback is None
+    assert sign_reconciliation(authority, [canceled])[0].rollback is None
 
 
 def test_two_recoveries_of_one_generation_are_fenced(authorities):
@@ -145,7 +159,7 @@ def test_history_of_the_copy_with_fewer_recoveries_is_kept(authorities):
 def test_order_of_one_copy_is_withdrawn_if_both_recovered(authorities, ordering_index):
     sign_recoveries(authorities, (1, 2))
     sign_edit(authorities[ordering_index], changes.order_rollback, FIRST_VERSION)
-    merged, warnings = sign_reconciliation(authorities[0], [authorities[1].load_manifest()], True)
+    merged, warnings = sign_reconciliation(authorities[0], [authorities[1].load_manifest()])
     assert merged.rollback is None
     assert any("step 3 is withdrawn" in warning for warning in warnings)
 

@@ -21,12 +21,9 @@ from parallax_walk.errors import ConfigurationError
 
 
 def sign_reconciliation(
-    authority: Authority, others: Sequence[Manifest], is_from_node: bool = False
+    authority: Authority, others: Sequence[Manifest]
 ) -> tuple[Manifest, list[str]]:
-    """Sign a descendant of `others`. Return it, and a warning for each change that it undoes.
-
-    `is_from_node` means that `others` are all manifests that a node holds.
-    """
+    """Sign a descendant of `others`. Return it, and a warning for each change that it undoes."""
     merged = authority.load_manifest()
     conflicting = [
         other
@@ -35,8 +32,6 @@ def sign_reconciliation(
     ]
     if not conflicting:
         raise ConfigurationError(f"manifest {merged.serial} already replaces these; push it")
-    serial = max(merged.serial, conflicting[-1].serial) + 1
-    is_unpushed = is_from_node and len(conflicting) == len(others)
     warnings: list[str] = []
     for incoming in conflicting:
         kept, base = merged, authority.find_ancestor(incoming)
@@ -51,7 +46,7 @@ def sign_reconciliation(
                 merged = revoke_certificates(
                     merged, (), get_sites_by_id(merged)[site_id].public_keys
                 )
-            order = _merge_orders(kept, incoming, base, merged, serial if is_unpushed else None)
+            order = _merge_orders(kept, incoming, base, merged)
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
             if order is None and incoming.rollback != (base and base.rollback):
@@ -92,38 +87,31 @@ def _list_revoked_ids(authority: Authority, manifest: Manifest | None) -> set[st
 
 
 def _merge_orders(
-    kept: Manifest,
-    incoming: Manifest,
-    base: Manifest | None,
-    merged: Manifest,
-    new_serial: int | None,
+    kept: Manifest, incoming: Manifest, base: Manifest | None, merged: Manifest
 ) -> Rollback | None:
-    """`new_serial` is None if a node may have carried out the order of `kept` already.
+    """Return an order only if the ledger is certain to carry it out exactly once.
 
-    The ledger treats each order up to the serial of its last rollback as carried out, and the
-    other history may have used a higher serial. A ledger that a recovery in `merged` abandons
-    cannot show that it has carried out an order, so the kept ledger would repeat it.
+    The ledger treats each order up to the serial of its last rollback as carried out. A new serial
+    could repeat an order, because no node knows what the sites that it cannot reach have done.
     """
-    if kept.rollback == incoming.rollback:
-        return incoming.rollback
-    if kept.rollback == (base and base.rollback):
-        has_same_ledger = incoming.recovery_histories == merged.recovery_histories
-        return incoming.rollback if has_same_ledger else None
-    if kept.rollback is None or new_serial is None or merged.conflicting_recoveries:
+    order = incoming.rollback
+    if order == kept.rollback:
+        return order
+    if order is None or kept.rollback != (base and base.rollback):
         return None
-    return replace(kept.rollback, serial=new_serial)
+    # A canceled order of `kept` may have been carried out under a serial that is at least as high.
+    may_be_skipped = kept.rollback is None and kept.serial > order.serial
+    # A ledger that a recovery in `merged` abandons cannot show that it has carried out `order`.
+    may_be_repeated = incoming.recovery_histories != merged.recovery_histories
+    return None if may_be_skipped or may_be_repeated else order
 
 
-def _describe_order(kept: Manifest, merged: Manifest) -> Iterator[str]:
-    if (order := kept.rollback) is None or order == merged.rollback:
-        return
-    name = order.describe_order()
-    if merged.rollback is not None and merged.rollback.version == order.version:
-        yield f"the order for {name} is kept; `rollback --cancel` withdraws it"
-    else:
+def _describe_order(parent: Manifest, merged: Manifest) -> Iterator[str]:
+    if (order := parent.rollback) is not None and order != merged.rollback:
         yield (
-            f"the order for {name} is withdrawn, because it may have been carried out or "
-            "canceled; if `parallax versions` shows that you still need it, order it again"
+            f"the order for {order.describe_order()} is withdrawn, because it may have been "
+            "carried out or canceled; if `parallax versions` shows that you still need it, order "
+            "it again"
         )
 
 

@@ -41,7 +41,7 @@ def reconcile_manifests(
         with create_client(urls, api_key, ca_file) as client:
             signed_manifests = client.list_signed_manifests()
     others = [authority.verify_manifest(signed) for signed in signed_manifests]
-    manifest, warnings = sign_reconciliation(authority, others, not manifest_files)
+    manifest, warnings = sign_reconciliation(authority, others)
     print_result(
         as_json,
         {"serial": manifest.serial, "warnings": warnings},
