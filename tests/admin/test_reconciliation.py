@@ -64,6 +64,16 @@ def test_site_that_both_copies_added_is_one_member(authorities, step):
     assert not check_topology(merged.sites, merged.links).errors
 
 
+def test_each_site_whose_index_changes_in_either_copy_counts_as_moved(authorities):
+    sign_new_site(authorities[0], "west")
+    sign_new_site(authorities[0], "east")
+    parents = [sign_new_site(authorities[0], "north"), sign_new_site(authorities[1], "east")]
+    merged, warnings = sign_reconciliation(authorities[0], parents)
+    move_counts = {site.site_id: site.move_count for site in merged.sites if site.move_count}
+    assert move_counts == {"west": 1, "east": 1}
+    assert not any("describes" in warning for warning in warnings)
+
+
 def test_member_keeps_the_link_that_replaced_its_removed_neighbor(authorities):
     authority, copy = authorities
     manifest = authority.load_manifest()

@@ -18,7 +18,7 @@ from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Account, Guarantee, Spending
-from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence
+from parallax_walk.storage.layout import PENDING_RESTORE_KEY, RestoreEvidence, get_spending_key
 from parallax_walk.storage.state_directory import ensure_store_id
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
@@ -716,3 +716,44 @@ def test_proposal_carries_its_cost(consortium):
     consortium.wait_for_saves(2 * SITE_COUNT)
     assert consortium.hosts[1].engine.spendings._spendings[0] == table.get_own_spending()
     assert not messages
+
+
+def move_site(consortium):
+    """Stop site 0, and leave it as under a new index, of which no member has a spending."""
+    consortium.stop_sites(consortium.sites)
+    for machine in consortium.machines:
+        del machine.disk.values[get_spending_key(0)]
+    manifest = consortium.manifest
+    sites = (replace(manifest.sites[0], move_count=1), *manifest.sites[1:])
+    consortium.sign_manifest(replace(manifest, serial=manifest.serial + 1, sites=sites))
+    consortium.start_sites(consortium.sites[1:])
+    consortium.install_newest_manifest(1)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_moved_site_that_lost_its_files_needs_a_declaration(consortium, tmp_path, has_backup):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(LARGE_STEP)
+    move_site(consortium)
+    consortium.restore_machine(backup, "empty_state")
+    if not has_backup:
+        for path in (tmp_path / "site").iterdir():
+            path.unlink()
+    consortium.start_node(12)
+    assert not consortium.release_result(STEP)
+    assert "new index" in consortium.backup.get_status().error
+    consortium.budget.declare_spending({"training": 0.5}, consortium.settings)
+    consortium.loop.run_for(2)
+    assert consortium.release_result(STEP)
+
+
+def test_moved_site_with_intact_files_stores_its_spending_under_the_new_index(consortium):
+    backup = consortium.back_up_machine()
+    assert consortium.release_result(LARGE_STEP)
+    move_site(consortium)
+    consortium.start_node(12)
+    assert consortium.release_result(STEP)
+    consortium.restore_machine(backup, "empty_state")
+    consortium.start_node(12)
+    assert consortium.release_result(STEP)
+    consortium.check_recorded_spending()

@@ -138,3 +138,13 @@ def test_site_whose_visits_a_restore_erased_does_not_enrol_again(is_recovered_fi
         simulation.expect_recovery()
     simulation.loop.run_for(5)
     assert "enrolment is lost" in consent.get_refusal(simulation.manifest) and not stored
+
+
+def test_moved_site_does_not_enrol_again():
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    engine, consent = simulation.hosts[site].engine, Consent(NodeConfig("moved"), current)
+    site_id = simulation.get_site_id(site)
+    engine.context.set_manifest(changes.update_site(simulation.manifest, site_id, move_count=1))
+    EnrolmentBackup(consent, engine, lambda enrolment: None).start()
+    assert "enrolment is lost" in consent.get_refusal(simulation.manifest)

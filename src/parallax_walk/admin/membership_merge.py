@@ -28,7 +28,19 @@ def merge_sites(kept: Manifest, incoming: Manifest, base: Manifest | None) -> tu
         else:
             site = _merge_site(own, other, None)
             sites.append(replace(site, site_id=f"{RETIRED_INDEX_PREFIX}{index}", removed=True))
-    return *sites, *merged.values()
+    return tuple(
+        _count_move(site, index, (kept, incoming))
+        for index, site in enumerate((*sites, *merged.values()))
+    )
+
+
+def _count_move(site: Site, index: int, parents: Sequence[Manifest]) -> Site:
+    is_moved = any(
+        other.site_id == site.site_id and other_index != index
+        for parent in parents
+        for other_index, other in enumerate(parent.sites)
+    )
+    return replace(site, move_count=site.move_count + is_moved)
 
 
 def _merge_site(kept: Site, incoming: Site, original: Site | None) -> Site:
@@ -39,11 +51,14 @@ def _merge_site(kept: Site, incoming: Site, original: Site | None) -> Site:
         incoming if original and has_same_description(kept, original) else kept,
         public_keys=(*retired_keys, *newer.public_keys),
         removed=kept.removed or incoming.removed,
+        move_count=max(kept.move_count, incoming.move_count),
     )
 
 
 def has_same_description(first: Site, second: Site) -> bool:
-    return replace(first, public_keys=second.public_keys, removed=second.removed) == second
+    return second == replace(
+        first, public_keys=second.public_keys, removed=second.removed, move_count=second.move_count
+    )
 
 
 def merge_links(kept: Manifest, incoming: Manifest, sites: Sequence[Site]) -> tuple[Link, ...]:

@@ -31,6 +31,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     removed: bool = False
     # `Manifest.generation` when the site was added. No recovery up to it has lost its releases.
     joined_generation: int = 0
+    # How often `reconcile` gave it a new index, under which no member has its earlier spending.
+    move_count: int = 0
 
 
 class Link(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

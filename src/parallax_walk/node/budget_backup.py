@@ -100,9 +100,12 @@ class BudgetBackup:
         if self.storage_error is not None or (result := self._result) is None:
             return self.storage_error
         if result.needs_declaration:
+            cause = "the consortium was recovered since"
+            if self._context.manifest.sites[self._context.site].move_count:
+                cause = f"`reconcile` gave this site a new index or {cause}"
             return (
-                f"{result.status.error}; the consortium was recovered since, so every member may "
-                f"have lost releases of this site; run {_DECLARE_COMMAND}"
+                f"{result.status.error}; {cause}, so every member may have lost releases of this "
+                f"site; run {_DECLARE_COMMAND}"
             )
         if result.needs_all_replies:
             return f"{result.status.error}; {self._describe_wait()}"
@@ -196,19 +199,20 @@ class BudgetBackup:
         self._was_confirmed_at_exchange = self._quorum.is_confirmed
         self._has_new_plain_steps = False
         anchor = self._replica.anchor
-        joined_generation = self._context.manifest.sites[self._context.site].joined_generation
+        site = self._context.manifest.sites[self._context.site]
         request = ExchangeRequest(
             self._table.get_own_spending(),
             self._context.manifest.training.privacy,
             self._context.manifest.genesis.hash,
-            anchor.step_offset if anchor.lossy_generation else 0,
+            (anchor.step_offset if anchor.lossy_generation else 0) + site.move_count,
             self._replica.is_caught_up,
             self._replica.has_rejoined
             and self._context.manifest.serial >= self._replica.anchor.manifest_serial,
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
             has_lost_state=self._has_lost_state,
-            has_joined_later=anchor.lossy_generation <= joined_generation,
+            has_joined_later=anchor.lossy_generation <= site.joined_generation
+            and not site.move_count,
             requires_privacy=self._requires_privacy,
         )
         tests_writing = self._tests_writing or self.storage_error is not None

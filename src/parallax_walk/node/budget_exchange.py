@@ -22,7 +22,8 @@ class ExchangeRequest(NamedTuple):
     known: Spending
     settings: PrivacySettings
     genesis_hash: bytes
-    # The step offset of the last lossy recovery, or 0.
+    # The step offset of the last lossy recovery, or 0, plus the site's `move_count`. It rises
+    # whenever every member may have lost the site's spending.
     generation: int
     is_caught_up: bool
     has_rejoined: bool

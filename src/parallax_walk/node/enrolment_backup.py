@@ -44,7 +44,7 @@ class EnrolmentBackup:
             guarantee = known.guarantee
         elif not site.replica.is_caught_up:
             return
-        elif known.costs or self._has_trained() or self._has_lossy_recovery():
+        elif known.costs or self._has_trained() or self._may_have_lost_entry():
             self._consent.is_enrolment_lost = True
             return
         elif not site.replica.has_rejoined:
@@ -59,11 +59,11 @@ class EnrolmentBackup:
             site.context.host.disk.run_io(partial(self._store_enrolment, confirmed), _log_failure)
             site.context.request_poll()
 
-    def _has_lossy_recovery(self) -> bool:
-        """Return whether a recovery may have erased every trace of this site's enrolment."""
+    def _may_have_lost_entry(self) -> bool:
+        """Return whether a recovery or a new index may have erased every trace of the enrolment."""
         context = self._site.context
-        joined_generation = context.manifest.sites[context.site].joined_generation
-        return self._site.replica.anchor.lossy_generation > joined_generation
+        site, anchor = context.manifest.sites[context.site], self._site.replica.anchor
+        return site.move_count > 0 or anchor.lossy_generation > site.joined_generation
 
     def _has_trained(self) -> bool:
         walk = decode_walk_state(self._site.replica.committed.entries[0].walk_state)

@@ -84,7 +84,8 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
     # An operator's upper bound of all runs with a lower id. Those of run 0 come from a file of
     # release 0.4.0, and add to that run's cost instead.
     declarations: dict[tuple[RunId, Account], float] = {}
-    # The step offset of the newest lossy recovery after which the site's spending was known.
+    # The step offset of the newest lossy recovery after which the site's spending was known, plus
+    # the site's `move_count` at that time.
     generation: int = 0
     guarantee: Guarantee | None = None
     # The private visits up to `data_position`. A repetition of a dropped visit does not count.
