@@ -17,6 +17,8 @@ def start_idle_walk(monkeypatch, measurements):
     simulation.stop_sites([2])
     simulation.wait_for_saves(2)
     simulation.authority.pause_walk()
+    # The authority pushes to a random site, which can be the stopped one.
+    simulation.install_newest_manifest(0)
     simulation.wait_until(lambda: is_last_version_held(simulation))
     return simulation
 
