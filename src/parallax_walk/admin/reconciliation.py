@@ -31,7 +31,10 @@ def sign_reconciliation(
         if other.identifier != merged.identifier and not is_descendant(merged, other)
     ]
     if not conflicting:
-        raise ConfigurationError(f"manifest {merged.serial} already replaces these; push it")
+        raise ConfigurationError(
+            f"manifest {merged.serial} already replaces these; push it, or pass the file of a "
+            "manifest that no node has accepted"
+        )
     warnings: list[str] = []
     for incoming in conflicting:
         kept, base = merged, authority.find_ancestor(incoming)
