@@ -13,6 +13,10 @@ caught up, and a majority is reachable. The last condition is needed because an 
 Until then the site does not count as caught up. The simulator showed that its neighbors in a minority then listed it as required, so it
 advertises that it is only catching up.
 
+A change of the record's size then made the test fail: when the partition ended, the stale site's links could come up first.
+It relayed the majority's advertisements before it found itself behind. A site that saw a certificate while it lacked a
+majority now waits 2 s more.
+
 **Rejected.** Letting the site drop a history that it has only copied. It would have to tell the copied rows and versions from its own, across restarts.
 
 **Cost.** An empty site in a minority no longer catches up from a neighbor, so it answers no read with `min_step` there.

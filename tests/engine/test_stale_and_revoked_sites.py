@@ -52,8 +52,9 @@ def test_empty_site_catches_up_although_a_stale_neighbor_connects_first():
     wait_for_rejoin(simulation, empty_site)
 
 
-def test_empty_site_ignores_an_isolated_neighbor_that_considers_itself_caught_up():
-    simulation, empty_site = ScriptedSimulation(5), 1
+@pytest.mark.parametrize("seed", range(4))
+def test_empty_site_ignores_an_isolated_neighbor_that_considers_itself_caught_up(seed):
+    simulation, empty_site = ScriptedSimulation(5, seed), 1
     others = simulation.list_others([STALE_SITE, empty_site])
     simulation.set_isolated([STALE_SITE], True)
     expire_history(simulation)

@@ -16,6 +16,8 @@ from parallax_walk.protocol.records import Record
 ROUTINE_INTERVAL_S = 2.0
 UNCHANGED_INTERVAL_S = 6.0
 MAJORITY_CHECK_INTERVAL_S = 0.2
+# After a partition, a neighbor relays the majority's advertisements before it finds itself behind.
+RECONNECTION_DELAY_S = 2.0
 
 
 class Gossip:
@@ -35,6 +37,7 @@ class Gossip:
         self._manifests = manifests
         self._spendings = spendings
         self._sent_at = self._checked_at = self._learned_at = float("-inf")
+        self._lacked_majority_at = float("-inf")
         self._sent_urgent_state: object = None
         self._sent_routine_state: object = None
         context.network.subscribe(NeighborStatus, self._receive_status)
@@ -95,10 +98,13 @@ class Gossip:
 
     def _is_current(self, newest: NeighborStatus) -> bool:
         """Return False while `newest` may predate every ledger row, and so could not be left."""
+        now = self._context.get_time()
+        if not self._context.topology.get_view().has_majority:
+            self._lacked_majority_at = now
         return (
             newest.is_caught_up
             and None not in self._neighbors.statuses.values()
-            and self._context.topology.get_view().has_majority
+            and now - self._lacked_majority_at >= RECONNECTION_DELAY_S
         )
 
     def _has_caught_up(self) -> bool:
