@@ -99,7 +99,13 @@ def test_witness_keeps_its_state_to_itself_if_no_row_can_decide(monkeypatch, kee
     )
 
 
-def test_site_that_missed_many_elections_of_its_own_history_catches_up():
+@pytest.mark.parametrize("has_election_lists", [True, False])
+def test_site_that_missed_many_elections_of_its_own_history_catches_up(
+    monkeypatch, has_election_lists
+):
+    if not has_election_lists:
+        # The elections of release 0.4.0 are in no list, so only ledger rows show the ancestry.
+        monkeypatch.setattr(ElectionHistory, "get_election_id", lambda self, slot: None)
     simulation = ForkedSimulation()
     simulation.set_paused(simulation.witness, True)
     simulation.run_elections(HIDING_ELECTION_COUNT)

@@ -1,5 +1,8 @@
 """A text that several patients have changes no note's split, and hides no changed number."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from tests.notes.note_files import (
@@ -67,9 +70,22 @@ def test_changed_number_with_template_texts_asks(tmp_path, texts):
     assert len(list_units(tmp_path)) == 2
 
 
-def test_inherited_text_sets_no_split_of_new_patients(tmp_path):
+@pytest.mark.parametrize(
+    "lists_former_notes",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="release 0.4.0 listed no former notes"),
+        ),
+    ],
+)
+def test_inherited_text_sets_no_split_of_new_patients(tmp_path, lists_former_notes):
     _, other = prepare_both_splits(tmp_path)
     replace_directory(tmp_path, (other, other, other))
+    if not lists_former_notes:
+        with closing(sqlite3.connect(tmp_path / "out" / "notes.sqlite")) as connection:
+            connection.execute("DROP TABLE former_notes")
     rows = [(number, number, other) for number in range(100, 120)]
     report = prepare_rows(tmp_path, *rows, options=[*NO_HELD_OUT, "--same-text=other-patient"])
     assert (report["training_unit_count"], report["held_out_unit_count"]) == (20, 1)
