@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.admin.changes import order_rollback
+from parallax_walk.admin.recovery import get_signed_plan
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.consensus import recovery
 from parallax_walk.engine.consensus.catalog import WeightCatalog
@@ -298,6 +299,7 @@ def test_finished_rollback_to_an_abandoned_version_is_not_repeated():
     simulation.wait_for_saves(30)
     assert not [record for record in simulation.checker.chosen if record.kind == "rollback"]
     assert "manifest 2 is dropped" in simulation.checker.plans[-1].explanation
+    assert "manifest 2 is dropped" in get_signed_plan(simulation.manifest).explanation
 
 
 def test_finished_rollback_does_not_replace_weights_from_beyond_the_restored_ledger():
@@ -315,6 +317,7 @@ def test_finished_rollback_does_not_replace_weights_from_beyond_the_restored_led
     simulation.wait_for_saves(5)
     assert not [record for record in simulation.checker.chosen if record.kind == "rollback"]
     assert "manifest 2 is dropped" in simulation.checker.plans[-1].explanation
+    assert "manifest 2 is dropped" in get_signed_plan(simulation.manifest).explanation
 
 
 def test_repeated_rollback_to_step_0_does_not_outrank_backups_that_are_found_later():

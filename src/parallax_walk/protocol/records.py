@@ -118,6 +118,8 @@ class RecoveryDetails(Extensible, frozen=True):
     # The newest generation that chose among conflicting recoveries. Below it, those that are not
     # in `earlier_recovery_ids` are abandoned.
     reconciled_generation: int = 0
+    # The serial of the rollback or import order that this recovery dropped, or 0.
+    dropped_order_serial: int = 0
 
 
 class Header(Extensible, frozen=True):

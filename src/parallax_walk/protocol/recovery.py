@@ -126,6 +126,7 @@ def create_recovery_entry(
             versions=tuple(versions),
             loss=loss,
             source_step_offset=weights.step_offset,
+            dropped_order_serial=dropped_order_serial,
         ),
     )
 
@@ -149,7 +150,13 @@ def describe_recovery(record: Record) -> str:
     if (details := record.recovery) is None:
         return f"{summary}."
     loss = details.loss or "No saved update is lost."
-    return f"{summary} with the weights of step {details.source_step}. {loss}"
+    summary += f" with the weights of step {details.source_step}. {loss}"
+    if serial := details.dropped_order_serial:
+        summary += (
+            f" The rollback or import of manifest {serial} is dropped; order it again if you "
+            "still need it."
+        )
+    return summary
 
 
 def _drop_lost_versions(review: Review, published: Version, sources: Mapping[bytes, int]) -> Review:

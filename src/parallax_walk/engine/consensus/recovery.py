@@ -262,12 +262,11 @@ class RecoveryPlanner:
                 point, order.is_import or order.version.weights_hash in kept_hashes
             ):
                 dropped_serial = order.serial
-            outcome = (
-                "dropped; order it again if you still need it"
-                if dropped_serial
-                else "then carried out, unless you cancel it"
-            )
-            order_notice = f" The rollback or import of manifest {order.serial} is {outcome}."
+            else:
+                order_notice = (
+                    f" The rollback or import of manifest {order.serial} is then carried out, "
+                    "unless you cancel it."
+                )
         steps = [label.step for item in site_inventories.values() for label in item.labels]
         steps += (report.latest.chain.tail.step for report in reports.values())
         steps += (history.entry.record.step for history in manifest.recovery_histories)
@@ -288,7 +287,7 @@ class RecoveryPlanner:
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
             summary += (
-                " That step is an estimate: the weights are the newest file of "
+                f" Step {weights.step} is an estimate: the weights are the newest file of "
                 f"{context.get_site_id(entry.record.author)}, which no surviving record names."
             )
         if unordered_sites := [
