@@ -10,6 +10,7 @@ erased both. The site decided as soon as it had caught up, during the pause befo
 since it was added may have lost updates. Otherwise it asks for the enrolment file or for its own limits.
 The first manifest's guarantee was rejected as a substitute: the site may have enrolled under a stricter one.
 
-**Cost.** A site that was added before such a recovery and first starts after it must set its limits in `node.toml`.
+**Cost.** A site that was added before such a recovery and first starts after it must set its limits in `node.toml`,
+[if privacy has been weakened](replacement-site-never-trained.md) since it was added.
 
 **Test.** `test_site_whose_visits_a_restore_erased_does_not_enrol_again` in `tests/node/test_consent.py`.

@@ -17,6 +17,7 @@ from parallax_walk.node.consent import Consent, Enrolment, record_enrolment
 from parallax_walk.node.enrolment_backup import EnrolmentBackup
 from parallax_walk.storage.layout import ACCEPTOR_KEY
 from tests.admin.consortia import create_consortium
+from tests.admin.test_manifest_conflicts import sign_new_site
 from tests.simulator.scripted import ScriptedSimulation
 
 
@@ -148,3 +149,64 @@ def test_moved_site_does_not_enrol_again():
     engine.context.set_manifest(changes.update_site(simulation.manifest, site_id, move_count=1))
     EnrolmentBackup(consent, engine, lambda enrolment: None).start()
     assert "enrolment is lost" in consent.get_refusal(simulation.manifest)
+
+
+def test_site_that_first_ran_during_a_pause_keeps_its_guarantee_after_a_rebuild():
+    simulation = ScriptedSimulation(12)
+    acceptors = simulation.list_acceptors()
+    [site, *_] = simulation.list_others(
+        [*acceptors, *(r.author for r in simulation.checker.chosen)]
+    )
+    simulation.stop_sites(acceptors[:4])
+    for is_private in (True, False):
+        simulation.stop_sites([site])
+        simulation.machines[site].wipe_disk(simulation.create_disk(), simulation.loop.now)
+        simulation.start_site(site)
+        consent = Consent(NodeConfig("new"), Enrolment("", is_private, 8.0, 1e-7, False))
+        backup = EnrolmentBackup(consent, simulation.hosts[site].engine, lambda enrolment: None)
+        # A real trainer makes no update before the enrolment is confirmed.
+        backup._has_trained = lambda: False
+        backup.start()
+        simulation.loop.run_for(5)
+        assert not consent.has_limits
+    simulation.start_sites(acceptors[:4])
+    assert simulation.loop.run_until(lambda: consent.has_limits, 30)
+    assert consent.enrolment == Enrolment("", True, 8.0, 1e-7)
+
+
+def test_manifest_lists_the_sites_that_were_added_after_the_last_weakening(tmp_path):
+    authority = create_consortium(tmp_path, 4)
+
+    def sign_epsilon(value):
+        assignments = [f"training.privacy.epsilon={value}"]
+        changed = changes.set_settings(authority.load_manifest(), assignments)
+        return authority.sign_successor(changed).unweakened_site_ids
+
+    assert sign_epsilon(6) == ("s0", "s1", "s2", "s3")
+    assert sign_epsilon(7) == ()
+    sign_new_site(authority, "west")
+    assert sign_epsilon(6) == ("west",)
+    assert sign_epsilon(7) == ()
+
+
+def test_site_whose_guarantee_was_never_weakened_enrols_after_a_recovery():
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    others = simulation.list_others([site])
+    simulation.stop_sites([site])
+    simulation.restore_sites(others, simulation.create_backups(), "file_copy")
+    simulation.start_sites(others)
+    simulation.expect_recovery()
+    site_ids, serial = (simulation.get_site_id(site),), simulation.manifest.serial + 1
+    simulation.sign_manifest(
+        replace(simulation.manifest, serial=serial, unweakened_site_ids=site_ids)
+    )
+    simulation.install_newest_manifest(others[0])
+    simulation.start_site(site)
+    consent = Consent(NodeConfig("replacement"), current)
+    backup = EnrolmentBackup(consent, simulation.hosts[site].engine, lambda enrolment: None)
+    backup._has_trained = lambda: False
+    backup.start()
+    simulation.loop.run_for(5)
+    assert simulation.hosts[site].engine.replica.anchor.lossy_generation
+    assert consent.get_refusal(simulation.manifest) is None

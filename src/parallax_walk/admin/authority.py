@@ -17,6 +17,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from parallax_walk.admin import DEFAULT_VALIDITY_DAYS, certificates
+from parallax_walk.admin.changes import list_unweakened_site_ids
 from parallax_walk.config.keys import (
     get_certificate_serial,
     get_public_key,
@@ -120,6 +121,7 @@ class Authority:
             initial_training=changed.initial_training or first.training,
             serial=serial,
             ancestors=tuple(sorted(ancestors)),
+            unweakened_site_ids=list_unweakened_site_ids([newest, *conflicting], changed),
         )
         if changed.identifier not in [item.identifier for item in (newest, *conflicting)]:
             raise ConfigurationError(

@@ -198,6 +198,18 @@ def describe_weakened_privacy(current: Manifest, changed: Manifest) -> list[str]
     ]
 
 
+def list_unweakened_site_ids(parents: Sequence[Manifest], changed: Manifest) -> tuple[str, ...]:
+    """Return `unweakened_site_ids` for `changed`, which replaces `parents`."""
+    excluded: set[str] = set()
+    for parent in parents:
+        site_ids = {site.site_id for site in parent.sites}
+        if describe_weakened_privacy(parent, changed):
+            excluded |= site_ids
+        elif parent.serial > 1:
+            excluded |= site_ids.difference(parent.unweakened_site_ids)
+    return tuple(site.site_id for site in changed.sites if site.site_id not in excluded)
+
+
 def _parse_value(text: str) -> Any:
     if text.lower() in ("none", "null"):
         return None

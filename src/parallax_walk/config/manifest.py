@@ -125,6 +125,8 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     initial_training: TrainingSettings | None = None
     # Recoveries that other copies of the authority signed. The next recovery keeps one history.
     conflicting_recoveries: tuple[RecoveryHistory, ...] = ()
+    # The sites since whose addition no manifest has weakened the privacy guarantee.
+    unweakened_site_ids: tuple[str, ...] = ()
     # The hash of the signed text, set by decoding. It is empty within that text.
     digest: bytes = b""
 

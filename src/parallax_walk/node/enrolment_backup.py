@@ -44,14 +44,15 @@ class EnrolmentBackup:
             guarantee = known.guarantee
         elif not site.replica.is_caught_up:
             return
-        elif known.costs or self._has_trained() or self._may_have_lost_entry():
+        elif known.costs or self._has_trained() or self._may_have_lost_stricter_entry():
             self._consent.is_enrolment_lost = True
             return
         elif not site.replica.has_rejoined:
             # The other sites may have been restored, and await a recovery.
+            site.spendings.announce_spending(Spending(provisional_guarantee=enrolment.guarantee))
             return
         else:
-            guarantee = enrolment.guarantee
+            guarantee = enrolment.guarantee.select_stricter(known.provisional_guarantee)
         site.spendings.announce_spending(Spending(guarantee=guarantee))
         confirmed = Enrolment(enrolment.genesis_hash, *guarantee)
         if confirmed != enrolment:
@@ -59,10 +60,12 @@ class EnrolmentBackup:
             site.context.host.disk.run_io(partial(self._store_enrolment, confirmed), _log_failure)
             site.context.request_poll()
 
-    def _may_have_lost_entry(self) -> bool:
-        """Return whether a recovery or a new index may have erased every trace of the enrolment."""
+    def _may_have_lost_stricter_entry(self) -> bool:
+        """Return whether a recovery or a new index may have erased a stricter enrolment."""
         context = self._site.context
         site, anchor = context.manifest.sites[context.site], self._site.replica.anchor
+        if site.site_id in context.manifest.unweakened_site_ids:
+            return False
         return site.move_count > 0 or anchor.lossy_generation > site.joined_generation
 
     def _has_trained(self) -> bool:

@@ -90,12 +90,15 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
     guarantee: Guarantee | None = None
     # The private visits up to `data_position`. A repetition of a dropped visit does not count.
     visit_count: int = 0
+    # The strictest guarantee with which the site ran before it could confirm its enrolment.
+    provisional_guarantee: Guarantee | None = None
 
     @property
     def is_valid(self) -> bool:
         values = [*self.costs.values(), *self.declarations.values()]
         values += [cost for run in self.runs.values() for cost in run.costs.values()]
-        return all(0 <= value < math.inf for value in (*values, *(self.guarantee or ())))
+        values += [*(self.guarantee or ()), *(self.provisional_guarantee or ())]
+        return all(0 <= value < math.inf for value in values)
 
     def compute_totals(self) -> dict[Account, float]:
         """Return the sums of `costs` over all processes."""
@@ -114,7 +117,6 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
 
     def select_changes(self, other: "Spending") -> "Spending":
         """Return the part of `other` that this value lacks, which is `Spending()` if none."""
-        guarantee = other.guarantee and other.guarantee.select_stricter(self.guarantee)
         return Spending(
             other.data_position if other.data_position > self.data_position else 0,
             _select_greater(other.costs, self.costs),
@@ -125,8 +127,9 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
             },
             _select_greater(other.declarations, self.declarations),
             other.generation if other.generation > self.generation else 0,
-            None if guarantee == self.guarantee else guarantee,
+            _select_stricter(other.guarantee, self.guarantee),
             other.visit_count if other.visit_count > self.visit_count else 0,
+            _select_stricter(other.provisional_guarantee, self.provisional_guarantee),
         )
 
     def merge_copy(self, other: "Spending") -> "Spending":
@@ -139,6 +142,7 @@ class Spending(msgspec.Struct, frozen=True, array_like=True):
             changes.generation or self.generation,
             changes.guarantee or self.guarantee,
             changes.visit_count or self.visit_count,
+            changes.provisional_guarantee or self.provisional_guarantee,
         )
 
 
@@ -153,6 +157,12 @@ def _omit_contained_runs(runs: dict[RunKey, RunCost], other: Spending) -> dict[R
             or max(run_id, run.last_run_id) > combined.last_run_id
         }
     return runs
+
+
+def _select_stricter(guarantee: Guarantee | None, known: Guarantee | None) -> Guarantee | None:
+    """Return the combination of both, or None if it equals `known`."""
+    merged = guarantee and guarantee.select_stricter(known)
+    return None if merged == known else merged
 
 
 def _select_greater(costs: dict[K, float], known: dict[K, float]) -> dict[K, float]:
