@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from parallax_walk.protocol.inputs import ReceiveProposal
 from parallax_walk.status import PauseCause
 from tests.engine.test_hidden_forks import HIDING_ELECTION_COUNT, delete_all_rows
 from tests.simulator.scripted import ScriptedSimulation
@@ -67,6 +68,22 @@ def test_empty_site_ignores_an_isolated_neighbor_that_considers_itself_caught_up
     assert simulation.get_status(STALE_SITE).is_caught_up
     assert simulation.get_status(empty_site).live_neighbors == ["s000"]
     simulation.set_isolated(others, False)
+    wait_for_rejoin(simulation, empty_site)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a proposal teaches its certificate at once"
+)
+def test_empty_site_ignores_the_proposal_of_a_stale_holder():
+    simulation, empty_site = create_simulation_with_stale_site(), 1
+    proposal = simulation.hosts[STALE_SITE].engine.replica.latest
+    wipe_site(simulation, empty_site)
+    simulation.set_isolated([empty_site], True)
+    simulation.start_site(empty_site)
+    simulation.loop.run_for(1)
+    replica = simulation.hosts[empty_site].engine.replica
+    replica.apply_input(ReceiveProposal(STALE_SITE, proposal, is_repeat=True))
+    simulation.set_isolated([empty_site], False)
     wait_for_rejoin(simulation, empty_site)
 
 
