@@ -22,8 +22,7 @@ majority now waits 2 s more.
 **Cost.** An empty site in a minority no longer catches up from a neighbor, so it answers no read with `min_step` there.
 
 **Still open.** Protocol messages teach certificates at once, so a stale holder that resumes from a suspension can repeat its last proposal to an empty acceptor.
-A stale neighbor that reconnects can also make a majority reachable just before its status says that it is behind, which 2 of 6 simulated runs showed. Ignoring
-proposals would leave that race, and a delay would be a guess. Both need a site that no row and no [list of elections](absent-site-never-caught-up.md) reaches. Nothing is lost,
+Requests for votes do the same. It needs a site that no row and no [list of elections](absent-site-never-caught-up.md) reaches. Nothing is lost,
 and emptying both sites ends it. `test_empty_site_ignores_the_proposal_of_a_stale_holder` is an expected failure.
 
 **Tests.** `test_empty_site_*` in `tests/engine/test_stale_and_revoked_sites.py`.
