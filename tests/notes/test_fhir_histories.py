@@ -225,3 +225,23 @@ def test_document_created_again_within_the_second_of_a_deleting_bundle(tmp_path)
     prepare_resources(tmp_path, wrap_entries(DELETION, timestamp="2026-01-01T12:00:00Z"))
     error = prepare_resources(tmp_path, build_timed_entry("b", "12:00:00.400")["resource"])["error"]
     assert error or read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.parametrize("latest_fields", [{"docStatus": "preliminary"}, {"content": []}])
+@pytest.mark.parametrize(
+    ("status", "expected_notes"), [("entered-in-error", ["other"]), ("current", ["b", "other"])]
+)
+def test_skipped_entry_hides_no_earlier_entry(tmp_path, latest_fields, status, expected_notes):
+    prepare_resources(tmp_path, build_version("a", 1, meta={}))
+    versions = [("c", 3, latest_fields), ("b", 2, {"status": status}), ("a", 1, {})]
+    entries = [
+        {
+            "resource": build_version(text, day, meta={}, **fields),
+            "response": {"lastModified": f"2026-01-0{day}T09:00:00Z"},
+        }
+        for text, day, fields in versions
+    ]
+    other = {"resource": build_version("other", 1, id="2")}
+    history = wrap_entries(*entries, other, type="history")
+    assert prepare_resources(tmp_path, history, options=["--skip-bad-rows"])["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

@@ -295,6 +295,7 @@ def _read_bundle(
     for number, entry in entries.items():
         entry_position = f"{position}, entry {number}"
         resource_type = entry.resource.get("resourceType")
+        entry_time = _read_entry_time(entry) if is_history and not options.is_removal else None
         if is_history and resource_type == "DocumentReference" and entry.request.method != "DELETE":
             versions = later_versions.setdefault(str(entry.resource.get("id")), [])
             with contextlib.suppress(msgspec.ValidationError, ValueError):
@@ -311,7 +312,7 @@ def _read_bundle(
             is_uncertain = bool(_PATIENT_REQUEST.match(url)) or not _OTHER_RESOURCE.match(url)
             reason = "a PATCH is not applied, and may retract a note; export the changed resource"
             yield BadRow(entry_position, reason, is_uncertain)
-        elif is_history and resource_type == "DocumentReference" and _is_outdated(entry, options):
+        elif entry_time and history.is_document_outdated(*entry_time):
             yield BadRow(entry_position, "an earlier version of a document", is_decoration=True)
         else:
             status = _apply_restrictions(context.status, restrictions, [entry], options)
@@ -325,6 +326,9 @@ def _read_bundle(
                 entry.request.method == "POST" and not is_history,
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
+                # A bad row, such as a draft, leaves the earlier entries in effect.
+                if entry_time and isinstance(row, SourceNote) and row.status != NoteStatus.REPLACED:
+                    history.record_document(*entry_time)
                 if is_history and isinstance(row, PatientLink) and row.resource_id is None:
                     row.resource_version = _read_patient_version(entry)
                 elif is_history and isinstance(row, (SourceNote, BadRow)):
@@ -333,13 +337,15 @@ def _read_bundle(
     history.document_ids.update(later_versions)
 
 
-def _is_outdated(entry: Entry, options: ReadOptions) -> bool:
-    """Without `meta.lastUpdated`, the times of a history's entries order a document's versions."""
+def _read_entry_time(entry: Entry) -> tuple[str, bytes] | None:
+    """Return the id and `response.lastModified` of a document without `meta.lastUpdated`."""
+    if entry.resource.get("resourceType") != "DocumentReference":
+        return None
     with contextlib.suppress(msgspec.ValidationError, ValueError):
         resource_id, time = entry.resource.get("id"), read_version(entry.response.last_modified)
-        if resource_id and time and not (options.is_removal or _read_resource_version(entry)):
-            return not options.fhir_history.record_document(str(resource_id), time)
-    return False
+        if resource_id and time and not _read_resource_version(entry):
+            return str(resource_id), time
+    return None
 
 
 def _is_recreated(deletion: Entry, versions: list[bytes | None] | None) -> bool:

@@ -30,12 +30,13 @@ class FhirHistory:
         latest_version = self._patient_versions.get(resource_id, version)
         return compare_versions(version, latest_version, DECIMAL_FORMAT) < 0
 
-    def record_document(self, resource_id: str, time: bytes) -> bool:
-        """Return False if another entry of the document has a later `time`."""
-        if compare_versions(time, self._document_times.get(resource_id, time), DECIMAL_FORMAT) < 0:
-            return False
-        self._document_times[resource_id] = time
-        return True
+    def record_document(self, resource_id: str, time: bytes) -> None:
+        if not self.is_document_outdated(resource_id, time):
+            self._document_times[resource_id] = time
+
+    def is_document_outdated(self, resource_id: str, time: bytes) -> bool:
+        latest_time = self._document_times.get(resource_id, time)
+        return compare_versions(time, latest_time, DECIMAL_FORMAT) < 0
 
     def reset_pages(self) -> None:
         self._page_time, self._has_next_page = None, False
