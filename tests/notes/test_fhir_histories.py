@@ -245,3 +245,13 @@ def test_skipped_entry_hides_no_earlier_entry(tmp_path, latest_fields, status, e
     history = wrap_entries(*entries, other, type="history")
     assert prepare_resources(tmp_path, history, options=["--skip-bad-rows"])["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_documents_take_the_latest_patient_of_all_histories(tmp_path, step):
+    for index, (text, day) in enumerate([("a", 1), ("b", 2)][::step]):
+        patient = build_patient(day, identifier=[{"system": "own", "value": f"{day}00"}])
+        history = build_history(build_version(text, day, id=text), patient)
+        (tmp_path / f"{index}.json").write_bytes(encode_json_lines([history]))
+    assert run_unanswered(tmp_path, ".", None, "--patient-system=own")["error"] is None
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2

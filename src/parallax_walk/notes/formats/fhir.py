@@ -220,7 +220,9 @@ def read_resource(
                 with contextlib.suppress(ValueError):
                     patient_id = _select_patient_id(patient, system)
                     yield from _link_earlier_forms(patient, patient_id, options)
-                    if system and options.fhir_patients.list_nearest(patient.id or ""):
+                    if system and options.fhir_patients.list_nearest(
+                        patient.id or "", options.fhir_history
+                    ):
                         resource_id = f"{options.note_id_prefix}/Patient/{patient.id}"
                         yield PatientLink(
                             patient_id, patient_id, resource_id=resource_id, position=position
@@ -282,7 +284,8 @@ def _read_bundle(
                 continue
             references = (entry.full_url or "", f"Patient/{patient.id}")
             if patient.id and entry.request.method != "POST":
-                options.fhir_patients.add_patient(patient.id, patient)
+                version = _read_patient_version(entry) if is_history else None
+                options.fhir_patients.add_patient(patient.id, patient, version)
             # A server ignores the id of a POST, so the sender need not keep it between Bundles.
             is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
             if is_doubtful and get_patient_system(options) is None:
@@ -702,7 +705,8 @@ def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions)
         if former_id == patient_id:
             continue
         if form == "id" and any(
-            other.id != patient.id for other in options.fhir_patients.list_nearest(patient_id)
+            other.id != patient.id
+            for other in options.fhir_patients.list_nearest(patient_id, options.fhir_history)
         ):
             raise SourceFileError(
                 "a record number is also the id under which another Patient may be stored; keep "
@@ -731,7 +735,7 @@ def _resolve_reference(
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference
         if system and all(item.system != system for item in patient.identifier):
-            candidates = options.fhir_patients.list_nearest(reference)
+            candidates = options.fhir_patients.list_nearest(reference, options.fhir_history)
             patient = _select_version(candidates, system) if candidates else patient
     return patient
 
