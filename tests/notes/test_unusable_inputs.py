@@ -10,7 +10,7 @@ import pytest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.notes import database, writer
 from parallax_walk.notes.initialization import open_tables
-from tests.notes.note_files import encode_parquet, run_data_command, run_unanswered
+from tests.notes.note_files import encode_parquet, read_all_notes, run_data_command, run_unanswered
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
 
@@ -68,3 +68,30 @@ def test_unreadable_previous_directory_is_not_taken_as_absent(tmp_path):
     with pytest.raises(ConfigurationError, match="--no-previous"):
         run_unanswered(tmp_path, "a.csv", None, output="new")
     assert run_unanswered(tmp_path, "a.csv", None, "--no-previous", output="new")["error"] is None
+
+
+def test_lists_of_an_empty_export_replace_no_column_roles(tmp_path):
+    def build_row(number, state="final", **fields):
+        return {"mrn": number, "id": number, "text": f"n{number}", "state": state, **fields}
+
+    roles = ["--status-column=state", "--note-id-column=id", "--version-column=changed"]
+    lists = {"links": ["self"], "warnings": ["w"]}
+    for export, options in (
+        ({"data": [build_row(1, changed=1)]}, roles),
+        ({"data": []} | lists, []),
+        ({"data": [build_row(2, changed=1)]} | lists, []),
+        (
+            {
+                "data": [
+                    build_row(3, changed=1),
+                    build_row(1, "entered-in-error"),
+                    build_row(4, "entered-in-error"),
+                ]
+            }
+            | lists,
+            [],
+        ),
+    ):
+        report = prepare_resources(tmp_path, export, options=[*options, "--ignore-other-columns"])
+        assert report["error"] is None
+    assert read_all_notes(tmp_path) == ["n2", "n3"]

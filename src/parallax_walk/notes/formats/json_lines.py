@@ -158,7 +158,9 @@ class RecordParser:
                     "any deletions as rows with a status, or pass --ignore-other-columns once",
                     position,
                 )
-            answers.add_table(TableAnswer(names, {}, note_id_prefix=prefix))
+            # Unlike a wider table, one with a single name is similar to no table of notes.
+            for name in sorted(names):
+                answers.add_table(TableAnswer(frozenset([name]), {}, note_id_prefix=prefix))
         return None
 
     def _check_patient_field(self, row: SourceNote) -> None:
