@@ -1,5 +1,6 @@
 """An input that an import cannot use is never taken as absent or current."""
 
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -95,3 +96,14 @@ def test_lists_of_an_empty_export_replace_no_column_roles(tmp_path):
         report = prepare_resources(tmp_path, export, options=[*options, "--ignore-other-columns"])
         assert report["error"] is None
     assert read_all_notes(tmp_path) == ["n2", "n3"]
+
+
+def test_unreadable_directory_beside_the_previous_one_is_refused(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    shutil.copytree(tmp_path / "out", tmp_path / "damaged")
+    with open(tmp_path / "damaged/notes.sqlite", "r+b") as file:
+        file.write(bytes(100))
+    with pytest.raises(ConfigurationError, match="with --previous"):
+        run_unanswered(tmp_path, "a.csv", None, output="new")
+    report = run_unanswered(tmp_path, "a.csv", None, "--previous", tmp_path / "out", output="new")
+    assert (report["error"], report["added_count"]) == (None, 1)

@@ -109,8 +109,9 @@ def _select_previous_directory(
         candidates = (
             find_previous_directories(output_directory, site) if options.finds_previous else []
         )
+    for candidate in candidates:
+        check_previous_directory(candidate)
     if len(candidates) == 1:
-        check_previous_directory(candidates[0])
         report.notices.append(f"Splits, merges and answers are taken over from {candidates[0]}.")
         return candidates[0]
     if candidates:
