@@ -138,8 +138,6 @@ def test_undated_deletion_above_another_history_asks(tmp_path, answer, expected_
     assert "--deleted-notes" in (prepare_resources(tmp_path, *pages)["error"] or "")
     assert not prepare_resources(tmp_path, *pages, options=[f"--deleted-notes={answer}"])["error"]
     assert read_all_notes(tmp_path) == expected_notes
-    assert not prepare_resources(tmp_path, *pages)["error"]
-    assert read_all_notes(tmp_path) == expected_notes
 
 
 def test_posted_documents_with_one_id_and_two_identifiers_ask(tmp_path):
@@ -255,3 +253,24 @@ def test_documents_take_the_latest_patient_of_all_histories(tmp_path, step):
         (tmp_path / f"{index}.json").write_bytes(encode_json_lines([history]))
     assert run_unanswered(tmp_path, ".", None, "--patient-system=own")["error"] is None
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2
+
+
+def test_second_undated_deletion_above_another_history_asks(tmp_path):
+    deletion = wrap_entries(DELETION, type="history")
+    recreation = build_history(build_version("b", 1, meta={"lastUpdated": "2100-01-01"}))
+    for resource in (build_version("a", 1), deletion, recreation):
+        assert prepare_resources(tmp_path, resource)["error"] is None
+    assert "--deleted-notes" in (prepare_resources(tmp_path, deletion, recreation)["error"] or "")
+    assert read_all_notes(tmp_path) == ["b"]
+    report = prepare_resources(tmp_path, deletion, recreation, options=["--deleted-notes=erase"])
+    assert (report["error"], read_all_notes(tmp_path)) == (None, [])
+
+
+@pytest.mark.xfail(strict=True, reason="the pages may as well delete the document a second time")
+@pytest.mark.parametrize(("answer", "expected_notes"), [("keep", ["b"]), ("erase", [])])
+def test_undated_deletion_above_another_history_asks_once(tmp_path, answer, expected_notes):
+    prepare_resources(tmp_path, build_version("a", 1))
+    pages = [wrap_entries(DELETION, type="history"), build_history(build_version("b", 2))]
+    for options in ([f"--deleted-notes={answer}"], []):
+        report = prepare_resources(tmp_path, *pages, options=options)
+        assert (report["error"], read_all_notes(tmp_path)) == (None, expected_notes)

@@ -97,8 +97,7 @@ class NoteRecord(msgspec.Struct, gc=False):
     successor_id: str | None = None
     # The host and base path of the server of a FHIR subject's id, if known.
     patient_host: str | None = None
-    # Whether a history lists this version below a deletion without a time. Unless the status is
-    # DRAFT, the two may be in different histories.
+    # With the status DRAFT, whether a history lists this version below a deletion without a time.
     precedes_deletion: bool = False
     replaced_document: ReplacedDocument | None = None
 

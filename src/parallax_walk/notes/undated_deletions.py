@@ -72,12 +72,10 @@ class UndatedDeletions:
         if stored is None and version is not None and order <= 0:
             return True
         is_repeated = stored and retractions.read_versions(id_digest + _RECREATED_SUFFIX)
-        is_later = (is_pending and order > 0 and not record.precedes_deletion) or any(
+        is_later = (is_pending and order > 0) or any(
             compare_record(record, import_time) > 0 for import_time in import_times
         )
         if not (is_repeated or is_later or _is_document_kept(record)):
-            if record.precedes_deletion:
-                self.record_deleted_version(record, id_digest)
             if stored is None:
                 retractions.write_version(id_digest, record.version)
             if not import_times:

@@ -400,10 +400,6 @@ def _skip_deleted_version(row: SourceNote | BadRow, options: ReadOptions) -> Row
     if note is None or note.status not in CURRENT_STATUSES:
         return row
     index = history.deletion_indices.get(note.note_id or "")
-    if index not in (None, history.index) and row is note and note.version:
-        # The store may already know their order.
-        note.precedes_deletion = True
-        return row
     if index is None or not (index == history.index or _is_deletion_latest(row.position, options)):
         return row
     note.status, note.precedes_deletion = NoteStatus.DRAFT, True
