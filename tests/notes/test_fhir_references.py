@@ -35,10 +35,20 @@ def test_linked_identifier_that_equals_an_id_is_asked_about_once(tmp_path, answe
         assert len(list_units(tmp_path)) == unit_count
 
 
-@pytest.mark.parametrize(("system", "unit_count"), [("other", 2), ("own", 1)])
-def test_linked_identifier_names_a_later_id_only_in_the_system_of_ids(tmp_path, system, unit_count):
-    patient = build_linked_patient("123", system)
-    prepare_resources(tmp_path, patient, build_note("a", 5), options=NO_HELD_OUT)
+@pytest.mark.parametrize(
+    ("system", "options", "unit_count"),
+    [
+        ("other", ["--moved-notes=other-patient"], 2),
+        ("other", ["--moved-notes=same-patient"], 1),
+        ("own", [], 1),
+    ],
+)
+def test_linked_identifier_names_a_later_id_only_in_the_system_of_ids(
+    tmp_path, system, options, unit_count
+):
+    resources = [build_linked_patient("123", system), build_note("a", 5)]
+    for run_options in ([*options, *NO_HELD_OUT], []):
+        assert prepare_resources(tmp_path, *resources, options=run_options)["error"] is None
     assert prepare_resources(tmp_path, build_note("b", 123), options=NO_HELD_OUT)["error"] is None
     assert len(list_units(tmp_path)) == unit_count
 
@@ -152,3 +162,14 @@ def test_invalid_entry_hides_no_other_entry(tmp_path, entry):
 def test_successor_with_an_id_asks_about_a_target_without_one(tmp_path):
     prepare_resources(tmp_path, build_note("a"))
     assert prepare_resources(tmp_path, build_successor(None, id="882"))["error"]
+
+
+def test_link_of_a_removed_patient_to_an_unknown_identifier_asks(tmp_path):
+    prepare_resources(tmp_path, build_note("a", 5), build_note("other", 6))
+    run_remove(tmp_path, "--patient=5")
+    patient = build_linked_patient("123")
+    assert "--moved-notes" in (prepare_resources(tmp_path, patient)["error"] or "")
+    for options in (["--moved-notes=same-patient"], []):
+        assert prepare_resources(tmp_path, patient, options=options)["error"] is None
+    assert prepare_resources(tmp_path, build_note("b", 123))["error"] is None
+    assert read_all_notes(tmp_path) == ["other"]

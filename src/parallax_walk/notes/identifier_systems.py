@@ -75,9 +75,9 @@ def confirm_link(withdrawals: Withdrawals, link: PatientLink, answers: Answers) 
     if len({tables.get_survivor(unit).digest if unit else key for key, unit in units.items()}) == 1:
         return True
     digest, location = tables.key.digest_patient_id(value), f"{link.file!r}, {link.position}"
-    is_known = units[digest] or withdrawals.is_withdrawn((Kind.PATIENT, digest))
     if link.mixed_system is not None:
-        return bool(is_known) and _confirm_mixed_link(tables, link.mixed_system, location, answers)
+        return _confirm_mixed_link(tables, link.mixed_system, location, answers)
+    is_known = units[digest] or withdrawals.is_withdrawn((Kind.PATIENT, digest))
     query = "SELECT 1 FROM identifier_systems WHERE digest = ?"
     if is_known and not tables.writer.read_integer(query, digest):
         answer = answers.given.get(Question.MOVED_NOTES)
@@ -105,8 +105,8 @@ def _confirm_mixed_link(tables: NoteTables, system: str, location: str, answers:
     if answer is None and not tables.writer.read_integer(query, digest):
         raise UncertainSourcesError(
             location,
-            "a link names one patient by id and another by identifier, and its target equals a "
-            "known patient's number; pass --moved-notes same-patient if they are one patient, or "
+            "a link names one patient by id and another by identifier; pass "
+            "--moved-notes same-patient if the identifier's value is that patient's id, or "
             "--moved-notes other-patient once if the values of that system are not ids",
         )
     return answer == SameText.SAME_PATIENT
