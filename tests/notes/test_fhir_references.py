@@ -173,3 +173,25 @@ def test_link_of_a_removed_patient_to_an_unknown_identifier_asks(tmp_path):
         assert prepare_resources(tmp_path, patient, options=options)["error"] is None
     assert prepare_resources(tmp_path, build_note("b", 123))["error"] is None
     assert read_all_notes(tmp_path) == ["other"]
+
+
+def test_document_without_a_patient_beside_it_takes_the_new_record_number(tmp_path):
+    identifiers = [
+        {"system": "own", "value": "200"},
+        {"system": "own", "value": "100", "use": "old"},
+    ]
+    write_export(tmp_path, "1/", "100", [build_note("a", id="a")])
+    write_export(tmp_path, "2/", "200", [build_note("b", id="b")], identifier=identifiers)
+    (tmp_path / "exports/3").mkdir()
+    (tmp_path / "exports/3/a.ndjson").write_bytes(encode_json_lines([build_note("c", id="c")]))
+    assert run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"] is None
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3
+
+
+@pytest.mark.xfail(strict=True, reason="two exports may give one id to different patients")
+def test_new_record_number_in_a_later_export_splits_no_patient(tmp_path):
+    for day, (number, text) in enumerate([("100", "a"), ("200", "b")], 1):
+        meta = {"lastUpdated": f"2026-01-0{day}"}
+        write_export(tmp_path, f"{day}/", number, [build_note(text, id=text)], meta=meta)
+    assert run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"] is None
+    assert list_units(tmp_path) == [["a", "b"]]

@@ -748,18 +748,28 @@ def _select_version(patients: list[Patient], system: str) -> Patient:
             for item, version in zip(patients, versions, strict=True)
             if latest in (None, version)
         ]
-    numbers = {
-        frozenset(
-            item.value for item in patient.identifier if item.system == system and item.use != "old"
-        )
-        for patient in patients
-    }
-    if len(numbers) > 1:
+    identifiers = [
+        [item for item in patient.identifier if item.system == system] for patient in patients
+    ]
+    numbers = [
+        frozenset(item.value for item in items if item.use != "old") for items in identifiers
+    ]
+    # An identifier whose `use` is `old` merges that number into the Patient that lists it.
+    former_numbers = {item.value for items in identifiers for item in items if item.use == "old"}
+    candidates = dict(zip(numbers, patients, strict=True))
+    if len(candidates) > 1:
+        candidates = {
+            values: patient
+            for values, patient in candidates.items()
+            if not (values and values <= former_numbers)
+        }
+    if len(candidates) != 1:
         raise ValueError(
             "Patient resources with the subject's id have different record numbers, and no "
-            "meta.lastUpdated orders them; give each export its own directory or its own run"
+            "meta.lastUpdated orders them; give each export its own directory with the Patient "
+            "of each document"
         )
-    return patients[-1]
+    return next(iter(candidates.values()))
 
 
 def _select_later_version(first: bytes | None, second: bytes | None) -> bytes | None:
