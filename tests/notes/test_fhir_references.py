@@ -195,3 +195,15 @@ def test_new_record_number_in_a_later_export_splits_no_patient(tmp_path):
         write_export(tmp_path, f"{day}/", number, [build_note(text, id=text)], meta=meta)
     assert run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"] is None
     assert list_units(tmp_path) == [["a", "b"]]
+
+
+@pytest.mark.parametrize(
+    ("target_id", "expected_notes"), [("881", ["b", "other"]), ("1", ["a", "other"])]
+)
+def test_replacement_of_a_removed_id_asks_only_if_the_removal_missed(
+    tmp_path, target_id, expected_notes
+):
+    prepare_resources(tmp_path, build_note("a", id=target_id), build_note("other", id="2"))
+    run_remove(tmp_path, "--note-id=881")
+    error = prepare_resources(tmp_path, build_successor(None))["error"]
+    assert (error is None, read_all_notes(tmp_path)) == (target_id == "881", expected_notes)

@@ -76,7 +76,7 @@ class NoteImporter:
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
-        self._replacements = Replacements(self._tables, self._retractions, self._patients)
+        self._replacements = Replacements(withdrawals, self._retractions, self._patients)
         self._unreadable_versions = UnreadableVersions(self._tables)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
         self._earlier_subjects = EarlierSubjects(withdrawals, self._patients)

@@ -9,16 +9,18 @@ from parallax_walk.notes.identifier_systems import has_identifier_system
 from parallax_walk.notes.note import NoteRecord, NoteStatus
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions, compare_record
-from parallax_walk.notes.tables import NoteTables, StoredNote
+from parallax_walk.notes.tables import StoredNote
+from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 
 class Replacements:
     """Valid for one import. A URL that may be another server's counts only within one patient."""
 
     def __init__(
-        self, tables: NoteTables, retractions: Retractions, patients: PatientTracker
+        self, withdrawals: Withdrawals, retractions: Retractions, patients: PatientTracker
     ) -> None:
-        self._tables, self._retractions, self._patients = tables, retractions, patients
+        self._withdrawals, self._tables = withdrawals, withdrawals.tables
+        self._retractions, self._patients = retractions, patients
         # Replacements across two patients, whom this run may still merge. Each has the `id_digest`
         # of the replaced document, and the digest of the successor's patient.
         self._deferred: list[tuple[NoteRecord, bytes, bytes]] = []
@@ -39,8 +41,10 @@ class Replacements:
         if patient is None or skips_bad_rows:
             return None
         digest = tables.key.digest_note_id(record.note_id or "")
-        is_known = tables.find_note("id_digest = ?", digest) or self._retractions.read_versions(
-            digest
+        is_known = (
+            tables.find_note("id_digest = ?", digest)
+            or self._retractions.read_versions(digest)
+            or self._withdrawals.has_matched((Kind.NOTE_ID, digest))
         )
         if not is_known and tables.find_note("unit_id = ?", patient.unit_id):
             raise UncertainSourcesError(
