@@ -9,6 +9,7 @@ ignored or held the patient, with exit status 0.
 now fails the run, unless the text is the last column or [the export quotes its notes](irregular-trailing-separators-are-refused.md).
 
 **Cost.** Other irregular trailing separators need `--quoting standard`. If every row of a file is shifted alike,
-as its only row can be, it still looks like such an exporter's.
+as its only row can be, it still looks like such an exporter's. So does a file with a note wholly in literal quotes,
+or with a trailing separator in its header.
 
 **Test.** `test_unquoted_separator_before_an_empty_last_column_is_refused` in `tests/notes/test_ambiguous_sources.py`.

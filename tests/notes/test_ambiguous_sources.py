@@ -320,8 +320,16 @@ def test_note_identifier_of_another_type_is_refused(tmp_path, note_id):
 
 
 @pytest.mark.xfail(strict=True, reason="an exporter of trailing separators writes the same file")
-def test_unquoted_separator_in_the_only_row_is_refused(tmp_path):
-    assert run_prepare(tmp_path, "a.psv", b"mrn|text|cosigner\n4|d | e|\n")["error"]
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"mrn|text|cosigner\n4|d | e|\n",
+        b'mrn|text|cosigner\n1|"a"|x\n4|d | e|\n',
+        b"mrn|text|cosigner|\n1|a|x\n4|d | e|\n",
+    ],
+)
+def test_unquoted_separator_that_resembles_a_trailing_one_is_refused(tmp_path, content):
+    assert run_prepare(tmp_path, "a.psv", content)["error"]
 
 
 @pytest.mark.parametrize("step", [1, -1])

@@ -221,8 +221,8 @@ def test_posted_id_in_a_history_is_no_placeholder(tmp_path):
 @pytest.mark.xfail(strict=True, reason="an old export of the deleted version is the same")
 def test_document_created_again_within_the_second_of_a_deleting_bundle(tmp_path):
     prepare_resources(tmp_path, wrap_entries(DELETION, timestamp="2026-01-01T12:00:00Z"))
-    error = prepare_resources(tmp_path, build_timed_entry("b", "12:00:00.400")["resource"])["error"]
-    assert error or read_all_notes(tmp_path) == ["b"]
+    report = prepare_resources(tmp_path, build_timed_entry("b", "12:00:00.400")["resource"])
+    assert (report["error"], read_all_notes(tmp_path)) == (None, ["b"])
 
 
 @pytest.mark.parametrize("latest_fields", [{"docStatus": "preliminary"}, {"content": []}])
