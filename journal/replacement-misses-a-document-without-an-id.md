@@ -8,7 +8,8 @@
 If a successor without an id names only an unknown id and its patient has notes, the run asks.
 
 **Cost.** One question for each such replacement. A successor that has an id still misses a document without one,
-unless it names its identifier.
+unless it names its identifier. If release 0.4.0 stored the document, it misses it even then, because that release
+recorded no identifier system.
 
 **Test.** `test_replacement_finds_a_document_without_an_id` and the next two tests in
 `tests/notes/test_fhir_references.py`.

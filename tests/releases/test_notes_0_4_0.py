@@ -407,3 +407,15 @@ def test_one_colliding_record_number_hides_no_changed_subject_form(sites):
         ]
     report = run_unanswered(sites["fhir_ids"], "b.ndjson", encode_json_lines(resources))
     assert "--moved-notes" in (report["error"] or "")
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored an identifier like an equal id")
+def test_successor_with_an_id_replaces_a_document_stored_by_identifier(sites):
+    site = sites["fhir_master_identifier"]
+    target = {"reference": "DocumentReference/77", "identifier": {"system": "s", "value": "m1"}}
+    relation = {"code": "replaces", "target": target}
+    successor = build_document(
+        "b", id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
+    )
+    report = run_unanswered(site, "b.ndjson", encode_json_lines([successor]))
+    assert (report["error"], read_all_notes(site)) == (None, ["b"])

@@ -198,6 +198,10 @@ SITES = {
     "fhir_ids": build_subject_site(lambda i: {"reference": f"Patient/{i}"}),
     "fhir_identifiers": build_subject_site(lambda i: {"identifier": {"value": f"4821{i}"}}),
     "fhir": ({"a.ndjson": [json.dumps(DOCUMENT)]}, ["prepare a.ndjson -o out"]),
+    "fhir_master_identifier": (
+        {"a.ndjson": [json.dumps(DOCUMENT | {"masterIdentifier": {"system": "s", "value": "m1"}})]},
+        ["prepare a.ndjson -o out"],
+    ),
     "remaining_log": (
         {
             "a.csv": ["mrn,note_id,text", "1,1,<first>"],
