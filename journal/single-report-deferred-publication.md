@@ -6,10 +6,11 @@ then waited from update 108 to 226, although the other four had spent nothing.
 
 **Cause.** The pacing follows what a reporting site has paid, whether or not a verdict resulted.
 
-**Fix.** Once another site can train, a lone measurement no longer delays the next one. Not pacing it at all was
-rejected: the first site would pay a sixth of its budget for every version while the others wait. For the same reason
-the exception applies once, until two sites have contributed to a measurement.
+**Failed attempt.** A lone measurement no longer delayed the next one once another site could train, at most once
+until two sites had contributed. An independent test then kept the second site away whenever a measurement was due.
+The first site paid twice in each period, and its held-out budget fell with the step to the power of -0.36 and -0.33, against
+-0.19 before and the promised -0.25. A budget cannot be replaced and a late version can, so the change was reverted.
 
-**Cost.** One more report at the first site, and one field in the record.
+**Open.** Any early measurement must be repaid by a longer wait afterwards, or leave out the site that has paid. Neither was tried.
 
-**Test.** `tests/simulator/test_unpooled_reports.py`.
+**Test.** The expected failure in `tests/simulator/test_unpooled_reports.py`.

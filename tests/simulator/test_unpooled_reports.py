@@ -10,8 +10,8 @@ from tests.simulator.test_versions import VersionSimulation
 REPORT = Measurement(Comparison(Estimate(4.0, 0.01), Estimate(-1.0, 0.01), budget_share=1 / 6))
 
 
-@pytest.mark.parametrize("can_others_report", [True, False])
-def test_second_trainable_site_causes_one_early_measurement(monkeypatch, can_others_report):
+@pytest.mark.xfail(strict=True, reason="the pacing protects the budget of the site that has paid")
+def test_version_is_published_soon_after_a_second_site_can_report(monkeypatch):
     simulation = VersionSimulation(monkeypatch, site_count=5)
     simulation.wait_for_saves(300, timeout_s=300)
     trainable_sites, reporting_sites, charged_sites = {0}, set(), []
@@ -35,8 +35,6 @@ def test_second_trainable_site_causes_one_early_measurement(monkeypatch, can_oth
     assert charged_sites == [0]
 
     trainable_sites.update(simulation.sites)
-    if can_others_report:
-        reporting_sites.update(simulation.sites)
+    reporting_sites.update(simulation.sites)
     simulation.loop.run_for(30)
-    assert charged_sites.count(0) == 2
-    assert (simulation.head.published.step > published_step) == can_others_report
+    assert simulation.head.published.step > published_step

@@ -162,8 +162,6 @@ class Review(Extensible, frozen=True):
     unpooled_report: "EvaluationReport | None" = None
     # How often an idle walk has repeated the evaluation of the staged version.
     retry_count: int = 0
-    # Whether a measurement was started early since the last one that two sites contributed to.
-    has_skipped_pacing: bool = False
 
     def list_versions(self) -> list[Version]:
         """Return the versions whose weights a later verdict may need."""

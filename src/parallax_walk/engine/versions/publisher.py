@@ -142,8 +142,6 @@ class Publisher:
             due_count = get_update_count(review.next_measurement_step, parent.step_offset)
             if is_idle and current.update_count * IDLE_STEP_FACTOR >= due_count:
                 review = replace(review, next_measurement_step=0)
-            if self._may_pool_reports(parent, review):
-                review = replace(review, next_measurement_step=0, has_skipped_pacing=True)
             share = HELD_INTERVAL_SHARE if review.consecutive_held_count else 1
             held = get_current_hold(parent)
             may_be_close = review.is_plain_text and (held is None or held.is_close)
@@ -183,20 +181,6 @@ class Publisher:
     def poll(self) -> None:
         self.archive.poll()
         self.evaluations.poll()
-
-    def _may_pool_reports(self, parent: Record, review: Review) -> bool:
-        """Return whether the last measurement lacked only a second site, which may now be ready.
-
-        That site may abstain again, so the first one pays for only one early measurement.
-        """
-        if review.unpooled_report is None or review.has_skipped_pacing:
-            return False
-        trainable = self._context.topology.get_ready_view().trainable
-        return (
-            is_evidence_missing(parent)
-            and any(item.cause in RETRIED_CAUSES for item in review.abstentions)
-            and bool(trainable - {review.unpooled_report.site})
-        )
 
     def _is_retry_due(self, parent: Record, current: Version) -> bool:
         """The delay doubles with each retry, unless a site that sent no report has returned."""

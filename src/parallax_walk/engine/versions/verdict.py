@@ -192,7 +192,6 @@ def _record_costs(
         budget_share=share,
         charged_step=record.staged.step,
         unpooled_report=compared[0] if len(compared) == 1 else None,
-        has_skipped_pacing=review.has_skipped_pacing and len(compared) == 1,
     )
 
 
