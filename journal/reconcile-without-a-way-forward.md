@@ -17,6 +17,6 @@ other copy canceled stays canceled: an independent test of the operator's tools 
 `rollback 0` reset the model. `consortium show` names the order.
 
 **Cost.** A node whose index changes must be restarted. After `reconcile`, a pending order
-must be given again.
+may have to be given again.
 
 **Test.** `tests/admin/test_reconciliation.py`.

@@ -1,6 +1,7 @@
 """What `reconcile` signs can be pushed, connects every member and locks out revoked sites."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -87,8 +88,9 @@ def test_member_keeps_the_link_that_replaced_its_removed_neighbor(authorities):
 
 
 @pytest.mark.parametrize("has_incoming_order", [False, True])
-def test_own_order_is_withdrawn_although_the_node_has_not_seen_it(
-    authorities, has_incoming_order, monkeypatch
+@pytest.mark.parametrize("reachable_count", [7, 8])
+def test_own_order_is_kept_only_if_no_member_has_seen_it(
+    authorities, has_incoming_order, reachable_count, monkeypatch
 ):
     authority, copy = authorities
     sign_edit(authority, changes.order_rollback, FIRST_VERSION)
@@ -98,9 +100,30 @@ def test_own_order_is_withdrawn_although_the_node_has_not_seen_it(
     monkeypatch.setattr(
         Client, "list_signed_manifests", lambda _: [copy.manifest_file.read_bytes()]
     )
+    status = SimpleNamespace(is_caught_up=True, member_count=8, reachable_count=reachable_count)
+    monkeypatch.setattr(Client, "get_status", lambda _: status)
     result = run_command("consortium", "reconcile", "--authority", authority.directory)
-    assert authority.load_manifest().rollback is None
-    assert any("step 3 is withdrawn" in warning for warning in result["warnings"])
+    merged, outcome = authority.load_manifest(), "kept" if reachable_count == 8 else "withdrawn"
+    assert any(f"step 3 is {outcome}" in warning for warning in result["warnings"])
+    if outcome == "kept":
+        assert (merged.rollback.version, merged.rollback.serial) == (FIRST_VERSION, merged.serial)
+    else:
+        assert merged.rollback is None
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_own_order_is_withdrawn_if_it_was_pushed_or_a_recovery_hides_that(
+    authorities, is_recovered
+):
+    authority, copy = authorities
+    own = sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    if is_recovered:
+        sign_recoveries([copy], (1,))
+    others = [copy.load_manifest()] if is_recovered else [copy.load_manifest(), own]
+    merged, warnings = sign_reconciliation(authority, others, covers_all_sites=True)
+    assert merged.rollback is None
+    assert any("step 3 is withdrawn" in warning for warning in warnings)
 
 
 @pytest.mark.parametrize(("setting_count", "is_kept"), [(0, False), (1, True)])

@@ -21,9 +21,12 @@ from parallax_walk.errors import ConfigurationError
 
 
 def sign_reconciliation(
-    authority: Authority, others: Sequence[Manifest]
+    authority: Authority, others: Sequence[Manifest], covers_all_sites: bool = False
 ) -> tuple[Manifest, list[str]]:
-    """Sign a descendant of `others`. Return it, and a warning for each change that it undoes."""
+    """Sign a descendant of `others`. Return it, and a warning for each change that it undoes.
+
+    `covers_all_sites` means that `others` are all manifests of a node that reaches every member.
+    """
     merged = authority.load_manifest()
     conflicting = [
         other
@@ -35,6 +38,8 @@ def sign_reconciliation(
             f"manifest {merged.serial} already replaces these; push it, or pass the file of a "
             "manifest that no node has accepted"
         )
+    is_unpushed = covers_all_sites and len(conflicting) == len(others)
+    new_serial = max(merged.serial, conflicting[-1].serial) + 1 if is_unpushed else None
     warnings: list[str] = []
     for incoming in conflicting:
         kept, base = merged, authority.find_ancestor(incoming)
@@ -49,7 +54,7 @@ def sign_reconciliation(
                 merged = revoke_certificates(
                     merged, (), get_sites_by_id(merged)[site_id].public_keys
                 )
-            order = _merge_orders(kept, incoming, base, merged)
+            order = _merge_orders(kept, incoming, base, merged, new_serial)
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
             if order is None and incoming.rollback != (base and base.rollback):
@@ -90,17 +95,27 @@ def _list_revoked_ids(authority: Authority, manifest: Manifest | None) -> set[st
 
 
 def _merge_orders(
-    kept: Manifest, incoming: Manifest, base: Manifest | None, merged: Manifest
+    kept: Manifest,
+    incoming: Manifest,
+    base: Manifest | None,
+    merged: Manifest,
+    new_serial: int | None,
 ) -> Rollback | None:
     """Return an order only if the ledger is certain to carry it out exactly once.
 
     The ledger treats each order up to the serial of its last rollback as carried out. A new serial
-    could repeat an order, because no node knows what the sites that it cannot reach have done.
+    could repeat an order, so `new_serial` is None unless no member has seen that of `kept`.
     """
     order = incoming.rollback
     if order == kept.rollback:
         return order
-    if order is None or kept.rollback != (base and base.rollback):
+    if kept.rollback != (base and base.rollback):
+        # A recovery may have followed a restore that erased the order and its record.
+        has_same_ledger = kept.recovery_histories == incoming.recovery_histories
+        if kept.rollback is None or new_serial is None or not has_same_ledger:
+            return None
+        return replace(kept.rollback, serial=new_serial)
+    if order is None:
         return None
     # A canceled order of `kept` may have been carried out under a serial that is at least as high.
     may_be_skipped = kept.rollback is None and kept.serial > order.serial
@@ -110,7 +125,11 @@ def _merge_orders(
 
 
 def _describe_order(parent: Manifest, merged: Manifest) -> Iterator[str]:
-    if (order := parent.rollback) is not None and order != merged.rollback:
+    if (order := parent.rollback) is None or order == merged.rollback:
+        return
+    if merged.rollback is not None and merged.rollback.version == order.version:
+        yield f"the order for {order.describe_order()} is kept; `rollback --cancel` withdraws it"
+    else:
         yield (
             f"the order for {order.describe_order()} is withdrawn, because it may have been "
             "carried out or canceled; if `parallax versions` shows that you still need it, order "

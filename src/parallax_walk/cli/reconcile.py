@@ -35,13 +35,16 @@ def reconcile_manifests(
     from parallax_walk.admin.reconciliation import sign_reconciliation
 
     authority = open_authority(authority_directory)
+    covers_all_sites = False
     if manifest_files:
         signed_manifests = [path.read_bytes() for path in manifest_files]
     else:
         with create_client(urls, api_key, ca_file) as client:
+            status = client.get_status()
+            covers_all_sites = status.is_caught_up and status.reachable_count == status.member_count
             signed_manifests = client.list_signed_manifests()
     others = [authority.verify_manifest(signed) for signed in signed_manifests]
-    manifest, warnings = sign_reconciliation(authority, others)
+    manifest, warnings = sign_reconciliation(authority, others, covers_all_sites)
     print_result(
         as_json,
         {"serial": manifest.serial, "warnings": warnings},
