@@ -274,3 +274,109 @@ def test_undated_deletion_above_another_history_asks_once(tmp_path, answer, expe
     for options in ([f"--deleted-notes={answer}"], []):
         report = prepare_resources(tmp_path, *pages, options=options)
         assert (report["error"], read_all_notes(tmp_path)) == (None, expected_notes)
+
+
+def build_unversioned_entry(text, time=None, **fields):
+    response = {"lastModified": f"2026-01-01T{time}Z"} if time else {}
+    return {"resource": build_version(text, 1, meta={}, **fields), "response": response}
+
+
+def prepare_pages(tmp_path, *pages, options=()):
+    """Import one history with a file for each page, and return the error."""
+    for number, entries in enumerate(pages, 1):
+        link = [{"relation": "next"}] if number < len(pages) else []
+        page = wrap_entries(*entries, type="history", link=link)
+        (tmp_path / f"page{number}.json").write_bytes(encode_json_lines([page]))
+    return run_unanswered(tmp_path, ".", None, *options)["error"]
+
+
+def prepare_first_version(tmp_path):
+    assert prepare_pages(tmp_path, [build_unversioned_entry("first")]) is None
+
+
+@pytest.mark.parametrize("options", [[], ["--skip-bad-rows"]])
+@pytest.mark.parametrize(
+    "entries",
+    [
+        [build_timed_entry("a", "09:00:00"), build_timed_entry("b", "10:00:00"), DELETION],
+        [DELETION, build_timed_entry("a", "09:00:00"), build_timed_entry("b", "10:00:00")],
+        [build_unversioned_entry("a", "09:00:00"), build_timed_deletion("10:00:00")],
+        [build_timed_deletion("09:00:00"), build_unversioned_entry("a", "10:00:00")],
+    ],
+)
+def test_ascending_history_with_an_unordered_deletion_is_refused(tmp_path, entries, options):
+    prepare_first_version(tmp_path)
+    assert "oldest entry first" in (prepare_pages(tmp_path, entries, options=options) or "")
+    assert read_all_notes(tmp_path) == ["first"]
+
+
+@pytest.mark.parametrize(
+    ("entries", "expected_notes"),
+    [
+        ([DELETION, build_timed_entry("b", "10:00:00"), build_timed_entry("a", "09:00:00")], []),
+        ([build_timed_entry("a", "09:00:00"), DELETION, build_timed_entry("b", "10:00:00")], ["b"]),
+        ([build_timed_deletion("09:00:00"), build_unversioned_entry("a", "09:00:00.500")], []),
+    ],
+)
+def test_history_with_a_certain_last_change_is_imported(tmp_path, entries, expected_notes):
+    assert (prepare_pages(tmp_path, entries), read_all_notes(tmp_path)) == (None, expected_notes)
+
+
+@pytest.mark.parametrize("options", [[], ["--skip-bad-rows"]])
+def test_undated_texts_on_two_pages_are_refused(tmp_path, options):
+    prepare_first_version(tmp_path)
+    pages = [[build_unversioned_entry(text)] for text in "ba"]
+    assert "another text" in (prepare_pages(tmp_path, *pages, options=options) or "")
+    assert read_all_notes(tmp_path) == ["first"]
+
+
+@pytest.mark.parametrize(
+    ("latest_entry", "texts", "expected_notes"),
+    [
+        (build_unversioned_entry("a"), "a", ["a"]),
+        (build_unversioned_entry("c", status="entered-in-error"), "ba", []),
+        (build_timed_deletion("09:00:00"), "ba", []),
+    ],
+)
+def test_undated_pages_with_one_outcome_are_imported(tmp_path, latest_entry, texts, expected_notes):
+    pages = [[latest_entry], *([build_unversioned_entry(text)] for text in texts)]
+    assert (prepare_pages(tmp_path, *pages), read_all_notes(tmp_path)) == (None, expected_notes)
+
+
+@pytest.mark.xfail(strict=True, reason="a newest-first history of a recreation is the same")
+def test_ascending_page_with_one_time_applies_its_last_deletion(tmp_path):
+    error = prepare_pages(tmp_path, [build_timed_entry("a", "09:00:00"), DELETION])
+    assert error or read_all_notes(tmp_path) == []
+
+
+@pytest.mark.xfail(strict=True, reason="a newest-first history of a deletion is the same")
+def test_ascending_pages_with_one_time_store_a_recreated_document(tmp_path):
+    error = prepare_pages(tmp_path, [DELETION], [build_timed_entry("a", "09:00:00")])
+    assert error or read_all_notes(tmp_path) == ["a"]
+
+
+@pytest.mark.xfail(strict=True, reason="response.lastModified orders documents within one run only")
+@pytest.mark.parametrize(
+    "retraction",
+    [
+        build_timed_deletion("09:00:00"),
+        build_unversioned_entry("first", "09:00:00", status="entered-in-error"),
+    ],
+)
+def test_unversioned_document_follows_the_retraction_of_an_earlier_run(tmp_path, retraction):
+    prepare_first_version(tmp_path)
+    prepare_pages(tmp_path, [retraction])
+    error = prepare_pages(tmp_path, [build_unversioned_entry("b", "10:00:00"), retraction])
+    assert error or read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, reason="the file after a page with a next link continues it")
+def test_unpadded_page_numbers_join_no_histories(tmp_path):
+    pages = {
+        "night1-page9": wrap_entries(DELETION, type="history", link=[{"relation": "next"}]),
+        "night1-page10": build_history(build_version("a", 1)),
+        "night2-page1": build_history(build_version("b", 2)),
+    }
+    for name, page in pages.items():
+        (tmp_path / f"{name}.json").write_bytes(encode_json_lines([page]))
+    assert run_unanswered(tmp_path, ".", None)["error"] or read_all_notes(tmp_path) == ["b"]

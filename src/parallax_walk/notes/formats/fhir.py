@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import functools
+import itertools
 import re
 from collections.abc import Iterator, Mapping
 from email.message import Message
@@ -11,6 +12,7 @@ from urllib.parse import unquote
 
 import msgspec
 
+from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.formats.rows import (
     BadRow,
     ReadOptions,
@@ -47,6 +49,7 @@ _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
 _DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)(?:/_history/.*)?")
 _WHOLE_SECOND = re.compile(r"T\d\d:\d\d:\d\d(?![.,\d])")
+_SECOND_FRACTION = re.compile(r"(?<=T\d\d:\d\d:\d\d)[.,]\d+")
 _PATIENT_REQUEST = re.compile(r"(?:[^?]*/)?Patient[/?]")
 _OTHER_RESOURCE = re.compile(r"(?!DocumentReference)[A-Z]\w+[/?]")
 _CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
@@ -266,6 +269,8 @@ def _read_bundle(
     if is_history:
         has_next_page = any(link.relation == "next" for link in bundle.link or ())
         history.start_page(bundle.get_time(), has_next_page)
+        if not options.is_removal:
+            _check_page_order(position, list(entries.values()))
         for number in list(_list_outdated_patients(entries, options)):
             del entries[number]
             reason = "an earlier version of a Patient"
@@ -309,7 +314,10 @@ def _read_bundle(
                 continue
             is_on_other_page = bool(is_history and match and match[1] in history.document_ids)
             if not is_on_other_page or _confirm_deletion(entry_position, entry, options):
-                yield _read_deletion(entry_position, entry, bundle, options, is_on_other_page)
+                row = _read_deletion(entry_position, entry, bundle, options, is_on_other_page)
+                if is_history and isinstance(row, SourceNote) and row.note_id:
+                    history.first_text_hashes.setdefault(row.note_id, None)
+                yield row
         elif entry.request.method == "PATCH" and resource_type in (None, "Binary", "Parameters"):
             url = entry.request.url
             is_uncertain = bool(_PATIENT_REQUEST.match(url)) or not _OTHER_RESOURCE.match(url)
@@ -336,8 +344,62 @@ def _read_bundle(
                     row.resource_version = _read_patient_version(entry)
                 elif is_history and isinstance(row, (SourceNote, BadRow)):
                     row = _skip_deleted_version(row, options)
+                    if isinstance(row, SourceNote) and not (entry_time or options.is_removal):
+                        _check_undated_text(row, entry, options)
                 yield row
     history.document_ids.update(later_versions)
+
+
+def _check_page_order(position: str, entries: list[Entry]) -> None:
+    """Refuse a page with ascending times if only its order says whether a document is deleted."""
+    changes: dict[str, list[tuple[bool, bool]]] = {}
+    times: list[bytes] = []
+    for entry in entries:
+        with contextlib.suppress(msgspec.ValidationError, ValueError):
+            if is_deletion := entry.request.method == "DELETE":
+                match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
+                document_id, version = match and match[1], entry.response.last_modified
+            elif entry.resource.get("resourceType") == "DocumentReference":
+                resource = msgspec.convert(entry.resource, Resource)
+                document_id, version = resource.id, (resource.meta or Meta()).last_updated
+            else:
+                continue
+            if document_id:
+                changes.setdefault(document_id, []).append((is_deletion, bool(version)))
+                # A server may omit the fraction of a second in one field and keep it in the other.
+                text = _SECOND_FRACTION.sub("", version or entry.response.last_modified or "")
+                times += filter(None, [read_version(text)])
+    orders = {compare_versions(*pair, DECIMAL_FORMAT) for pair in itertools.pairwise(times)}
+    if orders - {0} != {-1}:
+        return
+    for items in changes.values():
+        is_first_deletion, has_first_version = items[0]
+        is_last_deletion, has_last_version = items[-1]
+        if is_first_deletion != is_last_deletion and not (has_first_version and has_last_version):
+            raise SourceFileError(
+                "this history lists its oldest entry first, and has a document and its deletion; "
+                "export it newest first, or with response.lastModified in each deletion and "
+                "meta.lastUpdated in each document",
+                position,
+            )
+
+
+def _check_undated_text(note: SourceNote, entry: Entry, options: ReadOptions) -> None:
+    """Without times, the last text would prevail, which in a history is the oldest."""
+    is_document = entry.resource.get("resourceType") == "DocumentReference"
+    if not (is_document and note.note_id) or _read_resource_version(entry):
+        return
+    history = options.fhir_history
+    text = get_note_text(note.note).encode(errors="surrogatepass")
+    text_hash = hash_text(text) if note.status in CURRENT_STATUSES else None
+    first_hash = history.first_text_hashes.setdefault(note.note_id, text_hash)
+    is_on_other_page = entry.resource.get("id") in history.document_ids
+    if is_on_other_page and first_hash and text_hash and first_hash != text_hash:
+        raise SourceFileError(
+            "another page of this history has another text of this document, and neither has a "
+            "time; export the history with meta.lastUpdated or response.lastModified",
+            note.position,
+        )
 
 
 def _read_entry_time(entry: Entry) -> tuple[str, bytes] | None:

@@ -9,6 +9,9 @@ class FhirHistory:
         self.document_ids: set[str] = set()
         # For each document that a history has deleted without a time, that history's index.
         self.deletion_indices: dict[str, int] = {}
+        # The hash of each note's first text without a time in the current history, or None if a
+        # deletion or retraction is listed before it.
+        self.first_text_hashes: dict[str, bytes | None] = {}
         self.index = 0
         self._page_time: str | None = None
         self._has_next_page = False
@@ -19,6 +22,7 @@ class FhirHistory:
         """A page continues the previous one if that has a `next` link or the same `page_time`."""
         if not (self._has_next_page or (page_time and page_time == self._page_time)):
             self.document_ids.clear()
+            self.first_text_hashes.clear()
             self.index += 1
         self._page_time, self._has_next_page = page_time, has_next_page
 

@@ -1,0 +1,19 @@
+# A history that lists its oldest entry first kept a deleted document
+
+**Found.** An independent test with random FHIR histories. The import succeeded, and stored a deleted text or
+omitted a document that was created again.
+
+**Cause.** If the deletion lacks `response.lastModified` or the document lacks `meta.lastUpdated`, their order in
+the Bundle decides, and FHIR prescribes newest first. The times of the other entries were never checked against that.
+
+**Fix.** The run fails if the times of a page's documents and deletions ascend, in whole seconds, and the two orders
+disagree on whether such a document is deleted.
+
+**Open.** A page with fewer than two different times, or with only one of the two entries, is also a valid page of a
+newest-first history, and is read as one. A question there would stop ordinary histories.
+
+**Cost.** Such a history must be exported again, newest first or with both times.
+
+**Test.** In `tests/notes/test_fhir_histories.py`, `test_ascending_history_with_an_unordered_deletion_is_refused`, and
+the expected failures `test_ascending_page_with_one_time_applies_its_last_deletion` and
+`test_ascending_pages_with_one_time_store_a_recreated_document`.
