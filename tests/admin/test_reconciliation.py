@@ -107,6 +107,8 @@ def test_own_order_is_kept_only_if_no_member_has_seen_it(
     assert any(f"step 3 is {outcome}" in warning for warning in result["warnings"])
     if outcome == "kept":
         assert (merged.rollback.version, merged.rollback.serial) == (FIRST_VERSION, merged.serial)
+        shown = run_command("consortium", "show", "--authority", authority.directory)
+        assert shown["order"] == "a rollback to step 3"
     else:
         assert merged.rollback is None
 

@@ -78,6 +78,15 @@ def test_later_manifest_without_a_record_is_no_confirmed_enrolment(tmp_path):
         assert "no enrolment" in Consent(config, record_enrolment(config)).get_refusal(manifest)
 
 
+def test_unconfirmed_enrolment_outlasts_the_state_directory(tmp_path):
+    authority = create_consortium(tmp_path, 4)
+    for assignment in ("epsilon=7", "enabled=false"):
+        change = changes.set_settings(authority.load_manifest(), [f"training.privacy.{assignment}"])
+        authority.sign_successor(change)
+        enrolment = record_enrolment(create_config(tmp_path, authority))
+        assert (enrolment.is_private, enrolment.epsilon, enrolment.is_confirmed) == (True, 7, False)
+
+
 def test_doctor_warns_of_a_missing_enrolment_once_the_node_has_run(tmp_path, monkeypatch):
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
     authority = create_consortium(tmp_path, 4)
@@ -210,3 +219,32 @@ def test_site_whose_guarantee_was_never_weakened_enrols_after_a_recovery():
     simulation.loop.run_for(5)
     assert simulation.hosts[site].engine.replica.anchor.lossy_generation
     assert consent.get_refusal(simulation.manifest) is None
+
+
+@pytest.mark.xfail(strict=True, reason="only a recovery or a new index counts as a lost entry")
+def test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee():
+    simulation = ScriptedSimulation(12)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    # No member has an entry, and the manifest does not list the site as unweakened.
+    consent = Consent(NodeConfig("rebuilt"), Enrolment("", False, 8.0, 1e-7, False))
+    engine = simulation.hosts[site].engine
+    engine.context.set_manifest(replace(simulation.manifest, serial=3))
+    EnrolmentBackup(consent, engine, lambda enrolment: None).start()
+    assert not consent.has_limits
+
+
+@pytest.mark.xfail(strict=True, reason="the restore erases the manifests that show the weakening")
+def test_restored_authority_lists_no_site_that_has_declined(tmp_path):
+    authority = create_consortium(tmp_path, 4)
+
+    def sign_epsilon(value):
+        assignments = [f"training.privacy.epsilon={value}"]
+        changed = changes.set_settings(authority.load_manifest(), assignments)
+        return authority.sign_successor(changed).unweakened_site_ids
+
+    shutil.copytree(authority.directory, tmp_path / "backup")
+    sign_epsilon(4)
+    sign_epsilon(7)
+    shutil.rmtree(authority.directory)
+    shutil.copytree(tmp_path / "backup", authority.directory)
+    assert sign_epsilon(7) == ()

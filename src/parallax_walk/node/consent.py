@@ -103,20 +103,20 @@ def load_enrolment(config: NodeConfig) -> Enrolment:
     manifests = [verify_manifest(signed, ca_pem) for signed in candidates]
     oldest = min(manifests, key=lambda manifest: manifest.serial)
     genesis_hash, privacy = oldest.genesis.hash.hex(), oldest.training.privacy
+    guarantee = Guarantee(privacy.enabled, privacy.epsilon, privacy.delta)
     if (path := _get_enrolment_path(config)).exists():
         recorded = load_toml(path, Enrolment)
         if recorded.genesis_hash == genesis_hash:
-            return recorded
-    return Enrolment(
-        genesis_hash, privacy.enabled, privacy.epsilon, privacy.delta, oldest.serial == 1
-    )
+            if recorded.is_confirmed:
+                return recorded
+            guarantee = guarantee.select_stricter(recorded.guarantee)
+    return Enrolment(genesis_hash, *guarantee, is_confirmed=oldest.serial == 1)
 
 
 def record_enrolment(config: NodeConfig) -> Enrolment:
-    """Return the enrolment, and store it if it is confirmed."""
+    """Store an unconfirmed enrolment too, because the node may stop before it reaches a member."""
     enrolment = load_enrolment(config)
-    if enrolment.is_confirmed:
-        store_enrolment(config, enrolment)
+    store_enrolment(config, enrolment)
     return enrolment
 
 
