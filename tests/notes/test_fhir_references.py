@@ -207,3 +207,12 @@ def test_replacement_of_a_removed_id_asks_only_if_the_removal_missed(
     run_remove(tmp_path, "--note-id=881")
     error = prepare_resources(tmp_path, build_successor(None))["error"]
     assert (error is None, read_all_notes(tmp_path)) == (target_id == "881", expected_notes)
+
+
+@pytest.mark.parametrize(("options", "unit_count"), [([], 2), (["--replace-answers"], 1)])
+def test_denied_link_prevails_unless_answers_are_replaced(tmp_path, options, unit_count):
+    resources = [build_linked_patient("123"), build_note("a", 5), build_note("b", 123)]
+    denial = ["--moved-notes=other-patient", *NO_HELD_OUT]
+    for run_options in (denial, ["--moved-notes=same-patient", *options]):
+        assert prepare_resources(tmp_path, *resources, options=run_options)["error"] is None
+    assert len(list_units(tmp_path)) == unit_count

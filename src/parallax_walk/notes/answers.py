@@ -60,7 +60,7 @@ class Answers:
     def __init__(
         self, given: Mapping[str, str] | None = None, replaces_stored: bool = False
     ) -> None:
-        self.given, self._replaces_stored = given or {}, replaces_stored
+        self.given, self.replaces_stored = given or {}, replaces_stored
         self.stored = StoredAnswers()
         self._open_sources: dict[SourceKey, SourceAnswers] = {}
         # For each new set of JSON fields, those of the sources whose answers it has inherited.
@@ -138,7 +138,7 @@ class Answers:
                         other.values[question] = []
             for source in sources:
                 values = source.stored.values
-                earlier_answers = () if self._replaces_stored else values.get(question, ())
+                earlier_answers = () if self.replaces_stored else values.get(question, ())
                 # `same-patient` is about the patients of one run, and not about their source.
                 values[question] = sorted({*earlier_answers, answer} - {SameText.SAME_PATIENT})
         for source in self._open_sources.values():

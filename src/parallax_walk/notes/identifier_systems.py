@@ -101,15 +101,19 @@ def _confirm_mixed_link(tables: NoteTables, system: str, location: str, answers:
     answer = answers.given.get(Question.MOVED_NOTES)
     if answer == SameText.OTHER_PATIENT:
         _replace_system(tables, digest, system)
-    query = "SELECT 1 FROM identifier_systems WHERE digest = ?"
-    if answer is None and not tables.writer.read_integer(query, digest):
+    elif answer == SameText.SAME_PATIENT and answers.replaces_stored:
+        tables.execute("DELETE FROM identifier_systems WHERE digest = ?", (digest,))
+    # `same-patient` may answer another question of this run, so a stored denial prevails.
+    if tables.writer.read_integer("SELECT 1 FROM identifier_systems WHERE digest = ?", digest):
+        return False
+    if answer is None:
         raise UncertainSourcesError(
             location,
             "a link names one patient by id and another by identifier; pass "
             "--moved-notes same-patient if the identifier's value is that patient's id, or "
             "--moved-notes other-patient once if the values of that system are not ids",
         )
-    return answer == SameText.SAME_PATIENT
+    return True
 
 
 def has_identifier_system(tables: NoteTables, digest: bytes, system: str) -> bool:
