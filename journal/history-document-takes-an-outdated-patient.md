@@ -1,13 +1,15 @@
-# A document of a history took an outdated record number
+# A document of a history takes an outdated record number
 
-**Found.** An independent test of the import fixes. With the older of two histories first, a removal of the new number
+**Found.** An independent test of the import fixes. With two histories in one run, a removal of the new number
 exited 0 and left the older documents.
 
-**Cause.** The first pass collected the old Patient before it read the new one, and a document takes the Patient of
-its own file.
+**Cause.** A document takes the Patient of its own history, and nothing links the two numbers.
 
-**Fix.** The lookup omits a history's Patient of which the run's histories have a later version.
+**Failed attempt.** The lookup omitted a Patient of which any history of the run had a later version. That
+[gave one server's documents to another's patient](two-servers-share-a-patient-id.md), failed every run if the later
+version had no number, and made a removal of the former number miss. It is reverted.
 
-**Cost.** None.
+**Open.** As in 0.4.0, a number that changes without `use: old` or a link makes two units. Remove both numbers.
 
-**Test.** `test_documents_take_the_latest_patient_of_all_histories` in `tests/notes/test_fhir_histories.py`.
+**Test.** `test_documents_take_the_latest_patient_of_all_histories`, an expected failure, in
+`tests/notes/test_fhir_histories.py`.

@@ -118,7 +118,7 @@ class PatientLink(msgspec.Struct, gc=False):
     mixed_system: str | None = None
     # If set, the source states only that the FHIR Patient with this id now has `patient_id`.
     resource_id: str | None = None
-    # The id and the version of the Patient in a FHIR history that states this link.
+    # The server and id, and the version, of the Patient in a FHIR history that states this link.
     resource_version: tuple[str, bytes] | None = None
     position: str = ""
     file: str = ""

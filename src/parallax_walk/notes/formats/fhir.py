@@ -12,6 +12,7 @@ from urllib.parse import unquote
 
 import msgspec
 
+from parallax_walk.notes.cleaning import clean_note
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.formats.rows import (
     BadRow,
@@ -223,9 +224,7 @@ def read_resource(
                 with contextlib.suppress(ValueError):
                     patient_id = _select_patient_id(patient, system)
                     yield from _link_earlier_forms(patient, patient_id, options)
-                    if system and options.fhir_patients.list_nearest(
-                        patient.id or "", options.fhir_history
-                    ):
+                    if system and options.fhir_patients.list_nearest(patient.id or ""):
                         resource_id = f"{options.note_id_prefix}/Patient/{patient.id}"
                         yield PatientLink(
                             patient_id, patient_id, resource_id=resource_id, position=position
@@ -254,7 +253,7 @@ def _read_bundle(
         try:
             entry = msgspec.convert(item, Entry)
             if is_history:
-                _read_patient_version(entry)
+                _read_patient_version(entry, options)
             entries[number] = entry
         except (msgspec.ValidationError, ValueError):
             yield BadRow(
@@ -289,8 +288,7 @@ def _read_bundle(
                 continue
             references = (entry.full_url or "", f"Patient/{patient.id}")
             if patient.id and entry.request.method != "POST":
-                version = _read_patient_version(entry) if is_history else None
-                options.fhir_patients.add_patient(patient.id, patient, version)
+                options.fhir_patients.add_patient(patient.id, patient)
             # A server ignores the id of a POST, so the sender need not keep it between Bundles.
             is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
             if is_doubtful and get_patient_system(options) is None:
@@ -303,11 +301,9 @@ def _read_bundle(
     for number, entry in entries.items():
         entry_position = f"{position}, entry {number}"
         resource_type = entry.resource.get("resourceType")
-        entry_time = _read_entry_time(entry) if is_history and not options.is_removal else None
-        if is_history and resource_type == "DocumentReference" and entry.request.method != "DELETE":
-            versions = later_versions.setdefault(str(entry.resource.get("id")), [])
-            with contextlib.suppress(msgspec.ValidationError, ValueError):
-                versions.append(_read_resource_version(entry))
+        is_version = is_history and resource_type == "DocumentReference"
+        entry_time = _read_entry_time(entry, options) if is_version else None
+        is_recreation = False
         if entry.request.method == "DELETE":
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
             if match and _is_recreated(entry, later_versions.get(match[1])):
@@ -324,6 +320,7 @@ def _read_bundle(
             reason = "a PATCH is not applied, and may retract a note; export the changed resource"
             yield BadRow(entry_position, reason, is_uncertain)
         elif entry_time and history.is_document_outdated(*entry_time):
+            is_recreation = True
             yield BadRow(entry_position, "an earlier version of a document", is_decoration=True)
         else:
             status = _apply_restrictions(context.status, restrictions, [entry], options)
@@ -337,17 +334,32 @@ def _read_bundle(
                 entry.request.method == "POST" and not is_history,
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
-                # A bad row, such as a draft, leaves the earlier entries in effect.
-                if entry_time and isinstance(row, SourceNote) and row.status != NoteStatus.REPLACED:
+                # A skipped row, such as a draft, leaves the earlier entries in effect.
+                is_applied = is_version and _is_applied(row, options)
+                is_recreation |= is_applied
+                # Such a row fails the run, unless the second pass finds its Patient and applies it.
+                is_fatal = isinstance(row, BadRow) and row.is_uncertain
+                if entry_time and (is_applied or (is_fatal and not options.skips_bad_rows)):
                     history.record_document(*entry_time)
                 if is_history and isinstance(row, PatientLink) and row.resource_id is None:
-                    row.resource_version = _read_patient_version(entry)
+                    row.resource_version = _read_patient_version(entry, options)
                 elif is_history and isinstance(row, (SourceNote, BadRow)):
                     row = _skip_deleted_version(row, options)
                     if isinstance(row, SourceNote) and not (entry_time or options.is_removal):
                         _check_undated_text(row, entry, options)
                 yield row
+        if is_recreation:
+            versions = later_versions.setdefault(str(entry.resource.get("id")), [])
+            versions.append(_read_resource_version(entry))
     history.document_ids.update(later_versions)
+
+
+def _is_applied(row: Row, options: ReadOptions) -> bool:
+    """Return whether `row` stores or retracts the document of its entry."""
+    if not isinstance(row, SourceNote) or row.status == NoteStatus.REPLACED:
+        return False
+    is_current = row.status in CURRENT_STATUSES
+    return not is_current or isinstance(clean_note(row, options.allows_markup), bytes)
 
 
 def _check_page_order(position: str, entries: list[Entry]) -> None:
@@ -402,14 +414,22 @@ def _check_undated_text(note: SourceNote, entry: Entry, options: ReadOptions) ->
         )
 
 
-def _read_entry_time(entry: Entry) -> tuple[str, bytes] | None:
-    """Return the id and `response.lastModified` of a document without `meta.lastUpdated`."""
-    if entry.resource.get("resourceType") != "DocumentReference":
+def _build_resource_key(entry: Entry, options: ReadOptions) -> str:
+    """Return the server and id of the entry's resource. All aliases of a server give one key."""
+    base = parse_server_base(entry.full_url or "") or ""
+    bases, other_hosts = open_fhir_source(options).list_equivalent_servers(base)
+    names = {base.partition("/")[0], *other_hosts} if other_hosts else bases
+    return f"{min(names)} {entry.resource['id']}"
+
+
+def _read_entry_time(entry: Entry, options: ReadOptions) -> tuple[str, bytes] | None:
+    """Return the key and `response.lastModified` of a document without `meta.lastUpdated`."""
+    if options.is_removal:
         return None
     with contextlib.suppress(msgspec.ValidationError, ValueError):
         resource_id, time = entry.resource.get("id"), read_version(entry.response.last_modified)
         if resource_id and time and not _read_resource_version(entry):
-            return str(resource_id), time
+            return _build_resource_key(entry, options), time
     return None
 
 
@@ -428,23 +448,22 @@ def _read_resource_version(entry: Entry) -> bytes | None:
     return read_version(meta and meta.last_updated)
 
 
-def _read_patient_version(entry: Entry) -> tuple[str, bytes] | None:
-    """Return the id and the version of the entry's resource, if that is a Patient with both."""
+def _read_patient_version(entry: Entry, options: ReadOptions) -> tuple[str, bytes] | None:
+    """Return the key and the version of the entry's resource, if that is a Patient with both."""
     if entry.resource.get("resourceType") != "Patient":
         return None
     resource_id, version = entry.resource.get("id"), _read_resource_version(entry)
-    return (resource_id, version) if resource_id and version else None
+    return (_build_resource_key(entry, options), version) if resource_id and version else None
 
 
 def _list_outdated_patients(entries: dict[int, Entry], options: ReadOptions) -> Iterator[int]:
-    """Yield the number of each entry of a history whose Patient has a later version."""
+    """Yield the number of each entry whose Patient has a later version in the same history."""
     patient_ids: set[str] = set()
     for number, entry in entries.items():
         if entry.resource.get("resourceType") != "Patient" or not entry.resource.get("id"):
             continue
-        if version := _read_patient_version(entry):
-            options.fhir_history.record_patient(*version)
-            if options.fhir_history.is_patient_outdated(*version):
+        if version := _read_patient_version(entry, options):
+            if not options.fhir_history.record_patient(entry.resource["id"], *version):
                 yield number
         elif str(entry.resource["id"]) in patient_ids:
             yield number
@@ -763,8 +782,7 @@ def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions)
         if former_id == patient_id:
             continue
         if form == "id" and any(
-            other.id != patient.id
-            for other in options.fhir_patients.list_nearest(patient_id, options.fhir_history)
+            other.id != patient.id for other in options.fhir_patients.list_nearest(patient_id)
         ):
             raise SourceFileError(
                 "a record number is also the id under which another Patient may be stored; keep "
@@ -793,7 +811,7 @@ def _resolve_reference(
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference
         if system and all(item.system != system for item in patient.identifier):
-            candidates = options.fhir_patients.list_nearest(reference, options.fhir_history)
+            candidates = options.fhir_patients.list_nearest(reference)
             patient = _select_version(candidates, system) if candidates else patient
     return patient
 

@@ -1,0 +1,18 @@
+# The histories of two servers gave one patient's notes to another
+
+**Found.** An independent test of the import fixes. Each server had a `Patient/1`, and all documents were stored under
+one record number. On one server, a later history made an earlier history's number unusable.
+
+**Cause.** The versions of a Patient, and the times of a document, were compared by id across the whole run.
+
+**Fix.** Only a version in the same history outdates the Patient that names a document. Links and document times are
+compared by the server of `fullUrl` and the id.
+
+**Cost.** [A changed record number](history-document-takes-an-outdated-patient.md) makes two units again. Two hosts of
+one server need `--server-alias`, or an outdated link applies.
+
+**Open.** Without `fullUrl`, the later Patient of one server still outdates the link of another's. Those files cannot
+be told from two histories of one server, in which applying the link would merge two patients permanently.
+
+**Test.** `test_documents_take_the_patient_of_their_own_history` and the next four tests in
+`tests/notes/test_fhir_histories.py`.
