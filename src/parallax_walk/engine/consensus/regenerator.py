@@ -221,6 +221,10 @@ class Regenerator:
             self._end_attempt()
             self._propose_chain(candidacy, chain)
             return
+        if chain is not None and candidacy.plan is not None:
+            # All participants have promised, and another resumer may supersede this ballot
+            # before its timeout.
+            self._record_required_weights(chain)
         timeout_s = self._get_timeout_s()
         if chain is None:
             timeout_s += get_vote_delay_s(self._context.topology, replica.anchor)
@@ -242,9 +246,13 @@ class Regenerator:
             if is_repeated and self._search.list_sources(chain.tail.weights_hash):
                 self._demote_site()
             self._search.start_search()
-            if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
-                self._search.required_hash = chain.tail.weights_hash
+            self._record_required_weights(chain)
             self._unobtainable_hashes.add(chain.tail.hash)
+
+    def _record_required_weights(self, chain: Chain) -> None:
+        """Set the search's `required_hash` if the promises leave no alternative to `chain`."""
+        if not chain.uncommitted_count or chain.tail.hash in self._unobtainable_hashes:
+            self._search.required_hash = chain.tail.weights_hash
 
     def _demote_site(self) -> None:
         """Stay silent until the other acceptors suspect this candidate, and then stand last."""

@@ -1,0 +1,40 @@
+"""Sites report missing weights although two resumers supersede each other's ballots."""
+
+from parallax_walk.engine.messages import Propose
+from parallax_walk.status import PauseCause
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def test_superseded_resumer_reports_missing_weights():
+    simulation = ScriptedSimulation(5)
+    simulation.loop.run_for(0.2)
+    holder = simulation.checker.chosen[-1].next_holder.site
+    witnesses = [holder, simulation.list_others([holder])[-1]]
+    restored = simulation.list_others(witnesses)
+    # Only the witnesses accept the next update, and then they lose their weight files.
+    for site in restored:
+        simulation.hosts[site].engine.context.network._handlers[Propose].clear()
+    simulation.loop.run_for(1)
+    simulation.stop_sites(simulation.sites)
+    for site in witnesses:
+        disk = simulation.machines[site].disk
+        disk.delete_blobs(list(disk.blobs))
+        simulation.checker.survivors.reset_site(site, disk)
+    simulation.restore_sites(restored, simulation.create_backups(), "file_copy")
+    simulation.start_sites(simulation.sites)
+    # After this restart, a second resumer's turn begins during the first one's second attempt.
+    simulation.loop.run_for(10)
+    first_resumer, resumers = simulation.list_acceptors()[0], set()
+    simulation.stop_sites([first_resumer])
+    simulation.start_site(first_resumer)
+    simulation.loop.run_for(5)
+
+    def record_resumer(now, site, event, fields):
+        if event == "resumption_started":
+            resumers.add(site)
+
+    simulation.listeners.append(record_resumer)
+    assert simulation.expect_pause(20).cause is PauseCause.NO_WEIGHTS
+    assert len(resumers) == 2
+    simulation.run_recover()
+    simulation.wait_for_saves(3)
