@@ -357,9 +357,10 @@ def test_title_without_a_note_is_no_row(tmp_path, title):
     assert run_prepare(tmp_path, "a.csv", content.encode())["added_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="without an identifier or a status, it equals a title")
-def test_row_without_identifiers_above_the_header_is_refused(tmp_path):
-    assert run_prepare(tmp_path, "a.csv", b"east,a\nward,text\nwest,b\n")["error"]
+@pytest.mark.parametrize("content", [b"east,a\nward,text\nwest,b\n", b"a\ntext\nz\n"])
+def test_row_without_identifiers_above_the_header_is_refused(tmp_path, content):
+    assert "--header-line" in (run_prepare(tmp_path, "a.csv", content)["error"] or "")
+    assert run_prepare(tmp_path, "a.csv", content, "--header-line=2")["added_count"] == 1
 
 
 @pytest.mark.parametrize("note_id", [False, [], [None]])

@@ -97,7 +97,7 @@ def _has_row_identifiers(cells: Sequence[str], layout: Layout) -> bool:
     identifiers = [values[index] for index in (layout.patient, layout.note_id) if index in values]
     indices = (layout.text, layout.completion, layout.messages, layout.note_id)
     has_note = any(values[index] for index in indices if index in values)
-    return has_note and bool(identifiers) and all(map(_IDENTIFIER.fullmatch, identifiers))
+    return has_note and all(map(_IDENTIFIER.fullmatch, identifiers))
 
 
 def _has_known_status(
@@ -122,9 +122,7 @@ def _check_title_lines(
     column_count = len(header.names)
     for line_number, fields in split_records(lines, header.separator, keeps_empty_cells=True):
         cells = fields[:column_count]
-        has_row_width = (
-            1 < len(cells) == column_count and not "".join(fields[column_count:]).strip()
-        )
+        has_row_width = len(cells) == column_count and not "".join(fields[column_count:]).strip()
         if has_row_width and (
             _has_row_identifiers(cells, layout)
             or _has_known_status(cells, layout, options, answers)
