@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
+import math
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +13,8 @@ from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.participation import ParticipationConfig
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.engine.versions.explanations import explain_abstention
+from parallax_walk.engine.versions.publisher import RETRIED_CAUSES
 from parallax_walk.errors import WorkerError
 from parallax_walk.evaluation.types import EvaluationPlan, EvaluationTask
 from parallax_walk.inference.types import GenerationChunk
@@ -61,19 +65,25 @@ def evaluate_plans(
     budget_refusal=None,
     steps=None,
     backup=None,
+    consent=None,
+    storage_error=None,
 ):
     manifest = Simulation(draw_schedule(0, 7)).manifest
     training = replace(manifest.training, privacy=privacy)
     config = NodeConfig("s000", participation=ParticipationConfig(trains=trains))
 
     async def run_evaluation():
-        consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
+        default_consent = Consent(config, Enrolment("", True, 8.0, 1e-7))
         default_backup = SimpleNamespace(
             restore_count=0,
             announce_spending=lambda restore_count, callback: callback(budget_error),
             get_refusal=lambda: budget_refusal,
+            storage_error=storage_error,
+            is_awaiting_replies=False,
         )
-        evaluator = WorkerEvaluator(client, Scheduler(), consent, backup or default_backup)
+        evaluator = WorkerEvaluator(
+            client, Scheduler(), consent or default_consent, backup or default_backup
+        )
         results = []
         for plan, step in zip(plans, steps or range(len(plans)), strict=True):
             result = asyncio.get_running_loop().create_future()
@@ -92,7 +102,14 @@ def evaluate_plans(
     ("options", "expected"),
     [
         ({"privacy": PrivacySettings()}, None),
-        ({"privacy": PrivacySettings(), "budget_refusal": "restored"}, AbstentionCause.UNREADABLE),
+        (
+            {"privacy": PrivacySettings(), "budget_refusal": "restored"},
+            AbstentionCause.SPENDING_UNKNOWN,
+        ),
+        (
+            {"privacy": PrivacySettings(), "budget_refusal": "corrupt", "storage_error": "corrupt"},
+            AbstentionCause.UNREADABLE,
+        ),
         ({"trains": False}, AbstentionCause.NO_NOTES),
         ({"privacy": PrivacySettings(enabled=False)}, AbstentionCause.NO_CONSENT),
         ({"privacy": PrivacySettings(epsilon=9.0)}, AbstentionCause.NO_CONSENT),
@@ -102,6 +119,66 @@ def test_notes_are_read_only_on_the_terms_that_the_site_agreed_to(options, expec
     client = RecordingClient()
     evaluate_version(client, **options)
     assert client.request.abstention_cause is expected
+
+
+def create_unconfirmed_consent():
+    return Consent(NodeConfig("s000"), Enrolment("", True, 8.0, 1e-7, is_confirmed=False))
+
+
+def test_lost_enrolment_is_not_reported_as_an_objection():
+    client, consent = RecordingClient(), create_unconfirmed_consent()
+    consent.is_enrolment_lost = True
+    evaluate_version(client, PrivacySettings(), consent=consent)
+    cause = client.request.abstention_cause
+    assert "has no record" in explain_abstention("s000", cause) and cause in RETRIED_CAUSES
+
+
+class RestoredBackup:
+    """Refuses releases during the first `poll_count` reads of `is_awaiting_replies`."""
+
+    restore_count, storage_error = 0, None
+
+    def __init__(self, poll_count):
+        self.poll_count = poll_count
+
+    @property
+    def is_awaiting_replies(self):
+        self.poll_count -= 1
+        return self.poll_count > 0
+
+    def get_refusal(self):
+        return "restored" if self.poll_count > 0 else None
+
+    def announce_spending(self, restore_count, callback):
+        callback(WorkerError("restored") if self.get_refusal() else None)
+
+
+def test_restored_site_waits_for_replies_instead_of_abstaining():
+    client = RecordingClient()
+    evaluate_version(client, PrivacySettings(), backup=RestoredBackup(5))
+    assert client.request.abstention_cause is None
+
+
+def test_new_site_waits_for_its_enrolment_instead_of_abstaining(monkeypatch):
+    client, consent = RecordingClient(), create_unconfirmed_consent()
+
+    async def confirm_enrolment(condition, timeout_s):
+        assert not condition()
+        consent.enrolment = replace(consent.enrolment, is_confirmed=True)
+        assert condition()
+
+    monkeypatch.setattr("parallax_walk.node.evaluator.wait_until", confirm_enrolment)
+    evaluate_version(client, PrivacySettings(), consent=consent)
+    assert client.request.abstention_cause is None
+
+
+def test_absent_member_delays_only_one_evaluation(monkeypatch):
+    client, wait_until = RecordingClient(), AsyncMock(side_effect=TimeoutError)
+    monkeypatch.setattr("parallax_walk.node.evaluator.wait_until", wait_until)
+    evaluate_plans(client, [PLAN] * 3, PrivacySettings(), backup=RestoredBackup(math.inf))
+    cause = client.request.abstention_cause
+    assert "spent privacy budget" in explain_abstention("s000", cause) and cause in RETRIED_CAUSES
+    assert wait_until.await_count == 1
 
 
 def test_private_report_is_dropped_if_its_cost_cannot_be_announced():
@@ -118,6 +195,7 @@ def create_failing_backup(errors):
         restore_count=0,
         announce_spending=lambda _, callback: callback(next(errors, None)),
         get_refusal=lambda: None,
+        is_awaiting_replies=False,
     )
 
 
@@ -168,7 +246,10 @@ def test_unconfirmed_report_is_kept_unless_its_budget_was_outdated(restore_count
         callback(result)
 
     backup = SimpleNamespace(
-        restore_count=0, announce_spending=announce_spending, get_refusal=lambda: None
+        restore_count=0,
+        announce_spending=announce_spending,
+        get_refusal=lambda: None,
+        is_awaiting_replies=False,
     )
     results = evaluate_plans(
         create_counting_client(), [PLAN] * 3, PrivacySettings(), steps=[2] * 3, backup=backup

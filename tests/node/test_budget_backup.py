@@ -14,6 +14,7 @@ from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node import asyncio_host
 from parallax_walk.node.budget_backup import CONFIRMATION_TIMEOUT_S, EXCHANGE_TIMEOUT_S
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
+from parallax_walk.node.evaluator import REPLY_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
 from parallax_walk.overlay.framing import MAX_FRAME_SIZE
 from parallax_walk.protocol.rejoin import Continuity
@@ -391,6 +392,16 @@ def test_site_that_is_initialized_again_after_every_member_lost_all_its_releases
     consortium.budget.declare_spending({"training": 0.1}, consortium.settings)
     consortium.loop.run_for(2)
     assert consortium.release_result(STEP)
+
+
+def test_refusal_between_catching_up_and_the_last_reply_counts_as_a_wait(consortium):
+    consortium.restore_machine(consortium.back_up_machine())
+    consortium.start_node(0)
+    backup = consortium.backup
+    assert consortium.loop.run_until(lambda: backup.is_caught_up, 10)
+    assert backup.get_refusal() and backup.is_awaiting_replies
+    assert consortium.loop.run_until(lambda: not backup.is_awaiting_replies, REPLY_TIMEOUT_S)
+    assert backup.get_refusal() is None
 
 
 def add_site_again(consortium):

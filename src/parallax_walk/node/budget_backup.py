@@ -83,6 +83,13 @@ class BudgetBackup:
     def is_caught_up(self) -> bool:
         return self._replica.is_caught_up and self._result is not None
 
+    @property
+    def is_awaiting_replies(self) -> bool:
+        """Whether there is a refusal that the members' replies can end, without an operator."""
+        if self.storage_error or self._result is None or not self.get_refusal():
+            return False
+        return self._result.needs_all_replies and not self._result.needs_declaration
+
     def get_status(self) -> BudgetStatus | None:
         """Return the status as of the last exchange, or None without privacy or an exchange."""
         settings = self._context.manifest.training.privacy

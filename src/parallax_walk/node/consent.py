@@ -47,6 +47,11 @@ class Consent:
         return self.enrolment.is_confirmed or has_own_limits
 
     @property
+    def is_awaiting_replies(self) -> bool:
+        """Whether the limits are unknown, and the other sites may still supply them."""
+        return not self.has_limits and not self.is_enrolment_lost
+
+    @property
     def requires_privacy(self) -> bool:
         own = self._config
         if own.requires_privacy is not None:
@@ -82,7 +87,7 @@ class Consent:
         """Return why the site has chosen not to train now, or None."""
         if not self.has_notes:
             return "this site only relays, votes and serves"
-        if not self.has_limits and not self.is_enrolment_lost:
+        if self.is_awaiting_replies:
             return (
                 "no enrolment is recorded, so the node asks the other sites for it before it trains"
             )

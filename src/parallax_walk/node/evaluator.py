@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from parallax_walk.node.consent import Consent
 from parallax_walk.node.scheduler import Scheduler, convert_error
 from parallax_walk.notes.note import decode_note
 from parallax_walk.protocol.versions import MAX_LOSS, AbstentionCause, Measurement
+from parallax_walk.waiting import wait_until
 from parallax_walk.workers.inference_client import InferenceClient
 
 # Scoring notes should take half of walk.publish_interval_s, less the time for everything else,
@@ -24,6 +26,8 @@ from parallax_walk.workers.inference_client import InferenceClient
 MAX_INTERVAL_SHARE, OVERHEAD_S, MIN_INTERVAL_SHARE = 0.5, 5.0, 0.125
 # The worker's scheduler treats the samples as the requests of one more client.
 CLIENT_ID = -1
+# The time for running members to send a restored or new site its spending and its enrolment.
+REPLY_TIMEOUT_S = 10.0
 
 
 class ChargedReport(NamedTuple):
@@ -48,6 +52,7 @@ class WorkerEvaluator:
         self._reference_samples: dict[bytes | None, list[str]] = {}
         self._prompt = ""
         self._charged_report: ChargedReport | None = None
+        self._has_reply_timeout = False
 
     def start_evaluation(
         self,
@@ -74,6 +79,8 @@ class WorkerEvaluator:
             self._task.cancel()
 
     async def _measure_version(self, manifest: Manifest, task: EvaluationTask) -> Measurement:
+        if self._consent.has_notes and not manifest.evaluation_texts:
+            await self._wait_for_replies()
         request, sampling_error = self._create_request(manifest, task), None
         key = (task.step, request.list_scored_hashes(), request.settings, request.pinned_texts)
         report = self._charged_report
@@ -94,7 +101,10 @@ class WorkerEvaluator:
             # The worker also serves analysts, so it must not meet a budget file that hangs.
             budget_error = await self._announce_spending(self._backup.restore_count)
             if self._backup.get_refusal():
-                request = replace(request, abstention_cause=AbstentionCause.UNREADABLE)
+                cause = AbstentionCause.SPENDING_UNKNOWN
+                if self._backup.storage_error:
+                    cause = AbstentionCause.UNREADABLE
+                request = replace(request, abstention_cause=cause)
             elif budget_error:
                 # A comparison could not leave the site now, and a restart would discard it.
                 raise budget_error
@@ -112,6 +122,17 @@ class WorkerEvaluator:
             raise sampling_error
         return measurement
 
+    async def _wait_for_replies(self) -> None:
+        """An abstention is final for its verdict. An absent member delays only one evaluation."""
+
+        def is_awaiting_replies() -> bool:
+            return self._consent.is_awaiting_replies or self._backup.is_awaiting_replies
+
+        if not self._has_reply_timeout:
+            with suppress(TimeoutError):
+                await wait_until(lambda: not is_awaiting_replies(), REPLY_TIMEOUT_S)
+        self._has_reply_timeout = is_awaiting_replies()
+
     async def _confirm_release(self, measurement: Measurement, restore_count: int) -> Measurement:
         if budget_error := await self._announce_spending(restore_count):
             raise budget_error
@@ -126,7 +147,9 @@ class WorkerEvaluator:
         cause, interval_s = None, manifest.walk.publish_interval_s
         if not self._consent.has_notes:
             cause = AbstentionCause.NO_NOTES
-        elif self._consent.get_privacy_objection(manifest) or not self._consent.has_limits:
+        elif not self._consent.has_limits:
+            cause = AbstentionCause.NO_ENROLMENT
+        elif self._consent.get_privacy_objection(manifest):
             cause = AbstentionCause.NO_CONSENT
         return MeasurementRequest(
             plan=task.plan,

@@ -91,6 +91,8 @@ class AbstentionCause(StrEnum):
     UNREADABLE = "unreadable"
     FAILED = "failed"
     NO_REPORT = "no_report"
+    NO_ENROLMENT = "no_enrolment"
+    SPENDING_UNKNOWN = "spending_unknown"
 
 
 class Abstention(Extensible, frozen=True):

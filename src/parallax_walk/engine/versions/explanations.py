@@ -27,6 +27,12 @@ _HOLD_TEMPLATES: dict[str, str] = {
 }
 _ABSTENTION_TEXTS: dict[str, str] = {
     AbstentionCause.NO_CONSENT: "does not accept the manifest's privacy settings",
+    AbstentionCause.NO_ENROLMENT: (
+        "has no record of the privacy settings that it accepts (see `parallax status` there)"
+    ),
+    AbstentionCause.SPENDING_UNKNOWN: (
+        "does not know its spent privacy budget (see `parallax status` there)"
+    ),
     AbstentionCause.TOO_FEW_UNITS: (
         "has too few held-out patients, or too little privacy budget left"
     ),

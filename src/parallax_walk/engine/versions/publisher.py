@@ -45,6 +45,8 @@ IDLE_STEP_FACTOR = 1.25
 RETRIED_CAUSES = (
     AbstentionCause.UNREADABLE,
     AbstentionCause.NO_CONSENT,
+    AbstentionCause.NO_ENROLMENT,
+    AbstentionCause.SPENDING_UNKNOWN,
     AbstentionCause.FAILED,
     AbstentionCause.NO_REPORT,
 )
