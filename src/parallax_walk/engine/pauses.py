@@ -38,8 +38,10 @@ class Pause(NamedTuple):
     has_alternatives: bool = False
 
 
-def get_pause(site: SiteEngine, is_revoked: bool = False) -> Pause | None:
-    """`is_revoked` is for the certificate in use, which the site's manifest may not show."""
+def get_pause(
+    site: SiteEngine, is_revoked: bool = False, key_error: str | None = None
+) -> Pause | None:
+    """`is_revoked` and `key_error` are for the certificate in use, unknown to the engine."""
     context, replica = site.context, site.replica
     manifest = context.manifest
     if manifest.sites[context.site].removed:
@@ -50,6 +52,8 @@ def get_pause(site: SiteEngine, is_revoked: bool = False) -> Pause | None:
             f"elsewhere; {REKEY_FIX}"
         )
         return Pause(PauseCause.REVOKED, reason)
+    if key_error is not None:
+        return Pause(PauseCause.REVOKED, f"{key_error}; the walk may be running elsewhere")
     if context.manifest_conflict is not None:
         return Pause(PauseCause.MANIFEST_CONFLICT, context.manifest_conflict)
     if manifest.generation > replica.anchor.generation:

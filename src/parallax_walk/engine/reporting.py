@@ -11,11 +11,13 @@ from parallax_walk.status import NodeStatus, SiteStatus, VersionStatus
 from parallax_walk.walk.state import decode_walk_state
 
 
-def get_node_status(site: SiteEngine, is_revoked: bool = False) -> NodeStatus:
+def get_node_status(
+    site: SiteEngine, is_revoked: bool = False, key_error: str | None = None
+) -> NodeStatus:
     context, replica, anchor = site.context, site.replica, site.replica.anchor
     view, live = context.topology.get_view(), site.neighbors.list_live()
     configured = [edge.neighbor for edge in context.topology.static_view.edges[context.site]]
-    pause = get_pause(site, is_revoked)
+    pause = get_pause(site, is_revoked, key_error)
     route = decode_walk_state(replica.committed.entries[0].walk_state).route
     exclusion = context.visit_backoff.describe_suspension()
     if context.suspensions.is_excluded:

@@ -51,11 +51,11 @@ class SiteBackend:
         await self._certificates.reload_files()
 
     def get_status(self) -> NodeStatus:
-        revocation_error = self._certificates.get_revocation_error(
-            self.get_manifest(), self._host.links.revoked_serials
-        )
-        status = reporting.get_node_status(self._site, is_revoked=revocation_error is not None)
-        status.counters.update(self._host.links.get_counters())
+        certificates, manifest, links = self._certificates, self.get_manifest(), self._host.links
+        revocation_error = certificates.get_revocation_error(manifest, links.revoked_serials)
+        key_error = certificates.get_replacement_error(manifest, links.replaced_serials)
+        status = reporting.get_node_status(self._site, revocation_error is not None, key_error)
+        status.counters.update(links.get_counters())
         return msgspec.structs.replace(
             status,
             # A trainer that takes a visit only to retry must not interrupt its alert.
@@ -64,7 +64,7 @@ class SiteBackend:
             privacy_budget=self._host.trainer.get_budget_status(),
             inference_error=self._host.evaluator.get_worker_error(),
             certificate_expiry=self._certificates.get_expiry()[0],
-            certificate_error=revocation_error or self._certificates.get_error(),
+            certificate_error=revocation_error or key_error or certificates.get_error(),
         )
 
     def get_newest_record(self) -> tuple[Record, float]:

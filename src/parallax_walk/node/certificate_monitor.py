@@ -1,4 +1,4 @@
-"""Whether the certificates that a site's links need are expired or revoked."""
+"""Whether the certificates that a site's links need are expired, revoked or replaced."""
 
 import contextlib
 import time
@@ -7,7 +7,12 @@ from datetime import datetime
 
 from cryptography import x509
 
-from parallax_walk.config.keys import get_certificate_serial, get_public_key, load_certificate
+from parallax_walk.config.keys import (
+    get_certificate_serial,
+    get_common_name,
+    get_public_key,
+    load_certificate,
+)
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.reloading import ReloadedValue
@@ -16,6 +21,7 @@ from parallax_walk.overlay.tls import Credentials
 from parallax_walk.status import REKEY_FIX
 
 RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
+NEW_KEY_FIX = "install the newest manifest.json, key and certificate together, and restart the node"
 NEW_ROOT_FIX = "export the best adapter, and start a new consortium from it with a new authority"
 
 
@@ -49,6 +55,17 @@ class CertificateMonitor:
         public_key = get_public_key(certificate).public_bytes_raw()
         is_revoked = serial in revoked_serials or manifest.is_revoked(serial, public_key)
         return f"certificate {serial} is revoked; {REKEY_FIX}" if is_revoked else None
+
+    def get_replacement_error(self, manifest: Manifest, replaced_serials: Set[str]) -> str | None:
+        """`replaced_serials` are from neighbors, which send no manifest to an older key."""
+        certificate = self._certificates.value[0]
+        serial = get_certificate_serial(certificate)
+        public_key = get_public_key(certificate).public_bytes_raw()
+        is_replaced = serial in replaced_serials or any(
+            public_key in site.public_keys[:-1] and site.site_id == get_common_name(certificate)
+            for site in manifest.sites
+        )
+        return f"this site's key was replaced; {NEW_KEY_FIX}" if is_replaced else None
 
     def get_error(self) -> str | None:
         expiry, name, fix = self.get_expiry()

@@ -16,6 +16,7 @@ from parallax_walk.overlay.tcp import configure_socket
 from parallax_walk.overlay.tls import (
     LinkRefusedError,
     PeerIdentity,
+    PeerKeyReplacedError,
     PeerRevokedError,
     RefusedByPeerError,
     TlsSession,
@@ -173,8 +174,9 @@ class Connection(asyncio.Protocol):
             self.abort_connection(LinkLostError(f"connection lost: {error}"))
         except ParallaxError as error:
             if self._is_authenticated and not self.is_closed:
-                serial = error.serial if isinstance(error, PeerRevokedError) else None
-                self.send_link_message(Refusal(str(error), serial))
+                revoked_serial = error.serial if isinstance(error, PeerRevokedError) else None
+                replaced_serial = error.serial if isinstance(error, PeerKeyReplacedError) else None
+                self.send_link_message(Refusal(str(error), revoked_serial, replaced_serial))
             self.close_connection(error)
 
     def _start_session(self) -> None:
@@ -201,6 +203,7 @@ class Connection(asyncio.Protocol):
         elif frame:
             message = decode_link_message(frame)
             if isinstance(message, Refusal):
-                self.abort_connection(RefusedByPeerError(message.cause, message.revoked_serial))
+                serials = message.revoked_serial, message.replaced_serial
+                self.abort_connection(RefusedByPeerError(message.cause, *serials))
             else:
                 self.handler.handle_link_message(message)

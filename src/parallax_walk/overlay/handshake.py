@@ -25,7 +25,12 @@ from parallax_walk.overlay.link_messages import (
     verify_hello,
 )
 from parallax_walk.overlay.manifest_exchange import ManifestExchange
-from parallax_walk.overlay.tls import Credentials, LinkRefusedError, PeerIdentity
+from parallax_walk.overlay.tls import (
+    Credentials,
+    LinkRefusedError,
+    PeerIdentity,
+    RefusedByPeerError,
+)
 
 
 class HandshakeOwner(Protocol):
@@ -144,7 +149,8 @@ class Handshake(ConnectionHandler):
         raise self._refusal
 
     def handle_close(self, error: ParallaxError) -> None:
-        self.finish_handshake(self._refusal or error)
+        is_key_replaced = isinstance(error, RefusedByPeerError) and error.replaced_serial
+        self.finish_handshake(error if is_key_replaced else self._refusal or error)
 
     def _find_refusal(self, hello: LinkHello) -> LinkRefusedError | None:
         if hello.refusal is not None:

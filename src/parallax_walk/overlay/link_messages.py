@@ -47,6 +47,8 @@ class Refusal(msgspec.Struct, frozen=True, tag="refusal"):
     cause: str
     # The serial of the receiver's certificate, if the sender's manifest revokes it.
     revoked_serial: str | None = None
+    # The same, if the sender's manifest has replaced the certificate's key with a newer one.
+    replaced_serial: str | None = None
 
 
 class SilenceReport(msgspec.Struct, frozen=True, tag="silence"):

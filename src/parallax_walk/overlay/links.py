@@ -128,6 +128,8 @@ class LinkLayer:
         self.manifest_exchange: ManifestExchange | None = manifest_exchange
         # This site's certificates that a peer has refused as revoked.
         self.revoked_serials: set[str] = set()
+        # Those whose key a peer's manifest has replaced.
+        self.replaced_serials: set[str] = set()
         self._config = config
         self._site = site
         self._on_frame = on_frame
@@ -399,6 +401,8 @@ class LinkLayer:
     def _record_outcome(self, peer: str, error: ParallaxError | None) -> None:
         if isinstance(error, RefusedByPeerError) and error.revoked_serial is not None:
             self.revoked_serials.add(error.revoked_serial)
+        if isinstance(error, RefusedByPeerError) and error.replaced_serial is not None:
+            self.replaced_serials.add(error.replaced_serial)
         if error is not None and self._is_running:
             suffix = "failed" if isinstance(error, LinkLostError) else "refused"
             self._counters[f"connections_{suffix}"] += 1

@@ -27,12 +27,23 @@ class PeerRevokedError(LinkRefusedError):
         self.serial = serial
 
 
-class RefusedByPeerError(LinkRefusedError):
-    """`revoked_serial` is that of this end's certificate, if the peer's manifest revokes it."""
+class PeerKeyReplacedError(LinkRefusedError):
+    """The peer's certificate, which has `serial`, holds an older key in this end's manifest."""
 
-    def __init__(self, cause: str, revoked_serial: str | None = None) -> None:
+    def __init__(self, message: str, serial: str) -> None:
+        super().__init__(message)
+        self.serial = serial
+
+
+class RefusedByPeerError(LinkRefusedError):
+    """The serials are those of the peer's `Refusal`, and name this end's certificate."""
+
+    def __init__(
+        self, cause: str, revoked_serial: str | None = None, replaced_serial: str | None = None
+    ) -> None:
         super().__init__(f"refused by the peer: {cause}")
         self.revoked_serial = revoked_serial
+        self.replaced_serial = replaced_serial
 
 
 class PeerIdentity(NamedTuple):
@@ -62,10 +73,13 @@ def authorize_peer(identity: PeerIdentity, manifest: Manifest, neighbors: dict[s
             f"site {identity.site_id} is not a neighbor in manifest {manifest.serial}"
         )
     if (identity.public_key,) != manifest.sites[peer].public_keys[-1:]:
-        raise LinkRefusedError(
+        message = (
             f"certificate {identity.serial} does not hold the newest key of {identity.site_id} "
             f"in manifest {manifest.serial}"
         )
+        if identity.public_key in manifest.sites[peer].public_keys:
+            raise PeerKeyReplacedError(message, identity.serial)
+        raise LinkRefusedError(message)
     return peer
 
 

@@ -51,7 +51,7 @@ class ProbeRoutes:
         if status.storage_error is not None and not status.is_storage_slow:
             return "the node cannot write to its disk"
         if status.certificate_error is not None:
-            return "a certificate of the node is expired or revoked"
+            return "a certificate of the node is expired or revoked, or its key was replaced"
         if not status.is_caught_up:
             return "the node is catching up"
         try:

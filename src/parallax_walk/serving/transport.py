@@ -13,6 +13,7 @@ import msgspec
 import urllib3
 
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError
+from parallax_walk.threads import THREAD_LIMIT_MESSAGE
 
 Result = TypeVar("Result")
 
@@ -73,7 +74,10 @@ def _call_with_timeout(function: Callable[[], Result], timeout_s: float) -> Resu
         except Exception as error:
             future.set_exception(error)
 
-    threading.Thread(target=run_function, daemon=True).start()
+    try:
+        threading.Thread(target=run_function, daemon=True).start()
+    except RuntimeError as error:
+        raise ParallaxError(f"the client's process {THREAD_LIMIT_MESSAGE} ({error})") from None
     try:
         return future.result(timeout_s)
     except TimeoutError:
