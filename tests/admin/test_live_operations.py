@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -67,6 +68,13 @@ class OperatedCluster(LocalCluster):
             while not predicate(status := await self.get_status(site_id)):
                 await asyncio.sleep(0.1)
         return status
+
+    async def wait_for_api(self, site_id):
+        async with asyncio.timeout(120):
+            while True:
+                with suppress(OSError):
+                    return await self.get_status(site_id)
+                await asyncio.sleep(0.1)
 
     async def wipe_acceptors(self):
         """Restart a quorum of acceptors with empty disks. Return a survivor's id."""
@@ -190,6 +198,49 @@ def test_keys_links_and_members_change_while_the_walk_runs(tmp_path):
             await revoke_and_rekey_site(cluster)
             await change_links_and_members(cluster)
             await cluster.check_ledgers()
+
+    asyncio.run(run_test())
+
+
+def test_node_that_a_push_disconnects_reports_the_cause(tmp_path):
+    async def replace_key(cluster, site_id):
+        config_path = cluster.get_config_path(site_id)
+        key_file = config_path.with_name("next.key")
+        request = await cluster.run_command("site", "rekey", config_path, key_file)
+        await cluster.sign_change("renew", "--request", request["request_file"])
+        return key_file
+
+    async def push_at_disconnected_site(cluster, site_id, cause):
+        serial = Authority(cluster.authority_directory).load_manifest().serial
+        await cluster.wait_for_status(site_id, lambda status: status.reachable_count == 8)
+        with pytest.raises(ConfigurationError, match=f"cannot tell which members.*{cause}"):
+            await cluster.push_manifest(site_id)
+        await cluster.wait_for_status("s000", lambda status: status.manifest_serial == serial)
+
+    async def run_test():
+        async with OperatedCluster(tmp_path) as cluster:
+            await cluster.wait_for_update()
+            key_file = await replace_key(cluster, "s003")
+            await push_at_disconnected_site(cluster, "s003", "key was replaced")
+            assert await cluster.terminate_node("s003") == 0
+            key_file.replace(key_file.with_name("site.key"))
+            cluster.install_files("s003")
+            await cluster.start_node("s003")
+            await cluster.wait_for_update("s003")
+            assert (await cluster.get_status("s003")).certificate_error is None
+
+            await cluster.sign_change("remove", "s003")
+            await push_at_disconnected_site(cluster, "s003", "removed")
+
+            # A site that is down during the push learns the cause only from refusals.
+            assert await cluster.terminate_node("s005") == 0
+            await replace_key(cluster, "s005")
+            await cluster.push_manifest()
+            await cluster.start_node("s005")
+            await cluster.wait_for_api("s005")
+            status = await cluster.wait_for_status("s005", lambda s: s.pause_cause == "revoked")
+            assert "key was replaced" in status.certificate_error
+            assert status.required_sites == []
 
     asyncio.run(run_test())
 

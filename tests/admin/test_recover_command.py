@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from parallax_walk.admin import changes
-from parallax_walk.admin.distribution import push_manifest
+from parallax_walk.admin.distribution import check_rollback_target, push_manifest
 from parallax_walk.admin.recovery import RecoveryError, check_walk_stopped
 from parallax_walk.cli import recover
 from parallax_walk.cli.app import app
@@ -18,6 +18,7 @@ from parallax_walk.config.manifest import Site
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind, RecoveryDetails
+from parallax_walk.protocol.versions import Version
 from parallax_walk.status import PauseCause, RecoveryPlan
 from tests.admin.consortia import create_consortium, run_command
 
@@ -44,6 +45,7 @@ class FakeNode:
         idle_cause = None if self.has_trainer else PauseCause.NO_TRAINER
         cause = idle_cause if is_started else PauseCause.NEEDS_RECOVERY
         return SimpleNamespace(
+            site_id="s0",
             generation=self.manifest.started_generation,
             slot=5 + (cause is None),
             pause_cause=cause,
@@ -262,3 +264,80 @@ def test_walk_that_awaits_an_import_is_not_reported_as_resumed(node):
     node.get_status = get_paused_status
     arguments = ["recover", "--yes", "--observe", "0", "--authority", str(node.authority.directory)]
     assert "and paused (awaits_import)" in CliRunner().invoke(app, arguments).stdout
+
+
+def confirm_prompts(monkeypatch, *actions):
+    """Run one of `actions` during each prompt and confirm it. Decline all later prompts."""
+    remaining = list(actions)
+
+    def confirm_prompt(*args, **kwargs):
+        if not remaining:
+            raise recover.typer.Abort
+        if action := remaining.pop(0):
+            action()
+
+    monkeypatch.setattr(recover.typer, "confirm", confirm_prompt)
+
+
+@pytest.mark.parametrize("paused_status_count", [0, 7])
+def test_walk_that_resumes_during_the_prompt_is_not_fenced(node, monkeypatch, paused_status_count):
+    node.reachable_sites = (0, 1, 2, 3)
+
+    def restart_sites():
+        node.reachable_sites = tuple(range(7))
+        paused, running = [node.get_status()] * paused_status_count, node.get_status()
+        running.pause_cause = running.pause_reason = None
+        node.get_status = lambda: paused.pop() if paused else running
+
+    def poll_ten_times(condition, timeout_s, interval_s):
+        return any(condition() for _ in range(10 if timeout_s else 1))
+
+    monkeypatch.setattr("parallax_walk.admin.recovery.poll_condition", poll_ten_times)
+    confirm_prompts(monkeypatch, restart_sites)
+    with pytest.raises(RecoveryError, match="needs no recovery"):
+        node.run_recover("--observe", 30)
+    assert node.authority.load_manifest().generation == 0
+
+
+def test_majority_that_is_lost_during_the_prompt_prevents_the_fence(node, monkeypatch):
+    confirm_prompts(monkeypatch, lambda: setattr(node, "reachable_sites", (0, 1)))
+    with pytest.raises(RecoveryError, match="reaches 2 of 7"):
+        node.run_recover()
+    assert node.authority.load_manifest().generation == 0
+
+
+@pytest.mark.parametrize("confirms_new_plan", [False, True])
+def test_weights_that_return_during_the_prompt_are_kept(node, monkeypatch, confirms_new_plan):
+    actions = [None, lambda: setattr(node, "surviving_step", 30)]
+    confirm_prompts(monkeypatch, *actions, *[None] * confirms_new_plan)
+    result = node.run_recover()
+    entry = node.authority.load_manifest().recovery
+    assert (entry and entry.record.weights_hash) == (b"30" if confirms_new_plan else None)
+    assert "plan has changed" in result.stderr
+
+
+def test_signed_plan_that_is_outdated_during_the_prompt_is_not_pushed(node, monkeypatch):
+    node.run_recover(answers="y\nn\n")
+    fence = node.signed
+    node.run_recover(answers="y\n")
+    node.install_manifest(fence)
+    confirm_prompts(monkeypatch, lambda: setattr(node, "surviving_step", 30))
+    with pytest.raises(RecoveryError, match="newer weights"):
+        node.run_recover()
+    assert node.signed == fence
+    node.run_recover("--yes")
+    assert node.manifest.recovery.record.weights_hash == b"30"
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_order_that_a_recovery_dropped_is_neither_shown_nor_checked(node, is_dropped):
+    first, authority = node.manifest, node.authority
+    ordered = authority.sign_successor(changes.order_rollback(first, Version(3, bytes(32), 0)))
+    node.manifest = authority.sign_successor(replace(ordered, generation=1))
+    record = node.plan_recovery().entry.record
+    entry = Entry(record.replace_fields(rollback_serial=ordered.serial * is_dropped), b"")
+    recovered = authority.sign_successor(changes.start_generation(node.manifest, entry))
+    shown = run_command("consortium", "show", "--authority", authority.directory)
+    assert shown["order"] == (None if is_dropped else "a rollback to step 3")
+    with nullcontext() if is_dropped else pytest.raises(ConfigurationError, match="not store"):
+        check_rollback_target(first, recovered, [])

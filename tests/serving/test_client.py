@@ -19,8 +19,10 @@ from typer.testing import CliRunner
 
 from parallax_walk.cli.app import app
 from parallax_walk.config.api_config import ApiKey
+from parallax_walk.config.manifest import Rollback
 from parallax_walk.errors import ConfigurationError, ParallaxError, ReadRefusedError, StorageError
 from parallax_walk.protocol.records import Entry
+from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.client import Client
 from parallax_walk.serving.step_store import StepStore
 from parallax_walk.status import RecoveryPlan
@@ -179,6 +181,27 @@ def test_timeout_ends_a_response_that_arrives_byte_by_byte(prefix):
         with pytest.raises(ParallaxError, match="timeout of 1 s"):
             Client(f"127.0.0.1:{listener.getsockname()[1]}", timeout_s=1).complete("a")
         is_finished.set()
+
+
+def test_thread_limit_of_the_client_is_explained(monkeypatch):
+    def refuse_thread(thread):
+        raise RuntimeError("can't start new thread")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse_thread)
+        with pytest.raises(ParallaxError, match=r"^the client's process cannot start a thread"):
+            Client(f"127.0.0.1:{listener.getsockname()[1]}").get_status()
+
+
+def test_upload_for_an_import_that_a_recovery_dropped_is_refused(start_server):
+    backend = FakeBackend()
+    backend.manifest = msgspec.structs.replace(
+        backend.manifest,
+        rollback=Rollback(2, Version(0, bytes(32), 0), is_import=True),
+        recovery=Entry(backend.manifest.genesis.replace_fields(rollback_serial=2), b""),
+    )
+    with pytest.raises(ConfigurationError, match="does not order this adapter"):
+        Client(start_server(backend).url).upload_weights(bytes(32), b"snapshot")
 
 
 def test_wrong_scheme_or_path_is_explained(start_server):

@@ -5,6 +5,7 @@ import msgspec
 from parallax_walk.admin.topology import list_disconnected_sites
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.manifest_lineage import check_successor
+from parallax_walk.config.recovery_histories import get_active_order
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.forks import has_same_election
@@ -121,13 +122,10 @@ def check_rollback_target(
     current: Manifest, manifest: Manifest, versions: list[VersionStatus]
 ) -> None:
     """Raise ConfigurationError if `manifest` orders a rollback to none of `versions`."""
-    if (
-        manifest.rollback is None
-        or manifest.rollback == current.rollback
-        or manifest.rollback.is_import
-    ):
+    order = get_active_order(manifest)
+    if order is None or order == current.rollback or order.is_import:
         return
-    target = manifest.rollback.version
+    target = order.version
     if not any(
         (version.step, version.weights_hash) == (target.step, target.weights_hash.hex())
         for version in versions

@@ -166,6 +166,17 @@ def create_request(client: Client, timeout_s: float) -> RecoveryRequest:
     manifest = fetch_manifest(client)
     if not is_recovery_pending(manifest):
         return create_fence_request(client, manifest)
+    return create_plan_request(client, timeout_s)
+
+
+def create_plan_request(client: Client, timeout_s: float) -> RecoveryRequest:
+    """Return the request for the plan of the generation that the node's manifest has pending."""
+    manifest = fetch_manifest(client)
+    if not is_recovery_pending(manifest):
+        raise RecoveryError(
+            f"the node's manifest {manifest.serial} awaits no recovery plan; another command may "
+            "have completed the recovery, so check `parallax status`"
+        )
     # Every reachable site may hold the newest state, so the plan waits for all of them.
     coverage = wait_for_coverage(client, manifest, timeout_s)
     if coverage.updated_count * 2 <= coverage.member_count:
@@ -175,6 +186,35 @@ def create_request(client: Client, timeout_s: float) -> RecoveryRequest:
             "`parallax recover` again"
         )
     return RecoveryRequest(manifest.genesis.hash, manifest.generation, client.plan_recovery())
+
+
+def has_same_outcome(first: RecoveryRequest, second: RecoveryRequest) -> bool:
+    """Return whether two plans keep and lose the same. Their step offsets follow the clock."""
+
+    def get_outcome(request: RecoveryRequest) -> tuple[object, ...]:
+        assert request.plan is not None
+        record = request.plan.entry.record
+        versions = record.recovery.versions if record.recovery else ()
+        return (
+            request.generation,
+            request.plan.explanation,
+            record.parent_hash,
+            record.next_acceptors,
+            record.weights_hash,
+            record.published.weights_hash,
+            {version.weights_hash for version in versions},
+        )
+
+    return get_outcome(first) == get_outcome(second)
+
+
+def check_signed_plan_current(client: Client, manifest: Manifest) -> None:
+    """Raise RecoveryError if the unpushed plan in `manifest` would abandon newer weights."""
+    if is_plan_outdated(client, fetch_manifest(client), manifest):
+        raise RecoveryError(
+            f"sites now have newer weights than the plan in manifest {manifest.serial}, so it was "
+            "not pushed; run `parallax recover` again to replace it"
+        )
 
 
 def replace_outdated_plan(request: RecoveryRequest, manifest: Manifest) -> RecoveryRequest:

@@ -29,6 +29,7 @@ from parallax_walk.cli.consortium_versions import order_rollback, pin_evaluation
 from parallax_walk.cli.reconcile import reconcile_manifests
 from parallax_walk.cli.recover import sign_recovery
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.status import PauseCause
 
 if TYPE_CHECKING:
     from parallax_walk.admin.topology import TopologyReport
@@ -176,6 +177,7 @@ def show_manifest(
     from parallax_walk.admin.members import list_members
     from parallax_walk.admin.topology import check_topology
     from parallax_walk.admin.training_plan import format_forecasts
+    from parallax_walk.config.recovery_histories import get_active_order
 
     authority = open_authority(authority_directory)
     manifest = authority.load_manifest()
@@ -192,7 +194,7 @@ def show_manifest(
         "dtype": manifest.model.dtype,
         "rank": manifest.model.rank,
         "evaluation_text_count": len(manifest.evaluation_texts),
-        "order": manifest.rollback.describe_order() if manifest.rollback else None,
+        "order": order.describe_order() if (order := get_active_order(manifest)) else None,
     }
     print_result(
         as_json,
@@ -243,6 +245,12 @@ def push_manifest(
         status = client.get_status()
     if status.has_manifest_conflict:
         raise ConfigurationError(status.pause_reason)
+    if status.pause_cause in (PauseCause.REMOVED, PauseCause.REVOKED):
+        raise ConfigurationError(
+            f"{status.site_id} has manifest {manifest.serial}, but cannot tell which members have "
+            "stored it, so repeat the push at another site's node. Its status: "
+            f"{status.pause_reason}"
+        )
     lines = [
         f"{coverage.updated_count} of {coverage.member_count} members have stored manifest "
         f"{coverage.serial}."

@@ -108,23 +108,43 @@ def recover_walk(
         if recovery.is_recovery_unfinished(client, manifest, marker_file.exists()):
             if current.recovery != manifest.recovery:
                 _confirm_request(_get_signed_request(manifest), is_confirmed, notice)
+                if not is_confirmed:
+                    recovery.check_signed_plan_current(client, manifest)
                 distribution.push_manifest(client, authority.read_signed_manifest(), force=True)
         else:
             _check_preconditions(client, force, observation_s)
 
-            def sign_and_push(request: "RecoveryRequest", notice: str = "") -> "Manifest":
+            def check_request(request: "RecoveryRequest") -> "RecoveryRequest":
                 if not are_absent_sites_stopped:
                     recovery.check_memberships_fenced(authority, request)
-                _confirm_request(request, is_confirmed, notice)
-                if request.plan is not None:
-                    write_file(marker_file, b"")
+                return request
+
+            def sign_and_push(request: "RecoveryRequest") -> "Manifest":
                 recovery.sign_request(authority, request)
                 signed = authority.read_signed_manifest()
                 return distribution.push_manifest(client, signed, force=True)
 
+            # Sites can return or fail during a prompt, so the checks are repeated after each.
             if manifest != current or not distribution.is_recovery_pending(manifest):
-                sign_and_push(recovery.create_fence_request(client, manifest), notice)
-            manifest = sign_and_push(recovery.create_request(client, timeout_s))
+                request = check_request(recovery.create_fence_request(client, manifest))
+                _confirm_request(request, is_confirmed, notice)
+                if not is_confirmed:
+                    latest = recovery.create_fence_request(client, manifest)
+                    _check_preconditions(client, force, 0 if latest == request else observation_s)
+                    check_request(latest)
+                sign_and_push(request)
+            request, notice = check_request(recovery.create_plan_request(client, timeout_s)), ""
+            while True:
+                _confirm_request(request, is_confirmed, notice)
+                if is_confirmed:
+                    break
+                latest = check_request(recovery.create_plan_request(client, timeout_s))
+                if recovery.has_same_outcome(request, latest):
+                    break
+                request = latest
+                notice = "The plan has changed with the state of the sites; confirm it again."
+            write_file(marker_file, b"")
+            manifest = sign_and_push(request)
         request = _get_signed_request(manifest)
         if current.recovery == manifest.recovery:
             print_text(f"Already signed and pushed. {_describe_request(request)}", err=True)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from parallax_walk.config.manifest import Manifest, RecoveryHistory
+from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.protocol.forks import has_other_election, is_conflict
 from parallax_walk.protocol.inventory import get_recovery_id
 from parallax_walk.protocol.records import Position, Record, RecoveryId
@@ -81,3 +81,10 @@ def set_histories(manifest: Manifest, histories: list[RecoveryHistory]) -> Manif
         earlier_recovery_positions=first.earlier_positions,
         conflicting_recoveries=tuple(others),
     )
+
+
+def get_active_order(manifest: Manifest) -> Rollback | None:
+    """Return `manifest.rollback`, unless the signed recoveries record it as dropped or done."""
+    order = manifest.rollback
+    serials = (item.entry.record.rollback_serial for item in manifest.recovery_histories)
+    return order if order is not None and order.serial > min(serials, default=0) else None

@@ -16,6 +16,7 @@ from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.adapter.export import write_peft_adapter
 from parallax_walk.adapter.weights import Weights
 from parallax_walk.config.model import ModelSpec
+from parallax_walk.config.recovery_histories import get_active_order
 from parallax_walk.errors import (
     ConfigurationError,
     CorruptDataError,
@@ -111,10 +112,8 @@ class VersionRoutes:
     async def upload_weights(self, request: web.Request) -> web.Response:
         """Accept only the weights that the authority has ordered."""
         manifest, weights_hash = self._backend.get_manifest(), request.match_info["hash"]
-        if (
-            manifest.rollback is None
-            or manifest.rollback.version.weights_hash.hex() != weights_hash
-        ):
+        order = get_active_order(manifest)
+        if order is None or order.version.weights_hash.hex() != weights_hash:
             raise ConfigurationError(
                 f"manifest {manifest.serial} does not order this adapter; run `parallax consortium "
                 "rollback --adapter` and `parallax consortium push` first"
