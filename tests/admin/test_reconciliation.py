@@ -1,12 +1,14 @@
 """What `reconcile` signs can be pushed, connects every member and locks out revoked sites."""
 
 import random
+import shutil
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes
+from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.change_validation import check_manifest
 from parallax_walk.admin.reconciliation import sign_reconciliation
 from parallax_walk.admin.topology import check_topology
@@ -139,6 +141,42 @@ def test_incoming_order_is_kept_only_above_a_canceled_order(authorities, setting
     merged, warnings = sign_reconciliation(authority, [incoming])
     assert merged.rollback == (incoming.rollback if is_kept else None)
     assert any("step 7 is withdrawn" in warning for warning in warnings) != is_kept
+
+
+def test_inherited_order_gets_no_new_serial_after_its_cancellation(authorities):
+    authority, copy = authorities
+    sign_setting(authority, "walk.publish_interval_s=5")
+    for version in (FIRST_VERSION, None):
+        incoming = sign_edit(copy, changes.order_rollback, version)
+        merged, _ = sign_reconciliation(authority, [incoming], covers_all_sites=True)
+        assert merged.rollback == incoming.rollback
+
+
+def test_order_in_a_manifest_of_the_node_gets_no_new_serial(authorities, tmp_path):
+    authority, copy = authorities
+    backup = Authority(shutil.copytree(authority.directory, tmp_path / "backup"))
+    ordered = sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    for interval_s in (5, 6):
+        sign_setting(copy, f"walk.publish_interval_s={interval_s}")
+    others = [ordered, copy.load_manifest()]
+    merged, warnings = sign_reconciliation(backup, others, covers_all_sites=True)
+    assert merged.rollback is None
+    assert any("step 3 is withdrawn" in warning for warning in warnings)
+
+
+@pytest.mark.parametrize("is_original_pushed", [False, True])
+def test_renumbered_order_is_kept_only_while_its_original_is_unpushed(
+    authorities, is_original_pushed
+):
+    authority, copy = authorities
+    ordered = sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    sign_reconciliation(authority, [copy.load_manifest()], covers_all_sites=True)
+    if is_original_pushed:
+        assert sign_reconciliation(copy, [ordered])[0].rollback == ordered.rollback
+    sign_setting(copy, "walk.publish_interval_s=6")
+    merged, _ = sign_reconciliation(authority, [copy.load_manifest()], covers_all_sites=True)
+    assert (merged.rollback is None) == is_original_pushed
 
 
 def test_canceled_order_is_not_revived(authorities):

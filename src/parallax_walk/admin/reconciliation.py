@@ -39,7 +39,8 @@ def sign_reconciliation(
             "manifest that no node has accepted"
         )
     is_unpushed = covers_all_sites and len(conflicting) == len(others)
-    new_serial = max(merged.serial, conflicting[-1].serial) + 1 if is_unpushed else None
+    own_order = _find_unpushed_order(authority, others) if is_unpushed else None
+    new_serial = max(merged.serial, conflicting[-1].serial) + 1 if own_order else None
     warnings: list[str] = []
     for incoming in conflicting:
         kept, base = merged, authority.find_ancestor(incoming)
@@ -55,6 +56,9 @@ def sign_reconciliation(
                     merged, (), get_sites_by_id(merged)[site_id].public_keys
                 )
             order = _merge_orders(kept, incoming, base, merged, new_serial)
+            if order is None or order.serial != new_serial:
+                # Any order that `merged` has from now on is one of `others`.
+                new_serial = None
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
             if order is None and incoming.rollback != (base and base.rollback):
@@ -92,6 +96,21 @@ def _list_revoked_ids(authority: Authority, manifest: Manifest | None) -> set[st
         for site in manifest.sites
         if not site.removed and authority.is_key_revoked(manifest, site)
     }
+
+
+def _find_unpushed_order(authority: Authority, others: Sequence[Manifest]) -> Rollback | None:
+    """Return the current order if this directory issued it, and none of `others` inherited it."""
+    if (order := authority.load_manifest().rollback) is None:
+        return None
+    if authority.load_earlier_manifest(order.serial).rollback != order:
+        return None
+    for base in map(authority.find_ancestor, others):
+        if base is None or base.serial >= order.serial:
+            return None
+        # `order` may be that of `base` under the serial of an earlier reconciliation.
+        if base.rollback is not None and base.rollback.version == order.version:
+            return None
+    return order
 
 
 def _merge_orders(
