@@ -1,4 +1,4 @@
-# A rebuilt site enrols again if no copy of its enrolment survives
+# A rebuilt site enrolled again if no copy of its enrolment survived (partly open)
 
 **Found by** an independent test of the enrolment fixes. In each case a site declined "privacy off", lost its enrolment file, and
 then released updates without noise:
@@ -7,10 +7,20 @@ then released updates without noise:
 2. It had run only release 0.4.0, which kept no copies, and had made no update.
 3. The authority was restored with all sites, to before privacy was first tightened and then weakened.
 
-**Cause.** A site without an entry waits only after a lossy recovery or a new index, and only if the manifest shows a weakening.
-In the third case no file shows one.
+**Cause.** A site without an entry waited only after a lossy recovery or a new index. Otherwise the missing entry counted as proof that it was new.
 
-**Open.** Waiting whenever the manifest shows a weakening would close the first two. It was not tried: it also stops founders
-whose privacy settings were changed before their first start, and every site that 0.4.0 enrolled and that has not started.
+**Fix.** Such a site also waits if privacy was weakened between its addition and the manifest that it starts with. That closes the first two cases.
+Its status gives the settings that accept the manifest, and `consortium set` says that sites that have not started may need them.
 
-**Tests.** The two expected failures in `tests/node/test_consent.py`.
+**Failed attempt.** Waiting whenever the current manifest shows a weakening would also stop a new site that has the stricter manifest,
+even after the change is undone.
+
+**Cost.** A site that first starts with such a manifest must set its limits in `node.toml`. Every change that 0.4.0
+signed counts as a weakening, because its manifests record none.
+
+**What no fix can detect.** In the third case, every file of the site, the members and the authority equals that of a consortium that never had the
+stricter manifest. Any rule that stops the site also stops every founder of that consortium, so no site could train on defaults. The same holds for a site
+that is rebuilt with an older and weaker manifest than its first: without a copy, it equals a site that first starts with that manifest.
+
+**Tests.** `test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee` and the two tests after it, and the expected failure
+in `tests/node/test_consent.py`.

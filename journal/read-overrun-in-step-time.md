@@ -19,5 +19,10 @@ keeps its thread and its snapshot until the worker ends.
 a step that ends on time whatever stalls also does so if every read stalls, and nothing may then set it apart from a healthy one. That site would spend its lifetime
 budget on noise and report on empty samples, which [an attempt without a limit showed](stalled-disk-gives-empty-sample.md).
 
+**Failed attempt: failing closed.** A prototype gave up at the end of the reserve and released nothing. With 64 units it took 0.30 s whether three or four of them
+stalled, but finished 20 of 20 samples with three and none with four. Members see whether a visit yields an update, so the same bit leaks, and the site loses its turn.
+Every fixed limit has such a pair of stores. A random limit, as for overflow, would need one unit to change the number of stalled units by a bounded amount.
+A disk gives no such bound: one unit's notes decide on which pages all later notes lie.
+
 **Test.** `test_sample_whose_reading_overran_is_not_used`, `test_disk_that_stalls_on_one_note_does_not_show_in_the_duration` and
 `test_disk_that_stalls_on_a_few_notes_of_a_large_sample_does_not_overrun`. An expected failure after it shows many stalls.

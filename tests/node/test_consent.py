@@ -1,12 +1,15 @@
 """No manifest weakens a site's privacy below its enrolment, unless its node.toml agrees."""
 
+import re
 import shutil
+import tomllib
 from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
 from parallax_walk.admin import changes, doctor
+from parallax_walk.admin.change_validation import check_manifest
 from parallax_walk.config.model import TrainingSettings
 from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.notes_config import NotesConfig
@@ -131,7 +134,7 @@ def test_site_that_is_new_to_the_walk_enrols_with_its_manifest():
 
 @pytest.mark.parametrize("is_recovered_first", [False, True])
 def test_site_whose_visits_a_restore_erased_does_not_enrol_again(is_recovered_first):
-    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False, True)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
     backups, others = simulation.create_backups(), simulation.list_others([site])
     simulation.wait_for_saves(24)
@@ -151,11 +154,12 @@ def test_site_whose_visits_a_restore_erased_does_not_enrol_again(is_recovered_fi
 
 
 def test_moved_site_does_not_enrol_again():
-    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
+    simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False, True)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
     engine, consent = simulation.hosts[site].engine, Consent(NodeConfig("moved"), current)
     site_id = simulation.get_site_id(site)
-    engine.context.set_manifest(changes.update_site(simulation.manifest, site_id, move_count=1))
+    moved = changes.update_site(simulation.manifest, site_id, move_count=1)
+    engine.context.set_manifest(replace(moved, serial=3))
     EnrolmentBackup(consent, engine, lambda enrolment: None).start()
     assert "enrolment is lost" in consent.get_refusal(simulation.manifest)
 
@@ -221,7 +225,6 @@ def test_site_whose_guarantee_was_never_weakened_enrols_after_a_recovery():
     assert consent.get_refusal(simulation.manifest) is None
 
 
-@pytest.mark.xfail(strict=True, reason="only a recovery or a new index counts as a lost entry")
 def test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee():
     simulation = ScriptedSimulation(12)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
@@ -231,6 +234,42 @@ def test_rebuilt_site_waits_if_a_restored_minority_had_its_guarantee():
     engine.context.set_manifest(replace(simulation.manifest, serial=3))
     EnrolmentBackup(consent, engine, lambda enrolment: None).start()
     assert not consent.has_limits
+
+
+@pytest.mark.parametrize("is_started_first", [False, True])
+def test_site_enrols_only_with_a_manifest_from_before_the_weakening(tmp_path, is_started_first):
+    authority = create_consortium(tmp_path, 4)
+    for epsilon, is_started in ((4, is_started_first), (7, True)):
+        assignments = [f"training.privacy.epsilon={epsilon}"]
+        authority.sign_successor(changes.set_settings(authority.load_manifest(), assignments))
+        if is_started:
+            enrolment = record_enrolment(create_config(tmp_path, authority))
+    simulation, consent = ScriptedSimulation(12), Consent(NodeConfig("s0"), enrolment)
+    [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])
+    engine = simulation.hosts[site].engine
+    engine.context.set_manifest(replace(simulation.manifest, serial=3))
+    EnrolmentBackup(consent, engine, lambda enrolment: None).start()
+    expected = (True, 4) if is_started_first else (False, 7)
+    assert (consent.has_limits, consent.enrolment.epsilon) == expected
+
+
+@pytest.mark.parametrize("assignment", ["enabled=false", "epsilon=12.0000001", "delta=1e-6"])
+def test_founder_is_told_how_to_accept_a_weakening_before_its_first_start(tmp_path, assignment):
+    authority = create_consortium(tmp_path, 4)
+    first = authority.load_manifest()
+    changed = changes.set_settings(first, [f"training.privacy.{assignment}"])
+    assert any("not started yet" in warning for warning in check_manifest(first, changed))
+    manifest, config = authority.sign_successor(changed), create_config(tmp_path, authority)
+    assert first.is_privacy_unweakened("s0") and not manifest.is_privacy_unweakened("s0")
+
+    def get_refusal(**limits):
+        participation = ParticipationConfig(**limits)
+        consent = Consent(replace(config, participation=participation), record_enrolment(config))
+        consent.is_enrolment_lost = True
+        return consent.get_refusal(manifest)
+
+    settings = re.search("set (.*) under", get_refusal())[1].replace(" and ", "\n")
+    assert get_refusal(**tomllib.loads(settings)) is None
 
 
 @pytest.mark.xfail(strict=True, reason="the restore erases the manifests that show the weakening")

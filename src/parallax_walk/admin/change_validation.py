@@ -53,6 +53,11 @@ def check_manifest(
         if item not in known:
             _check_range(*item)
     warnings = describe_weakened_privacy(current, changed) if current else []
+    if warnings:
+        warnings.append(
+            "sites may have to agree under [participation] in node.toml before they train, "
+            "including every site that has not started yet"
+        )
     if current is None or changed.training != current.training:
         _check_finest_grid(changed)
         warnings += check_training(changed.training, changed.model)

@@ -205,8 +205,8 @@ def list_unweakened_site_ids(parents: Sequence[Manifest], changed: Manifest) -> 
         site_ids = {site.site_id for site in parent.sites}
         if describe_weakened_privacy(parent, changed):
             excluded |= site_ids
-        elif parent.serial > 1:
-            excluded |= site_ids.difference(parent.unweakened_site_ids)
+        else:
+            excluded |= {item for item in site_ids if not parent.is_privacy_unweakened(item)}
     return tuple(site.site_id for site in changed.sites if site.site_id not in excluded)
 
 

@@ -134,6 +134,10 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def identifier(self) -> ManifestIdentifier:
         return ManifestIdentifier(self.serial, self.digest)
 
+    def is_privacy_unweakened(self, site_id: str) -> bool:
+        """Return whether no manifest since the addition of `site_id` can have been stricter."""
+        return self.serial == 1 or site_id in self.unweakened_site_ids
+
     @property
     def started_generation(self) -> int:
         return max((item.entry.record.generation for item in self.recovery_histories), default=0)

@@ -25,6 +25,8 @@ class Enrolment(msgspec.Struct, frozen=True, omit_defaults=True):
     delta: float
     # False while the site may have run with an earlier manifest, and have lost the record of it.
     is_confirmed: bool = True
+    # Whether an unconfirmed guarantee is from a manifest that lists the site as unweakened.
+    precedes_weakening: bool = False
 
     @property
     def guarantee(self) -> Guarantee:
@@ -64,11 +66,7 @@ class Consent:
         if not self.has_notes:
             return None
         if self.is_enrolment_lost and not self.has_limits:
-            return (
-                "the privacy guarantee of this site's enrolment is lost, so it does not train; put "
-                "back privacy-budget.enrolment.toml, or set max_epsilon and max_delta, or "
-                "requires_privacy = false, under [participation] in node.toml, and restart the node"
-            )
+            return _describe_missing_enrolment(manifest)
         if not self.requires_privacy:
             return None
         if not privacy.enabled:
@@ -109,13 +107,19 @@ def load_enrolment(config: NodeConfig) -> Enrolment:
     oldest = min(manifests, key=lambda manifest: manifest.serial)
     genesis_hash, privacy = oldest.genesis.hash.hex(), oldest.training.privacy
     guarantee = Guarantee(privacy.enabled, privacy.epsilon, privacy.delta)
+    precedes_weakening = oldest.is_privacy_unweakened(config.site_id)
     if (path := _get_enrolment_path(config)).exists():
         recorded = load_toml(path, Enrolment)
         if recorded.genesis_hash == genesis_hash:
             if recorded.is_confirmed:
                 return recorded
             guarantee = guarantee.select_stricter(recorded.guarantee)
-    return Enrolment(genesis_hash, *guarantee, is_confirmed=oldest.serial == 1)
+            precedes_weakening |= recorded.precedes_weakening
+    if oldest.serial == 1:
+        return Enrolment(genesis_hash, *guarantee)
+    return Enrolment(
+        genesis_hash, *guarantee, is_confirmed=False, precedes_weakening=precedes_weakening
+    )
 
 
 def record_enrolment(config: NodeConfig) -> Enrolment:
@@ -139,6 +143,18 @@ def store_enrolment(config: NodeConfig, enrolment: Enrolment) -> None:
 
 def _get_enrolment_path(config: NodeConfig) -> Path:
     return Path(config.notes.privacy_budget_file).with_suffix(".enrolment.toml")
+
+
+def _describe_missing_enrolment(manifest: Manifest) -> str:
+    privacy, settings = manifest.training.privacy, "requires_privacy = false"
+    if privacy.enabled:
+        settings = f"max_epsilon = {privacy.epsilon} and max_delta = {privacy.delta}"
+    return (
+        "this site's enrolment is lost or was never recorded, and earlier manifests may have had "
+        f"stricter privacy, so it does not train; to accept manifest {manifest.serial}, set "
+        f"{settings} under [participation] in node.toml, or else put back an earlier "
+        "privacy-budget.enrolment.toml, and restart the node"
+    )
 
 
 def _describe_objection(manifest: Manifest, change: str, setting: str) -> str:

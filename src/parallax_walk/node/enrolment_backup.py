@@ -61,11 +61,13 @@ class EnrolmentBackup:
             site.context.request_poll()
 
     def _may_have_lost_stricter_entry(self) -> bool:
-        """Return whether a recovery or a new index may have erased a stricter enrolment."""
+        """Return whether the site may have run under a stricter manifest without a record."""
         context = self._site.context
         site, anchor = context.manifest.sites[context.site], self._site.replica.anchor
-        if site.site_id in context.manifest.unweakened_site_ids:
+        if context.manifest.is_privacy_unweakened(site.site_id):
             return False
+        if not self._consent.enrolment.precedes_weakening:
+            return True
         return site.move_count > 0 or anchor.lossy_generation > site.joined_generation
 
     def _has_trained(self) -> bool:
