@@ -76,11 +76,40 @@ def test_witness_keeps_its_history_despite_later_elections(
     assert simulation.event_counts["fork_detected"] == len(simulation.sites)
 
 
-@pytest.mark.parametrize("keeps_elections", [False, True])
-def test_witness_keeps_its_state_to_itself_if_no_row_can_decide(monkeypatch, keeps_elections):
+@pytest.mark.parametrize("keeps_witness_history", [False, True])
+def test_other_election_in_the_anchor_slot_raises_the_alarm(monkeypatch, keeps_witness_history):
+    simulation, anchor = create_fork(
+        monkeypatch, HIDING_ELECTION_COUNT, retained_version_count=1000
+    )
+    witness, others = simulation.witness, simulation.others
+    delete_all_rows(simulation, others, keeps_elections=True)
+    simulation.start_site(witness)
+    simulation.loop.run_for(10)
+    assert simulation.event_counts["fork_detected"] == len(simulation.sites)
+    simulation.stop_sites(simulation.sites)
+    simulation.start_sites(simulation.sites)
+    assert {simulation.get_pause(site).cause for site in simulation.sites} == {PauseCause.FORK}
+    simulation.loop.run_for(5)
+    assert simulation.hosts[witness].engine.replica.anchor == anchor
+
+    chosen, abandoned = (witness, others[0]) if keeps_witness_history else (others[0], witness)
+    kept_versions = list_versions(simulation, chosen)
+    abandoned_versions = list_versions(simulation, abandoned) - kept_versions
+    abandoned_hashes = list_stored_hashes(simulation, [abandoned])
+    assert kept_versions and abandoned_versions and abandoned_hashes
+    recover_through_site(simulation, monkeypatch, chosen)
+    simulation.loop.run_for(20)
+    assert kept_versions <= list_versions(simulation, chosen)
+    assert abandoned_hashes.isdisjoint(list_stored_hashes(simulation, [chosen]))
+    for site in simulation.sites:
+        assert simulation.hosts[site].engine.replica.has_rejoined
+        assert abandoned_versions.isdisjoint(list_versions(simulation, site))
+
+
+def test_witness_keeps_its_state_to_itself_if_no_row_can_decide(monkeypatch):
     simulation, anchor = create_fork(monkeypatch, HIDING_ELECTION_COUNT)
     witness, others = simulation.witness, simulation.others
-    delete_all_rows(simulation, others, keeps_elections)
+    delete_all_rows(simulation, others)
     own_hashes = list_stored_hashes(simulation, [witness])
     simulation.start_site(witness)
     simulation.loop.run_for(30)

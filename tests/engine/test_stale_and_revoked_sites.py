@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from parallax_walk.protocol.inputs import ReceiveProposal
+from parallax_walk.engine.messages import PreVoteRequest, Propose
+from parallax_walk.protocol.messages import Commit, PromiseRequest
+from parallax_walk.protocol.records import Ballot
 from parallax_walk.status import PauseCause
 from tests.engine.test_hidden_forks import HIDING_ELECTION_COUNT, delete_all_rows
 from tests.simulator.scripted import ScriptedSimulation
@@ -71,18 +73,21 @@ def test_empty_site_ignores_an_isolated_neighbor_that_considers_itself_caught_up
     wait_for_rejoin(simulation, empty_site)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a proposal teaches its certificate at once"
-)
-def test_empty_site_ignores_the_proposal_of_a_stale_holder():
+@pytest.mark.parametrize("message_type", [Propose, Commit, PromiseRequest, PreVoteRequest])
+def test_empty_site_ignores_the_messages_of_a_stale_holder(message_type):
     simulation, empty_site = create_simulation_with_stale_site(), 1
-    proposal = simulation.hosts[STALE_SITE].engine.replica.latest
+    stale = simulation.hosts[STALE_SITE].engine.replica
+    message = {
+        Propose: Propose(stale.latest, is_repeat=True),
+        Commit: Commit(stale.committed),
+        PromiseRequest: PromiseRequest(stale.committed, Ballot(9, STALE_SITE, 1), ()),
+        PreVoteRequest: PreVoteRequest(1, stale.committed),
+    }[message_type]
     wipe_site(simulation, empty_site)
     simulation.set_isolated([empty_site], True)
     simulation.start_site(empty_site)
     simulation.loop.run_for(1)
-    replica = simulation.hosts[empty_site].engine.replica
-    replica.apply_input(ReceiveProposal(STALE_SITE, proposal, is_repeat=True))
+    simulation.hosts[empty_site].engine.context.network._dispatch(STALE_SITE, message)
     simulation.set_isolated([empty_site], False)
     wait_for_rejoin(simulation, empty_site)
 
@@ -148,9 +153,6 @@ def test_emptying_a_stale_acceptor_restores_the_quorum_as_the_status_says():
     simulation.expect_resumption()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a neighbor's status ends being caught up"
-)
 def test_stale_site_behind_a_stale_neighbor_leaves_the_route():
     simulation, absent_sites = ScriptedSimulation(7), (STALE_SITE, 1)
     simulation.set_isolated(absent_sites, True)
@@ -158,9 +160,15 @@ def test_stale_site_behind_a_stale_neighbor_leaves_the_route():
     endpoints = [simulation.links.endpoints[STALE_SITE][site] for site in range(2, 7)]
     simulation.links.set_cut([*endpoints, *(item.peer for item in endpoints)], False)
     simulation.loop.run_for(30)
-    if simulation.get_status(1).reachable_count != 7:
-        pytest.fail("site 1 does not reach all sites through STALE_SITE")
-    assert not simulation.get_status(1).is_caught_up
+    assert simulation.get_status(1).reachable_count == 7
+    assert "has the ledger rows" in simulation.get_pause(1).reason
+    replica, epoch = simulation.hosts[1].engine.replica, simulation.checker.chosen[-1].epoch
+    assert not simulation.loop.run_until(lambda: replica.is_caught_up, 15)
+    assert simulation.checker.chosen[-1].epoch == epoch
+    for site in absent_sites:
+        wipe_site(simulation, site)
+        simulation.start_site(site)
+        wait_for_rejoin(simulation, site)
 
 
 def test_revoked_site_reports_its_revocation():

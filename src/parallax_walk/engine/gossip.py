@@ -9,7 +9,7 @@ from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
-from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict, is_root
+from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict, is_first_history, is_root
 from parallax_walk.protocol.inputs import CatchUp
 from parallax_walk.protocol.records import Record
 
@@ -92,9 +92,7 @@ class Gossip:
                     )
 
     def _is_first_certificate(self, status: NeighborStatus) -> bool:
-        """Return whether adopting `status` would bind this site to a history for the first time."""
-        own, other = self._replica.anchor, status.committed.anchor
-        return is_root(own) and not is_root(other) and other.position > own.position
+        return is_first_history(self._replica.anchor, status.committed.anchor)
 
     def _is_current(self, newest: NeighborStatus) -> bool:
         """Return False while `newest` may predate every ledger row, and so could not be left."""
@@ -111,7 +109,8 @@ class Gossip:
         """Return whether this site knows as much as a caught-up neighbor, or as a majority."""
         position, topology = self._replica.anchor.position, self._context.topology
         statuses = [status for _, status in self._neighbors.list_statuses()]
-        if any(is_ancestry_hidden(self._replica.anchor, s.committed.anchor) for s in statuses):
+        anchors = self._neighbors.get_anchors().values()
+        if any(is_ancestry_hidden(self._replica.anchor, anchor) for anchor in anchors):
             return False
         if any(map(self._is_first_certificate, statuses)):
             return False

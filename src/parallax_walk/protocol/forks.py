@@ -17,6 +17,15 @@ class Fork(msgspec.Struct, frozen=True, array_like=True):
 
     own_row: LedgerRow
     other_row: LedgerRow
+    # That of the ancestor of `other_row` in the slot of `own_row`, if the record does not list it.
+    other_election_id: int | None = None
+
+    @property
+    def has_conflict(self) -> bool:
+        own, other = self.own_row.record, self.other_row.record
+        if is_ancestry_hidden(own, other):
+            return self.other_election_id not in (None, own.election_id)
+        return is_conflict(own, other)
 
 
 def is_conflict(first: Record, second: Record) -> bool:
@@ -43,6 +52,11 @@ def is_root(record: Record) -> bool:
     """Return whether a site at `record` may adopt any later certificate of its generation."""
     # Every record of a generation extends its root, and nothing is lost before the walk starts.
     return record.kind is Kind.RECOVER or not record.has_walk_started
+
+
+def is_first_history(anchor: Record, other: Record) -> bool:
+    """Return whether adopting `other` would bind a site at `anchor` to its first history."""
+    return is_root(anchor) and not is_root(other) and other.position > anchor.position
 
 
 def is_ancestry_hidden(older: Record, newer: Record) -> bool:

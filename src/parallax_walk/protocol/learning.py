@@ -4,7 +4,7 @@ from parallax_walk.errors import UnknownSiteError
 from parallax_walk.protocol.acceptor import learn_commit
 from parallax_walk.protocol.chain import Chain, create_root_chain, get_term_id
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.forks import Fork, is_ancestry_hidden, is_conflict
+from parallax_walk.protocol.forks import Fork, is_ancestry_hidden, is_conflict, is_first_history
 from parallax_walk.protocol.outputs import AdvertiseVoter, Ready
 from parallax_walk.protocol.records import (
     INITIAL_BALLOT,
@@ -23,6 +23,18 @@ def learn_chain(ready: Ready, environment: Environment, chain: Chain) -> bool:
     """Adopt the anchor of a peer's `chain` if it is newer. Return False if `chain` is refused."""
     ready.is_chain_refused = not _learn_anchor(ready, environment, chain)
     return not ready.is_chain_refused
+
+
+def learn_unrequested_chain(ready: Ready, environment: Environment, chain: Chain) -> bool:
+    """Like `learn_chain`, but an empty site that is catching up refuses its first certificate.
+
+    The sender's anchor may predate every ledger row, and the site could then never leave it.
+    """
+    state = ready.state
+    if not state.is_caught_up and chain.entries and is_first_history(state.anchor, chain.anchor):
+        ready.is_chain_refused = True
+        return False
+    return learn_chain(ready, environment, chain)
 
 
 def check_certificate(environment: Environment, record: Record, certificate: Certificate) -> None:
@@ -76,8 +88,8 @@ def install_manifest(ready: Ready, generation: int, recovery: Entry | None) -> N
 
 def record_fork(ready: Ready, fork: Fork) -> None:
     """Stop for the rest of the generation, if `fork` shows two histories of it."""
-    state, own, other = ready.state, fork.own_row.record, fork.other_row.record
-    if state.fork is None and own.generation == state.anchor.generation and is_conflict(own, other):
+    state, own = ready.state, fork.own_row.record
+    if state.fork is None and own.generation == state.anchor.generation and fork.has_conflict:
         ready.update_state(fork=fork)
 
 

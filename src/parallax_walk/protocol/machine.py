@@ -85,7 +85,7 @@ def _receive_message(
         case messages.Votes():
             saves.receive_votes(ready, environment, origin, message)
         case messages.Commit():
-            learning.learn_chain(ready, environment, message.committed)
+            learning.learn_unrequested_chain(ready, environment, message.committed)
         case messages.ReadIndexRequest():
             reads.receive_request(ready, environment, origin, message)
         case messages.ReadIndexReply():

@@ -36,7 +36,7 @@ def start_process(ready: Ready, stored_identity: Identity) -> None:
 
 
 def check_ancestry(ready: Ready, anchors: Mapping[int, Record]) -> None:
-    """Ask the neighbors whose anchors hide their ancestry, and take no part meanwhile."""
+    """Ask the sites whose anchors hide their ancestry, and take no part meanwhile."""
     anchor = ready.state.anchor
     ahead = [site for site, record in anchors.items() if is_ancestry_hidden(anchor, record)]
     if ahead and ready.state.fork is None:
@@ -55,15 +55,20 @@ def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryRepl
     rows = [row for row in reply.rows if row.record.slot >= anchor.slot]
     # The records that follow one election form a single line.
     has_same_election = (reply.slot, reply.election_id) == (anchor.slot, anchor.election_id)
+    anchor_row = LedgerRow(anchor, state.committed.certificate)
     if conflicts := [row for row in rows if is_conflict(anchor, row.record)]:
         # Only a row with votes proves the fork to other sites.
         row = min(conflicts, key=lambda row: row.signed_certificate is None)
         if row.signed_certificate is not None:
             check_certificate(environment, row.record, row.signed_certificate)
-        record_fork(ready, Fork(LedgerRow(anchor, state.committed.certificate), row))
+        record_fork(ready, Fork(anchor_row, row))
     elif has_same_election or any(is_same_history(anchor, row.record) for row in rows):
         check_certificate(environment, committed.anchor, committed.certificate)
         commit_chain(ready, committed.get_prefix(1))
+    elif reply.slot == anchor.slot and reply.election_id is not None:
+        check_certificate(environment, committed.anchor, committed.certificate)
+        other_row = LedgerRow(committed.anchor, committed.certificate)
+        record_fork(ready, Fork(anchor_row, other_row, reply.election_id))
     elif reply.slot == anchor.slot and state.unconfirmed_hash != anchor.hash:
         ready.update_state(unconfirmed_hash=anchor.hash)
 

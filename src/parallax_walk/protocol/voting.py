@@ -6,7 +6,7 @@ from parallax_walk.protocol.acceptor import accept_proposal, promise_ballot
 from parallax_walk.protocol.chain import Proposal, get_term_id
 from parallax_walk.protocol.committees import is_committee_too_small
 from parallax_walk.protocol.environment import Environment
-from parallax_walk.protocol.learning import learn_chain
+from parallax_walk.protocol.learning import learn_unrequested_chain
 from parallax_walk.protocol.messages import Commit, Promise, PromiseRequest, Reject
 from parallax_walk.protocol.outputs import Ready, RecordHeartbeat, Send, SendVotes
 from parallax_walk.protocol.records import Ballot
@@ -31,7 +31,7 @@ def receive_proposal(
     ready: Ready, environment: Environment, origin: int, proposal: Proposal, is_repeat: bool
 ) -> None:
     """Remember `proposal`. As an acceptor, reject it if it is fenced, or repeat its votes."""
-    if not learn_chain(ready, environment, proposal.chain):
+    if not learn_unrequested_chain(ready, environment, proposal.chain):
         return
     ready.state = state = observe_proposal(ready.state, proposal)
     rebased = proposal.rebase(state.committed)
@@ -77,7 +77,9 @@ def receive_promise_request(
 
     A resumption admits exactly the processes that it names as participants.
     """
-    if request.ballot.site != origin or not learn_chain(ready, environment, request.committed):
+    if request.ballot.site != origin:
+        return
+    if not learn_unrequested_chain(ready, environment, request.committed):
         return
     state = ready.state
     # The ballot of a candidate that is behind may belong to a closed term.

@@ -7,6 +7,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.routing.neighbors import Neighbors
 from parallax_walk.errors import ParallaxError
+from parallax_walk.protocol.forks import is_ancestry_hidden
 from parallax_walk.protocol.inputs import CheckAncestry
 from parallax_walk.protocol.messages import AncestryReply, ForkProof
 from parallax_walk.protocol.outputs import RequestAncestry
@@ -24,26 +25,49 @@ class ForkChecks:
         self._elections = ElectionHistory(context, replica)
         self._requested_at = self._proof_sent_at = float("-inf")
         context.network.subscribe(AncestryRequest, self._receive_request)
+        context.network.subscribe(AncestryReply, self._receive_reply)
         replica.subscribe(RequestAncestry, self._send_request)
 
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
-        anchors = {site: item.committed.anchor for site, item in self._neighbors.list_statuses()}
+        distant = self._neighbors.distant_anchor
+        if distant is not None and not self._context.topology.is_running(distant[0]):
+            self._neighbors.distant_anchor = None
+        anchors = self._neighbors.get_anchors()
         if any(anchor.election_slot > replica.anchor.slot for anchor in anchors.values()):
             replica.apply_input(CheckAncestry(anchors))
+        if replica.fork is None and self._may_be_stale():
+            self._send_request(RequestAncestry((), replica.anchor.slot))
         if replica.fork is not None and now - self._proof_sent_at >= timeouts.NOTICE_INTERVAL_S:
             self._proof_sent_at = now
             proof = ForkProof(replica.fork)
             self._context.network.send_to_neighbors(self._neighbors.list_live(), proof)
+
+    def _may_be_stale(self) -> bool:
+        """Return whether the anchor does not advance, and a neighbor cannot catch up."""
+        known = self._context.topology.advertisements
+        idle_s = self._context.get_time() - self._replica.committed_at
+        return idle_s > timeouts.MIN_SILENCE_TIMEOUT_S and any(
+            site in known and known[site].is_stale for site in self._neighbors.statuses
+        )
+
+    def _receive_reply(self, origin: int, reply: AncestryReply) -> None:
+        topology, entries = self._context.topology, reply.committed.entries
+        is_distant = origin in topology.advertisements and origin not in self._neighbors.statuses
+        if is_distant and entries and is_ancestry_hidden(self._replica.anchor, entries[0].record):
+            self._neighbors.distant_anchor = topology.get_holder(origin), entries[0].record
+            self._context.request_poll()
 
     def _send_request(self, request: RequestAncestry) -> None:
         context, now = self._context, self._context.get_time()
         if now - self._requested_at >= timeouts.SURVEY_RESEND_INTERVAL_S:
             self._requested_at = now
             message = AncestryRequest(request.slot)
-            context.network.send_to_neighbors(request.neighbors, message)
-            distant_sites = sorted(context.topology.get_view().durable - {*request.neighbors})
-            if distant_sites and self._replica.state.unconfirmed_hash == self._replica.anchor.hash:
+            neighbors = [site for site in request.neighbors if site in self._neighbors.statuses]
+            context.network.send_to_neighbors(neighbors, message)
+            distant_sites = sorted(context.topology.get_view().durable - {context.site, *neighbors})
+            is_unconfirmed = self._replica.state.unconfirmed_hash == self._replica.anchor.hash
+            if distant_sites and (is_unconfirmed or not neighbors):
                 context.network.send(context.random.choice(distant_sites), message)
 
     def _receive_request(self, origin: int, request: AncestryRequest) -> None:

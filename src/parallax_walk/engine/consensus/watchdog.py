@@ -5,6 +5,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import PreVoteGrant, PreVoteRequest, Resign
 from parallax_walk.engine.weights.store import WeightStore
+from parallax_walk.protocol.inputs import Receive
 from parallax_walk.protocol.messages import Commit
 from parallax_walk.protocol.outputs import RecordHeartbeat
 from parallax_walk.protocol.records import Ballot, Holder
@@ -115,7 +116,7 @@ class Watchdog:
 
     def _receive_pre_vote_request(self, origin: int, request: PreVoteRequest) -> None:
         replica, network = self._replica, self._context.network
-        if not replica.learn_chain(request.committed):
+        if replica.apply_input(Receive(origin, Commit(request.committed))).is_chain_refused:
             return
         state, candidate_ballot = replica.state, self.get_candidate_ballot()
         is_retry = candidate_ballot is not None and candidate_ballot.site == origin
