@@ -17,12 +17,11 @@ A change of the record's size then made the test fail: when the partition ended,
 It relayed the majority's advertisements before it found itself behind. A site that saw a certificate while it lacked a
 majority now waits 2 s more.
 
+A stale holder that resumed from a suspension could still teach its certificate, in a proposal, a commit or a request for votes.
+A site without a history now ignores those until it has caught up. It could not have answered them anyway.
+
 **Rejected.** Letting the site drop a history that it has only copied. It would have to tell the copied rows and versions from its own, across restarts.
 
 **Cost.** An empty site in a minority no longer catches up from a neighbor, so it answers no read with `min_step` there.
-
-**Still open.** Protocol messages teach certificates at once, so a stale holder that resumes from a suspension can repeat its last proposal to an empty acceptor.
-Requests for votes do the same. It needs a site that no row and no [list of elections](absent-site-never-caught-up.md) reaches. Nothing is lost,
-and emptying both sites ends it. `test_empty_site_ignores_the_proposal_of_a_stale_holder` is an expected failure.
 
 **Tests.** `test_empty_site_*` in `tests/engine/test_stale_and_revoked_sites.py`.
