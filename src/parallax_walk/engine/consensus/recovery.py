@@ -125,7 +125,7 @@ class RecoveryPlanner:
             if get_recovery_id(history.entry.record) == get_recovery_id(self._replica.anchor)
         ]
         rows.sort(key=lambda row: row.record.slot)
-        return self._replica.state.fork or (Fork(*rows[:2]) if len(rows) > 1 else None)
+        return self._replica.state.fork or (Fork(rows[0], rows[1]) if len(rows) > 1 else None)
 
     def _find_unverified_ledger(self, survey: Survey) -> ConfigurationError | None:
         """Return an error if a plan would abandon a newer ledger that this site cannot adopt."""
