@@ -89,6 +89,12 @@ def test_member_keeps_the_link_that_replaced_its_removed_neighbor(authorities):
     assert merged.sites[7].address == "new:1"
 
 
+def create_status(site_id, reachable_count):
+    return SimpleNamespace(
+        site_id=site_id, is_caught_up=True, member_count=8, reachable_count=reachable_count
+    )
+
+
 @pytest.mark.parametrize("has_incoming_order", [False, True])
 @pytest.mark.parametrize("reachable_count", [7, 8])
 def test_own_order_is_kept_only_if_no_member_has_seen_it(
@@ -102,11 +108,12 @@ def test_own_order_is_kept_only_if_no_member_has_seen_it(
     monkeypatch.setattr(
         Client, "list_signed_manifests", lambda _: [copy.manifest_file.read_bytes()]
     )
-    status = SimpleNamespace(is_caught_up=True, member_count=8, reachable_count=reachable_count)
-    monkeypatch.setattr(Client, "get_status", lambda _: status)
+    monkeypatch.setattr(Client, "get_status", lambda _: create_status("s0", reachable_count))
+    monkeypatch.setattr("time.sleep", lambda duration_s: None)
     result = run_command("consortium", "reconcile", "--authority", authority.directory)
     merged, outcome = authority.load_manifest(), "kept" if reachable_count == 8 else "withdrawn"
     assert any(f"step 3 is {outcome}" in warning for warning in result["warnings"])
+    assert any("step 7 is withdrawn" in item for item in result["warnings"]) == has_incoming_order
     if outcome == "kept":
         assert (merged.rollback.version, merged.rollback.serial) == (FIRST_VERSION, merged.serial)
         shown = run_command("consortium", "show", "--authority", authority.directory)
@@ -177,6 +184,43 @@ def test_renumbered_order_is_kept_only_while_its_original_is_unpushed(
     sign_setting(copy, "walk.publish_interval_s=6")
     merged, _ = sign_reconciliation(authority, [copy.load_manifest()], covers_all_sites=True)
     assert (merged.rollback is None) == is_original_pushed
+
+
+@pytest.mark.parametrize("event", ["manifest_arrival", "failover"])
+def test_order_is_withdrawn_if_the_first_answer_hides_its_push(authorities, monkeypatch, event):
+    authority, copy = authorities
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    signed_manifests, statuses = [copy.read_signed_manifest()], [create_status("s0", 8)]
+
+    def list_signed_manifests(client):
+        if event == "failover":
+            statuses.append(create_status("s1", 1))
+        return list(signed_manifests)
+
+    def advance_time(duration_s):
+        if event == "manifest_arrival":
+            signed_manifests.append(authority.read_signed_manifest())
+
+    monkeypatch.setattr(Client, "list_signed_manifests", list_signed_manifests)
+    monkeypatch.setattr(Client, "get_status", lambda _: statuses[-1])
+    monkeypatch.setattr("time.sleep", advance_time)
+    run_command("consortium", "reconcile", "--authority", authority.directory)
+    assert authority.load_manifest().rollback is None
+
+
+def test_renumbered_order_is_not_adopted_by_a_copy_that_had_its_original(authorities):
+    authority, copy = authorities
+    earlier = sign_edit(authority, changes.set_settings, ["walk.publish_interval_s=5"])
+    ordered = sign_edit(copy, changes.order_rollback, FIRST_VERSION)
+    assert sign_reconciliation(authority, [ordered])[0].rollback == ordered.rollback
+    sign_edit(authority, changes.order_rollback, None)
+    sign_setting(copy, "walk.publish_interval_s=6")
+    renumbered, _ = sign_reconciliation(copy, [earlier], covers_all_sites=True)
+    assert renumbered.rollback.serial == renumbered.serial
+    merged, warnings = sign_reconciliation(authority, [renumbered])
+    assert merged.rollback is None
+    assert any("step 3 is withdrawn" in warning for warning in warnings)
 
 
 def test_canceled_order_is_not_revived(authorities):

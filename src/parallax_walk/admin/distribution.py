@@ -1,5 +1,7 @@
 """Hands a signed manifest to one node, and follows its spread through that node's API."""
 
+import time
+
 import msgspec
 
 from parallax_walk.admin.topology import list_disconnected_sites
@@ -15,6 +17,8 @@ from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionSt
 from parallax_walk.waiting import poll_condition
 
 POLL_INTERVAL_S = 0.25
+# A site counts as reachable before its manifest has arrived.
+MANIFEST_PROPAGATION_S = 5.0
 
 
 class Coverage(msgspec.Struct, frozen=True):
@@ -29,6 +33,18 @@ class Coverage(msgspec.Struct, frozen=True):
 
 def fetch_manifest(client: Client) -> Manifest:
     return decode_unverified_manifest(client.get_signed_manifest())
+
+
+def collect_manifests(client: Client) -> tuple[list[bytes], bool]:
+    """Return the node's signed manifests, and whether every member's has had time to arrive."""
+    first = client.get_status()
+    time.sleep(MANIFEST_PROPAGATION_S)
+    signed_manifests, last = client.list_signed_manifests(), client.get_status()
+    covers_all_sites = first.site_id == last.site_id and all(
+        status.is_caught_up and status.reachable_count == status.member_count
+        for status in (first, last)
+    )
+    return signed_manifests, covers_all_sites
 
 
 def is_recovery_pending(manifest: Manifest) -> bool:

@@ -56,12 +56,15 @@ def sign_reconciliation(
                     merged, (), get_sites_by_id(merged)[site_id].public_keys
                 )
             order = _merge_orders(kept, incoming, base, merged, new_serial)
+            is_adopted = order == incoming.rollback != kept.rollback
+            if order and is_adopted and _has_ordered_target(authority, order, base):
+                order = None
             if order is None or order.serial != new_serial:
                 # Any order that `merged` has from now on is one of `others`.
                 new_serial = None
             merged = replace(merged, rollback=order)
             warnings += _describe_order(kept, merged)
-            if order is None and incoming.rollback != (base and base.rollback):
+            if incoming.rollback != (base and base.rollback):
                 warnings += _describe_order(incoming, merged)
             if merged.conflicting_recoveries:
                 warnings.append(
@@ -113,6 +116,13 @@ def _find_unpushed_order(authority: Authority, others: Sequence[Manifest]) -> Ro
     return order
 
 
+def _has_ordered_target(authority: Authority, order: Rollback, base: Manifest | None) -> bool:
+    """Return whether `order` may renumber one in this directory's manifests from `base` on."""
+    serials = range(base.serial if base else 1, authority.load_manifest().serial + 1)
+    earlier_orders = (authority.load_earlier_manifest(serial).rollback for serial in serials)
+    return any(item and item != order and item.version == order.version for item in earlier_orders)
+
+
 def _merge_orders(
     kept: Manifest,
     incoming: Manifest,
@@ -148,6 +158,11 @@ def _describe_order(parent: Manifest, merged: Manifest) -> Iterator[str]:
         return
     if merged.rollback is not None and merged.rollback.version == order.version:
         yield f"the order for {order.describe_order()} is kept; `rollback --cancel` withdraws it"
+    elif merged.rollback is not None:
+        yield (
+            f"the order for {order.describe_order()} is withdrawn, unless it was carried out, "
+            f"because that for {merged.rollback.describe_order()} replaces it"
+        )
     else:
         yield (
             f"the order for {order.describe_order()} is withdrawn, because it may have been "

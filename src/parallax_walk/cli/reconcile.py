@@ -32,6 +32,7 @@ def reconcile_manifests(
     as_json: JsonOption = False,
 ) -> None:
     """Merge manifests that another copy of the authority signed. This copy's settings win."""
+    from parallax_walk.admin.distribution import collect_manifests
     from parallax_walk.admin.reconciliation import sign_reconciliation
 
     authority = open_authority(authority_directory)
@@ -40,9 +41,10 @@ def reconcile_manifests(
         signed_manifests = [path.read_bytes() for path in manifest_files]
     else:
         with create_client(urls, api_key, ca_file) as client:
-            status = client.get_status()
-            covers_all_sites = status.is_caught_up and status.reachable_count == status.member_count
-            signed_manifests = client.list_signed_manifests()
+            if authority.load_manifest().rollback is None:
+                signed_manifests = client.list_signed_manifests()
+            else:
+                signed_manifests, covers_all_sites = collect_manifests(client)
     others = [authority.verify_manifest(signed) for signed in signed_manifests]
     manifest, warnings = sign_reconciliation(authority, others, covers_all_sites)
     print_result(
