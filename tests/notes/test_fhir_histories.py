@@ -428,18 +428,19 @@ def test_later_history_without_a_record_number_fails_no_run(tmp_path):
     assert read_all_notes(tmp_path) == ["a"]
 
 
-@pytest.mark.parametrize(
-    ("options", "unit_count"), [([], 1), (["--server-alias=a.test=b.test"], 2)]
-)
-def test_patient_of_another_server_outdates_no_link(tmp_path, options, unit_count):
+@pytest.mark.parametrize("is_one_server", [False, True])
+def test_patient_of_another_server_outdates_no_link(tmp_path, is_one_server):
     documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
     prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
     histories = [
         wrap_entries({"fullUrl": f"https://{host}/Patient/1", "resource": patient}, type="history")
         for host, patient in (("a.test", build_patient(2, **LINK)), ("b.test", build_patient(3)))
     ]
-    assert prepare_resources(tmp_path, *histories, options=options)["error"] is None
-    assert len(list_units(tmp_path)) == unit_count
+    assert "--server-alias" in (prepare_resources(tmp_path, *histories)["error"] or "")
+    options = ["--server-alias=a.test=b.test"] if is_one_server else []
+    for resources in [histories] if is_one_server else [histories[:1], histories[1:]]:
+        assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
+    assert len(list_units(tmp_path)) == (2 if is_one_server else 1)
 
 
 @pytest.mark.xfail(strict=True, reason="without fullUrl, two histories of one server are the same")
@@ -457,7 +458,55 @@ def test_document_of_another_server_outdates_no_retraction(tmp_path):
     }
     for host, entry in entries.items():
         write_history(tmp_path, host, entry | {"fullUrl": f"https://{host}/DocumentReference/1"})
-    assert run_unanswered(tmp_path, ".", None)["retraction_count"] == 1
+    assert "--server-alias" in (run_unanswered(tmp_path, ".", None)["error"] or "")
+    assert run_unanswered(tmp_path, ".", None, "--server-alias=a.test=b.test")["error"] is None
+    assert read_all_notes(tmp_path) == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("base", "is_one_page"), [("https://b.test/", True), ("urn:uuid:", True), ("urn:uuid:", False)]
+)
+def test_versions_with_other_full_urls_are_one_resource(tmp_path, base, is_one_page):
+    other = {"resource": build_version("other", 1, id="2", **OTHER_SUBJECT)}
+    latest = [
+        {"fullUrl": f"{base}Patient/1", "resource": build_patient(3)},
+        build_unversioned_entry("b", "10:00:00") | {"fullUrl": f"{base}DocumentReference/1"},
+    ]
+    earlier = [
+        {"fullUrl": "https://a.test/Patient/1", "resource": build_patient(2, **LINK)},
+        build_unversioned_entry("a", "09:00:00")
+        | {"fullUrl": "https://a.test/DocumentReference/1"},
+    ]
+    for name, entries in enumerate([earlier + latest] if is_one_page else [latest, earlier]):
+        write_history(tmp_path, name, *entries[::-1], other)
+    assert run_unanswered(tmp_path, ".", None, *NO_HELD_OUT)["error"] is None
+    assert list_units(tmp_path) == [["b"], ["other"]]
+
+
+def test_history_that_is_grouped_by_document_applies_its_deletion(tmp_path):
+    other = build_unversioned_entry("other", "09:00:00", id="2")
+    assert prepare_pages(tmp_path, [other, DELETION, build_timed_entry("a", "10:00:00")]) is None
+    assert read_all_notes(tmp_path) == ["other"]
+    error = prepare_pages(tmp_path, [other, build_timed_entry("a", "10:00:00"), DELETION])
+    assert "oldest entry first" in (error or "")
+
+
+@pytest.mark.parametrize("is_paged", [False, True])
+@pytest.mark.parametrize("status", ["current", "entered-in-error"])
+def test_version_ids_order_the_versions_of_one_second(tmp_path, is_paged, status):
+    pages = []
+    for version_id, text, fields, link in [
+        ("10", "b", {}, {}),
+        ("9", "a", {"status": status}, LINK),
+    ]:
+        meta = {"lastUpdated": "2026-01-01T09:00:00Z", "versionId": version_id}
+        resources = [build_version(text, 1, **fields), build_patient(1, **link)]
+        pages.append([{"resource": item | {"meta": meta}} for item in resources])
+    pages[1].append({"resource": build_version("other", 1, id="2", **OTHER_SUBJECT)})
+    pages = pages if is_paged else [pages[0] + pages[1]]
+    for _ in range(2):
+        assert prepare_pages(tmp_path, *pages, options=NO_HELD_OUT) is None
+        assert list_units(tmp_path) == [["b"], ["other"]]
 
 
 SKIPPED_ROW_MARK = pytest.mark.xfail(

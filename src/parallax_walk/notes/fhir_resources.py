@@ -1,21 +1,30 @@
-"""Detects a withdrawn patient whose FHIR Patient resource has a new record number."""
+"""Remembers the record number of each FHIR Patient resource from one import to the next."""
+
+from typing import NamedTuple
 
 from parallax_walk.notes.note import PatientLink
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 
-def track_resource(withdrawals: Withdrawals, link: PatientLink) -> bytes | None:
-    """Return the digest of `link.resource_id` if only its former record number is withdrawn.
+class TrackedResource(NamedTuple):
+    digest: bytes
+    # Of its last record number that was not withdrawn when imported, and of the last that was.
+    former_digest: bytes | None
+    withdrawn_digest: bytes | None
 
-    A row of `identifier_systems` has that digest, and the digest of the latest record number.
-    """
+
+def track_resource(withdrawals: Withdrawals, link: PatientLink) -> TrackedResource:
+    """Record the number of `link.resource_id` in `identifier_systems`, and return earlier ones."""
     tables = withdrawals.tables
-    digest = tables.key.digest_hash((link.resource_id or "").encode(errors="surrogatepass"))
-    patient_digest = tables.key.digest_patient_id(link.patient_id)
-    # Otherwise, a source that numbers its resources anew would be asked in every run.
-    if withdrawals.is_withdrawn((Kind.PATIENT, patient_digest)):
-        return None
-    query = "SELECT system_digest FROM identifier_systems WHERE digest = ?"
-    row = tables.execute(query, (digest,)).fetchone()
-    tables.execute("REPLACE INTO identifier_systems VALUES (?, ?)", (digest, patient_digest))
-    return digest if row and withdrawals.is_withdrawn((Kind.PATIENT, row[0])) else None
+    keys = [
+        tables.key.digest_hash(f"{prefix}{link.resource_id}".encode(errors="surrogatepass"))
+        for prefix in ("", "withdrawn ")
+    ]
+    query = "SELECT max(system_digest) FROM identifier_systems WHERE digest = ?"
+    resource = TrackedResource(
+        keys[0], *(tables.execute(query, (key,)).fetchone()[0] for key in keys)
+    )
+    digest = tables.key.digest_patient_id(link.patient_id)
+    key = keys[1] if withdrawals.is_withdrawn((Kind.PATIENT, digest)) else keys[0]
+    tables.execute("REPLACE INTO identifier_systems VALUES (?, ?)", (key, digest))
+    return resource

@@ -105,6 +105,14 @@ class NoteRecord(msgspec.Struct, gc=False):
         return f"{self.file!r}, {self.position}"
 
 
+class LinkEvidence(Enum):
+    STATED = auto()
+    # The source has stated it, but may have undone it or meant another record number.
+    DOUBTFUL = auto()
+    # Two versions of a FHIR Patient have these numbers, and one may have been a typing error.
+    SAME_RESOURCE = auto()
+
+
 class PatientLink(msgspec.Struct, gc=False):
     """A source states that two identifiers are one patient. `patient_id` survives the merge."""
 
@@ -118,8 +126,10 @@ class PatientLink(msgspec.Struct, gc=False):
     mixed_system: str | None = None
     # If set, the source states only that the FHIR Patient with this id now has `patient_id`.
     resource_id: str | None = None
-    # The server and id, and the version, of the Patient in a FHIR history that states this link.
-    resource_version: tuple[str, bytes] | None = None
+    # The id and the `entry_key` of the Patient in a FHIR history that states this link.
+    resource_version: tuple[str, tuple[int, int]] | None = None
+    # With `resource_id`, it applies to the numbers that earlier imports saw for that id.
+    evidence: LinkEvidence = LinkEvidence.STATED
     position: str = ""
     file: str = ""
 

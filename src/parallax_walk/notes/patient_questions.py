@@ -18,6 +18,7 @@ class PatientQuestions:
         # The location of each move that `--moved-notes` would decide, and whether it requires it.
         self._unanswered_moves: dict[str, bool] = {}
         self._unanswered_texts: dict[str, None] = {}
+        self._has_doubtful_link = False
 
     def register_location(self, record: NoteRecord) -> str:
         location = record.format_location()
@@ -32,6 +33,10 @@ class PatientQuestions:
         if answer is None:
             self._unanswered_moves[location] = True
         return answer == SameText.SAME_PATIENT
+
+    def is_link_a_merge(self, location: str) -> bool:
+        self._has_doubtful_link = True
+        return self.is_move_a_merge(location)
 
     def require_merge(self, record: NoteRecord) -> None:
         """The rows of `record`'s patient are already skipped, so no other answer can be applied."""
@@ -55,10 +60,11 @@ class PatientQuestions:
     def check_answers(self) -> None:
         """The question about moves comes first, because its answer may settle one about texts."""
         if any(self._unanswered_moves.values()):
+            subject = "notes or FHIR record numbers" if self._has_doubtful_link else "notes"
             raise UncertainSourcesError(
                 _join_locations(self._unanswered_moves),
-                "some notes have moved between this patient and another or a withdrawn one; pass "
-                "--moved-notes same-patient if the two record numbers are one patient, or "
+                f"some {subject} have moved between this patient and another or a withdrawn one; "
+                "pass --moved-notes same-patient if the two record numbers are one patient, or "
                 "--moved-notes other-patient if the notes were misfiled. The answer applies to "
                 f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately",
             )

@@ -7,7 +7,7 @@ from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text, is_hash_held_out
 from parallax_walk.notes.fhir_resources import track_resource
 from parallax_walk.notes.former_notes import FormerNotes
-from parallax_walk.notes.note import NoteRecord, PatientLink
+from parallax_walk.notes.note import LinkEvidence, NoteRecord, PatientLink
 from parallax_walk.notes.patient_questions import PatientQuestions
 from parallax_walk.notes.shared_notes import is_certain_merge
 from parallax_walk.notes.source_answers import Question, SameText
@@ -104,6 +104,10 @@ class PatientTracker:
         # The new numbers that this import has withdrawn, because they had a withdrawn note.
         self._newly_withdrawn_digests: set[bytes] = set()
         self._restored_hashes: set[bytes] = set()
+        # The merged FHIR Patients without a record number. A later file may have their former one.
+        self._merged_resources: list[PatientLink] = []
+        # By the digests of the former and the current record number.
+        self._doubtful_links: dict[tuple[bytes, bytes, LinkEvidence], PatientLink] = {}
         # By unit, the withdrawn patients who had each of its withdrawn texts.
         self._common_owners: dict[int, set[bytes]] = {}
         for table in _TEMPORARY_TABLES:
@@ -187,10 +191,15 @@ class PatientTracker:
 
     def record_link(self, link: PatientLink) -> None:
         if link.resource_id is not None:
-            if resource_digest := track_resource(self._withdrawals, link):
-                record = NoteRecord(b"", link.patient_id, file=link.file, position=link.position)
-                if unit := self.register_patient(record):
-                    self.add_shared_note(record, unit, resource_digest, total_count=0)
+            if link.evidence == LinkEvidence.DOUBTFUL:
+                self._merged_resources.append(link)
+            else:
+                self._record_resource(link)
+            return
+        if link.evidence != LinkEvidence.STATED:
+            self._add_doubtful_link(
+                self._tables.key.digest_patient_id(link.former_patient_id), link
+            )
             return
         if link.last_unit_id is not None:
             digest = self._tables.key.digest_patient_id(link.former_patient_id)
@@ -203,6 +212,57 @@ class PatientTracker:
         self.link_units(
             *filter(None, map(self._get_unit, (link.former_patient_id, link.patient_id)))
         )
+
+    def _record_resource(self, link: PatientLink) -> None:
+        is_withdrawn = self._withdrawals.is_withdrawn
+        resource = track_resource(self._withdrawals, link)
+        if link.evidence != LinkEvidence.STATED:
+            self._add_doubtful_link(resource.withdrawn_digest, link)
+            self._add_doubtful_link(resource.former_digest, link)
+        # With `withdrawn_digest`, a source that numbers its resources anew would always be asked.
+        elif (
+            resource.former_digest
+            and is_withdrawn((Kind.PATIENT, resource.former_digest))
+            and not is_withdrawn(
+                (Kind.PATIENT, self._tables.key.digest_patient_id(link.patient_id))
+            )
+        ):
+            record = NoteRecord(b"", link.patient_id, file=link.file, position=link.position)
+            if unit := self.register_patient(record):
+                self.add_shared_note(record, unit, resource.digest, total_count=0)
+
+    def _add_doubtful_link(self, former_digest: bytes | None, link: PatientLink) -> None:
+        digest = self._tables.key.digest_patient_id(link.patient_id)
+        if former_digest and former_digest != digest:
+            self._doubtful_links.setdefault((former_digest, digest, link.evidence), link)
+
+    def _resolve_doubtful_link(
+        self, former_digest: bytes, digest: bytes, link: PatientLink
+    ) -> bool:
+        """Ask whether the two numbers are one patient, and return whether they were merged."""
+        tables, withdrawals = self._tables, self._withdrawals
+        denial = (Kind.DENIED_MERGE, b"".join(sorted((former_digest, digest))))
+        is_former_withdrawn = withdrawals.is_withdrawn((Kind.PATIENT, former_digest))
+        has_same_state = is_former_withdrawn == withdrawals.is_withdrawn((Kind.PATIENT, digest))
+        if withdrawals.is_withdrawn(denial) or (
+            has_same_state and (is_former_withdrawn or link.evidence == LinkEvidence.SAME_RESOURCE)
+        ):
+            return False
+        source = tables.find_unit("digest = ?", former_digest)
+        if (
+            source is None
+            and not is_former_withdrawn
+            and link.evidence == LinkEvidence.SAME_RESOURCE
+        ):
+            return False
+        if source and tables.get_survivor(source) == self.find_patient(link.patient_id):
+            return False
+        if not self._questions.is_link_a_merge(f"{link.file!r}, {link.position}"):
+            withdrawals.record_entries([denial])
+            return False
+        source = source or tables.add_unit(former_digest, True, False)
+        target = self._register_identifier(link.patient_id)
+        return target is not None and self._merge_units(source.unit_id, target.unit_id)
 
     def link_units(self, source: Unit, target: Unit) -> None:
         self._tables.execute("INSERT INTO links VALUES (?, ?)", (source.unit_id, target.unit_id))
@@ -359,6 +419,14 @@ class PatientTracker:
             merged_count += self._resolve_same_texts(*row, copying_ids)
         for row in self._tables.execute(_SHARED_NOTES).fetchall():
             self._resolve_shared_notes(*row)
+        for resource_link in self._merged_resources:
+            self._record_resource(resource_link)
+        # A merge may withdraw a number of a link that was already considered.
+        while link_count := sum(
+            self._resolve_doubtful_link(former_digest, digest, link)
+            for (former_digest, digest, _), link in self._doubtful_links.items()
+        ):
+            merged_count += link_count
         self._questions.check_answers()
         for row in self._list_evidence("conflict"):
             self._check_conflict(*row)

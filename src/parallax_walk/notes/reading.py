@@ -11,6 +11,7 @@ from typing import IO
 
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.cleaning import clean_note
+from parallax_walk.notes.formats.fhir_history import OTHER_HOST_REMEDY
 from parallax_walk.notes.formats.rows import (
     BadRow,
     Notice,
@@ -24,6 +25,7 @@ from parallax_walk.notes.identifiers import add_prefix
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     RETRACTED_STATUSES,
+    LinkEvidence,
     NoteRecord,
     NoteStatus,
     PatientForms,
@@ -95,7 +97,7 @@ class SourceReader:
         self._first_cause: tuple[str, str] | None = None
         self._first_locations: dict[SourceAnswers, tuple[Path, str]] = {}
         # Any further page may have a later version of the Patient that states such a link.
-        self._history_links: list[tuple[tuple[str, bytes], PatientLink]] = []
+        self._history_links: list[tuple[tuple[str, tuple[int, int]], PatientLink]] = []
         # Files with one note each count as one export.
         self._single_note_sources: set[SourceAnswers] = set()
 
@@ -117,9 +119,7 @@ class SourceReader:
                 yield from self._read_file(path, fragments, read_bytes, total_bytes)
                 read_bytes += size
             self._check_inherited_answers()
-            for version, link in self._history_links:
-                if not self._options.fhir_history.is_patient_outdated(*version):
-                    yield link
+            yield from self._list_current_links()
             for path, row in fragments.join_notes():
                 if record := self._convert_row(path, row):
                     yield record
@@ -134,6 +134,29 @@ class SourceReader:
             self._allows_empty and report.bad_row_count == self._decoration_count
         ):
             raise UncertainSourcesError(None, "the sources contain no valid note")
+
+    def _list_current_links(self) -> Iterator[PatientLink]:
+        """Yield the links of FHIR histories that no later version of their Patient has undone."""
+        patients = self._options.fhir_patients
+        current_pairs: set[frozenset[str]] = set()
+        doubtful_links: dict[frozenset[str], PatientLink] = {}
+        for key, link in self._history_links:
+            patient = patients.get_version(*key)
+            if patients.is_outdated(patient):
+                continue
+            pair = frozenset((link.former_patient_id, link.patient_id))
+            if any(
+                other.is_later(patient) and not other.is_other_resource(patient)
+                for other in patients.list_versions(patient)
+            ):
+                doubtful_links[pair] = link
+            else:
+                current_pairs.add(pair)
+                yield link
+        for pair, link in doubtful_links.items():
+            if pair not in current_pairs and not self._options.is_removal:
+                reason = f"a later Patient with this id lacks the link, {OTHER_HOST_REMEDY}"
+                self._record_problem(Path(link.file), link.position, reason, is_fatal=True)
 
     def _check_inherited_answers(self) -> None:
         """JSON objects omit null fields, but so would a system with other status codes."""
@@ -180,7 +203,8 @@ class SourceReader:
                         self._add_notice(f"{str(path)!r}: {row.text}")
                         continue
                     if isinstance(row, PatientLink):
-                        self.report.patient_link_count += row.resource_id is None
+                        is_stated = row.evidence != LinkEvidence.SAME_RESOURCE
+                        self.report.patient_link_count += is_stated and row.resource_id is None
                     if isinstance(row, (PatientLink, PatientForms)):
                         row.file = str(path)
                         if isinstance(row, PatientLink) and row.resource_version:

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import itertools
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from email.message import Message
 from typing import Any
 from urllib.parse import unquote
@@ -14,6 +14,8 @@ import msgspec
 
 from parallax_walk.notes.cleaning import clean_note
 from parallax_walk.notes.digests import hash_text
+from parallax_walk.notes.formats.fhir_history import OTHER_HOST_REMEDY, Origin, compare_times
+from parallax_walk.notes.formats.fhir_patients import PatientVersion
 from parallax_walk.notes.formats.rows import (
     BadRow,
     ReadOptions,
@@ -23,9 +25,10 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
 )
 from parallax_walk.notes.formats.values import read_version
-from parallax_walk.notes.identifiers import add_prefix, parse_server_base
+from parallax_walk.notes.identifiers import add_prefix, normalize_identifier, parse_server_base
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
+    LinkEvidence,
     NoteStatus,
     PatientForms,
     PatientLink,
@@ -51,6 +54,7 @@ _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
 _DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)(?:/_history/.*)?")
 _WHOLE_SECOND = re.compile(r"T\d\d:\d\d:\d\d(?![.,\d])")
 _SECOND_FRACTION = re.compile(r"(?<=T\d\d:\d\d:\d\d)[.,]\d+")
+_COUNTER = re.compile(r"[0-9]{1,6}")
 _PATIENT_REQUEST = re.compile(r"(?:[^?]*/)?Patient[/?]")
 _OTHER_RESOURCE = re.compile(r"(?!DocumentReference)[A-Z]\w+[/?]")
 _CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
@@ -71,6 +75,11 @@ class Concept(msgspec.Struct):
 class Meta(msgspec.Struct, rename="camel"):
     last_updated: str | None = None
     security: list[Coding] = []
+    version_id: Any = None
+
+    def parse_version_id(self) -> int | None:
+        """Return None unless the server counts versions, which FHIR does not require."""
+        return int(self.version_id) if _COUNTER.fullmatch(str(self.version_id)) else None
 
 
 class Identifier(msgspec.Struct):
@@ -177,6 +186,11 @@ class Context(msgspec.Struct):
     # The `fullUrl` of the entry.
     url: str = ""
     is_posted: bool = False
+    # The relative reference for the `fullUrl` of each outdated Patient on a page of a history.
+    outdated_urls: Mapping[str, str] = {}
+    # Set if the entry is a Patient of a history.
+    patient_version: PatientVersion[Patient] | None = None
+    origin: Origin = Origin()
 
     def is_local_reference(self, reference: str, options: ReadOptions) -> bool | None:
         """Return None if `reference` is a URL and the server of the entry is unknown."""
@@ -217,18 +231,8 @@ def read_resource(
         elif resource_type == "Patient":
             patient = msgspec.convert(resource, Patient)
             if patient.id and context.depth == 0:
-                options.fhir_patients.add_patient(patient.id, patient)
-            yield from _read_links(position, patient, options, context)
-            yield from _read_forms(position, patient, options)
-            if (system := get_patient_system(options)) is not None:
-                with contextlib.suppress(ValueError):
-                    patient_id = _select_patient_id(patient, system)
-                    yield from _link_earlier_forms(patient, patient_id, options)
-                    if system and options.fhir_patients.list_nearest(patient.id or ""):
-                        resource_id = f"{options.note_id_prefix}/Patient/{patient.id}"
-                        yield PatientLink(
-                            patient_id, patient_id, resource_id=resource_id, position=position
-                        )
+                options.fhir_patients.add_patient(_build_version(patient, Origin(), options))
+            yield from _read_patient(position, patient, options, context)
         else:
             # No import stores such a resource, so a removal has nothing to match.
             is_unrelated = options.is_removal and resource_type not in (None, "Bundle")
@@ -252,8 +256,8 @@ def _read_bundle(
     for number, item in enumerate(bundle.entry, 1):
         try:
             entry = msgspec.convert(item, Entry)
-            if is_history:
-                _read_patient_version(entry, options)
+            if is_history and entry.resource.get("resourceType") == "Patient":
+                _read_resource_version(entry)
             entries[number] = entry
         except (msgspec.ValidationError, ValueError):
             yield BadRow(
@@ -265,17 +269,27 @@ def _read_bundle(
     )
     if labels and not is_summary and len(entries) < len(bundle.entry):
         raise ValueError("the Bundle's label may be that of an invalid entry")
+    patients = dict(context.patients)
+    page_origin, versions = None, {}
     if is_history:
         has_next_page = any(link.relation == "next" for link in bundle.link or ())
         history.start_page(bundle.get_time(), has_next_page)
         if not options.is_removal:
             _check_page_order(position, list(entries.values()))
-        for number in list(_list_outdated_patients(entries, options)):
-            del entries[number]
+        urls = (
+            entry.full_url
+            for entry in entries.values()
+            if entry.resource.get("resourceType") in ("Patient", "DocumentReference")
+        )
+        page_origin = _build_origin(urls, options, history.index)
+        versions = _record_versions(position, entries, page_origin, options)
+    outdated_urls: dict[str, str] = {}
+    for number, version in versions.items():
+        if any(other.is_later(version) for other in options.fhir_patients.list_history(version)):
+            outdated_urls[entries.pop(number).full_url or ""] = f"Patient/{version.resource_id}"
             reason = "an earlier version of a Patient"
             yield BadRow(f"{position}, entry {number}", reason, is_decoration=True)
-    patients = dict(context.patients)
-    for entry in entries.values():
+    for number, entry in entries.items():
         if entry.resource.get("resourceType") == "Patient":
             try:
                 patient = msgspec.convert(entry.resource, Patient)
@@ -287,15 +301,22 @@ def _read_bundle(
                 patients |= dict.fromkeys((entry.full_url or "", f"Patient/{resource_id}"), patient)
                 continue
             references = (entry.full_url or "", f"Patient/{patient.id}")
-            if patient.id and entry.request.method != "POST":
-                options.fhir_patients.add_patient(patient.id, patient)
             # A server ignores the id of a POST, so the sender need not keep it between Bundles.
-            is_doubtful = entry.request.method == "POST" and patient.id and patient.identifier
+            is_posted = entry.request.method == "POST"
+            if number in versions:
+                options.fhir_patients.add_patient(versions[number])
+                patient = _restore_number(versions[number], options)
+            elif patient.id and not is_posted:
+                origin = _build_origin([entry.full_url], options)
+                options.fhir_patients.add_patient(_build_version(patient, origin, options))
+            is_doubtful = is_posted and patient.id and patient.identifier
             if is_doubtful and get_patient_system(options) is None:
                 patient = Patient()
             patients |= dict.fromkeys(references, patient)
     has_summary_label = is_summary or context.has_summary_label
     restrictions = msgspec.structs.replace(bundle, meta=None) if is_summary else bundle
+    for number, version in versions.items():
+        yield from _read_former_numbers(f"{position}, entry {number}", version, options)
     # A history lists the newest change first.
     later_versions: dict[str, list[bytes | None]] = {}
     for number, entry in entries.items():
@@ -303,6 +324,9 @@ def _read_bundle(
         resource_type = entry.resource.get("resourceType")
         is_version = is_history and resource_type == "DocumentReference"
         entry_time = _read_entry_time(entry, options) if is_version else None
+        version_key = _read_version_key(entry, options) if is_version else None
+        origin = page_origin or _build_origin([entry.full_url], options)
+        later_origins = history.list_later_origins(*entry_time) if entry_time else []
         is_recreation = False
         if entry.request.method == "DELETE":
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
@@ -319,7 +343,12 @@ def _read_bundle(
             is_uncertain = bool(_PATIENT_REQUEST.match(url)) or not _OTHER_RESOURCE.match(url)
             reason = "a PATCH is not applied, and may retract a note; export the changed resource"
             yield BadRow(entry_position, reason, is_uncertain)
-        elif entry_time and history.is_document_outdated(*entry_time):
+        elif later_origins or (version_key and history.has_higher_version_id(*version_key)):
+            if any(map(origin.is_other_server, later_origins)):
+                reason = (
+                    f"a later document has this id, {OTHER_HOST_REMEDY} with --note-id-prefix NAME"
+                )
+                raise SourceFileError(reason, entry_position)
             is_recreation = True
             yield BadRow(entry_position, "an earlier version of a document", is_decoration=True)
         else:
@@ -332,6 +361,9 @@ def _read_bundle(
                 entry.full_url or "",
                 # A history has the ids that the server assigned.
                 entry.request.method == "POST" and not is_history,
+                outdated_urls,
+                versions.get(number),
+                origin,
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
                 # A skipped row, such as a draft, leaves the earlier entries in effect.
@@ -340,17 +372,17 @@ def _read_bundle(
                 # Such a row fails the run, unless the second pass finds its Patient and applies it.
                 is_fatal = isinstance(row, BadRow) and row.is_uncertain
                 if entry_time and (is_applied or (is_fatal and not options.skips_bad_rows)):
-                    history.record_document(*entry_time)
-                if is_history and isinstance(row, PatientLink) and row.resource_id is None:
-                    row.resource_version = _read_patient_version(entry, options)
-                elif is_history and isinstance(row, (SourceNote, BadRow)):
+                    history.record_document(*entry_time, origin)
+                if version_key and is_applied:
+                    history.record_version_id(*version_key)
+                if is_history and isinstance(row, (SourceNote, BadRow)):
                     row = _skip_deleted_version(row, options)
                     if isinstance(row, SourceNote) and not (entry_time or options.is_removal):
                         _check_undated_text(row, entry, options)
                 yield row
         if is_recreation:
-            versions = later_versions.setdefault(str(entry.resource.get("id")), [])
-            versions.append(_read_resource_version(entry))
+            times = later_versions.setdefault(str(entry.resource.get("id")), [])
+            times.append(_read_resource_version(entry))
     history.document_ids.update(later_versions)
 
 
@@ -365,7 +397,7 @@ def _is_applied(row: Row, options: ReadOptions) -> bool:
 def _check_page_order(position: str, entries: list[Entry]) -> None:
     """Refuse a page with ascending times if only its order says whether a document is deleted."""
     changes: dict[str, list[tuple[bool, bool]]] = {}
-    times: list[bytes] = []
+    times: list[tuple[str, bytes | None]] = []
     for entry in entries:
         with contextlib.suppress(msgspec.ValidationError, ValueError):
             if is_deletion := entry.request.method == "DELETE":
@@ -380,20 +412,28 @@ def _check_page_order(position: str, entries: list[Entry]) -> None:
                 changes.setdefault(document_id, []).append((is_deletion, bool(version)))
                 # A server may omit the fraction of a second in one field and keep it in the other.
                 text = _SECOND_FRACTION.sub("", version or entry.response.last_modified or "")
-                times += filter(None, [read_version(text)])
-    orders = {compare_versions(*pair, DECIMAL_FORMAT) for pair in itertools.pairwise(times)}
-    if orders - {0} != {-1}:
+                times.append((document_id, read_version(text)))
+    if not _is_ascending(times):
         return
+    groups = [list(group) for _, group in itertools.groupby(times, lambda item: item[0])]
+    # Such a page may join the newest-first histories of single documents.
+    is_grouped = len(groups) == len(changes) and not any(map(_is_ascending, groups))
     for items in changes.values():
         is_first_deletion, has_first_version = items[0]
         is_last_deletion, has_last_version = items[-1]
-        if is_first_deletion != is_last_deletion and not (has_first_version and has_last_version):
+        is_ordered = (has_first_version and has_last_version) or (is_grouped and is_first_deletion)
+        if is_first_deletion != is_last_deletion and not is_ordered:
             raise SourceFileError(
                 "this history lists its oldest entry first, and has a document and its deletion; "
                 "export it newest first, or with response.lastModified in each deletion and "
                 "meta.lastUpdated in each document",
                 position,
             )
+
+
+def _is_ascending(times: list[tuple[str, bytes | None]]) -> bool:
+    pairs = itertools.pairwise(time for _, time in times if time)
+    return set(itertools.starmap(compare_times, pairs)) - {0} == {-1}
 
 
 def _check_undated_text(note: SourceNote, entry: Entry, options: ReadOptions) -> None:
@@ -414,22 +454,41 @@ def _check_undated_text(note: SourceNote, entry: Entry, options: ReadOptions) ->
         )
 
 
-def _build_resource_key(entry: Entry, options: ReadOptions) -> str:
-    """Return the server and id of the entry's resource. All aliases of a server give one key."""
-    base = parse_server_base(entry.full_url or "") or ""
-    bases, other_hosts = open_fhir_source(options).list_equivalent_servers(base)
-    names = {base.partition("/")[0], *other_hosts} if other_hosts else bases
-    return f"{min(names)} {entry.resource['id']}"
+def _build_origin(
+    urls: Iterable[str | None], options: ReadOptions, history_index: int = 0
+) -> Origin:
+    """All aliases of a server give one name, and a URN gives none."""
+    servers = set()
+    for base in filter(None, {parse_server_base(url) for url in urls if url}):
+        bases, other_hosts = open_fhir_source(options).list_equivalent_servers(base)
+        servers.add(min({base.partition("/")[0], *other_hosts} if other_hosts else bases))
+    return Origin(frozenset(servers), history_index)
 
 
 def _read_entry_time(entry: Entry, options: ReadOptions) -> tuple[str, bytes] | None:
-    """Return the key and `response.lastModified` of a document without `meta.lastUpdated`."""
+    """Return the id and `response.lastModified` of a document without `meta.lastUpdated`."""
     if options.is_removal:
         return None
     with contextlib.suppress(msgspec.ValidationError, ValueError):
         resource_id, time = entry.resource.get("id"), read_version(entry.response.last_modified)
         if resource_id and time and not _read_resource_version(entry):
-            return _build_resource_key(entry, options), time
+            return str(resource_id), time
+    return None
+
+
+def _read_version_key(entry: Entry, options: ReadOptions) -> tuple[str, bytes, int] | None:
+    """Return the id, the time and the `meta.versionId` of a document that has all three."""
+    with contextlib.suppress(msgspec.ValidationError, ValueError):
+        resource = msgspec.convert(entry.resource, Resource)
+        meta = resource.meta or Meta()
+        time = read_version(meta.last_updated or entry.response.last_modified)
+        if (
+            resource.id
+            and time
+            and (version_id := meta.parse_version_id())
+            and not options.is_removal
+        ):
+            return resource.id, time, version_id
     return None
 
 
@@ -448,26 +507,151 @@ def _read_resource_version(entry: Entry) -> bytes | None:
     return read_version(meta and meta.last_updated)
 
 
-def _read_patient_version(entry: Entry, options: ReadOptions) -> tuple[str, bytes] | None:
-    """Return the key and the version of the entry's resource, if that is a Patient with both."""
-    if entry.resource.get("resourceType") != "Patient":
-        return None
-    resource_id, version = entry.resource.get("id"), _read_resource_version(entry)
-    return (_build_resource_key(entry, options), version) if resource_id and version else None
+def _build_version(
+    patient: Patient, origin: Origin, options: ReadOptions
+) -> PatientVersion[Patient]:
+    version = PatientVersion(patient.id or "", patient, None, frozenset(), origin)
+    if system := get_patient_system(options):
+        version.numbers = frozenset(
+            item.value for item in patient.identifier if item.system == system and item.value
+        )
+        version.number = _find_patient_id(patient, system)
+    return version
 
 
-def _list_outdated_patients(entries: dict[int, Entry], options: ReadOptions) -> Iterator[int]:
-    """Yield the number of each entry whose Patient has a later version in the same history."""
-    patient_ids: set[str] = set()
+def _record_versions(
+    position: str, entries: dict[int, Entry], origin: Origin, options: ReadOptions
+) -> dict[int, PatientVersion[Patient]]:
+    """Return the valid Patients with an id on a page of a history, by the number of their entry."""
+    versions = {}
     for number, entry in entries.items():
         if entry.resource.get("resourceType") != "Patient" or not entry.resource.get("id"):
             continue
-        if version := _read_patient_version(entry, options):
-            if not options.fhir_history.record_patient(entry.resource["id"], *version):
-                yield number
-        elif str(entry.resource["id"]) in patient_ids:
-            yield number
-        patient_ids.add(str(entry.resource["id"]))
+        try:
+            version = _build_version(msgspec.convert(entry.resource, Patient), origin, options)
+        except msgspec.ValidationError:
+            continue
+        version.version_id = (version.resource.meta or Meta()).parse_version_id()
+        version.entry_key = (options.fhir_history.page_index, number)
+        with contextlib.suppress(ValueError):
+            version.time = _read_resource_version(entry) or read_version(
+                entry.response.last_modified
+            )
+        options.fhir_patients.add_version(version)
+        if any(
+            other.origin.is_other_server(origin) and other.number != version.number
+            for other in options.fhir_patients.list_history(version)
+        ):
+            raise SourceFileError(
+                f"another page has this Patient with another record number, {OTHER_HOST_REMEDY}",
+                f"{position}, entry {number}",
+            )
+        versions[number] = version
+    return versions
+
+
+def _has_no_number(patient: Patient, system: str) -> bool:
+    """Unlike one with several current record numbers, such a Patient may take another's."""
+    return _find_patient_id(patient, system) is None and not any(
+        item.system == system and item.value and item.use != "old" for item in patient.identifier
+    )
+
+
+def _restore_number(version: PatientVersion[Patient], options: ReadOptions) -> Patient:
+    """A Patient of a history that has lost its record number keeps the last one."""
+    patient, system = version.resource, get_patient_system(options)
+    if not (system and _has_no_number(patient, system)):
+        return patient
+    return _add_number(patient, system, options.fhir_patients.find_last_number(version))
+
+
+def _add_number(patient: Patient, system: str, number: str | None) -> Patient:
+    if number is None:
+        return patient
+    identifiers = [item for item in patient.identifier if item.value]
+    return msgspec.structs.replace(patient, identifier=[*identifiers, Identifier(system, number)])
+
+
+def _add_survivor_number(patient: Patient, options: ReadOptions, context: Context) -> Patient:
+    """A merged Patient without a record number takes that of the Patient that replaces it."""
+    if not (patient.link and (system := get_patient_system(options))):
+        return patient
+    chain = [patient]
+    while _has_no_number(chain[-1], system):
+        targets = [link.other for link in chain[-1].link if link.type == "replaced-by"]
+        if (
+            len(targets) != 1
+            or context.is_local_reference(targets[0].reference or "", options) is False
+        ):
+            return patient
+        if (survivor := _look_up_reference(targets[0], [], options, context)) in chain:
+            return patient
+        chain.append(survivor)
+    return (
+        _add_number(patient, system, _find_patient_id(chain[-1], system)) if chain[1:] else patient
+    )
+
+
+def _read_former_numbers(
+    position: str, version: PatientVersion[Patient], options: ReadOptions
+) -> Iterator[Row]:
+    """An identifier whose `use` is `old` merges even if a later version no longer lists it."""
+    patients, links = options.fhir_patients, version.resource.link
+    former_numbers = sorted(
+        item.value
+        for item in version.resource.identifier
+        if item.use == "old" and item.value and item.value in version.numbers
+    )
+    if not (former_numbers and patients.is_outdated(version)):
+        return
+    if (number := version.number or patients.find_last_number(version)) is None:
+        return
+    linked_ids = {normalize_identifier(link.other.reference or "") for link in links}
+    is_link_undone = any(
+        link not in other.resource.link and other.is_later(version)
+        for link in links
+        for other in patients.list_versions(version)
+    )
+    for former_number in former_numbers:
+        holders = patients.list_other_holders(former_number, version.resource_id)
+        # The latest links say whether the merge with a linked Patient still holds.
+        if former_number != number and not holders & linked_ids:
+            evidence = LinkEvidence.DOUBTFUL if holders or is_link_undone else LinkEvidence.STATED
+            yield PatientLink(former_number, number, evidence=evidence, position=position)
+
+
+def _read_patient(
+    position: str, patient: Patient, options: ReadOptions, context: Context
+) -> Iterator[Row]:
+    if version := context.patient_version:
+        patient = _restore_number(version, options)
+    for row in _read_links(position, patient, options, context):
+        if version and version.entry_key and isinstance(row, PatientLink):
+            is_old_number = {row.former_patient_id, row.patient_id} <= version.numbers
+            if not is_old_number or options.fhir_patients.is_outdated(version):
+                row.resource_version = (version.resource_id, version.entry_key)
+        yield row
+    yield from _read_forms(position, patient, options)
+    system = get_patient_system(options)
+    if system is None or (patient_id := _find_patient_id(patient, system)) is None:
+        return
+    yield from _link_earlier_forms(patient, patient_id, options)
+    if system and options.fhir_patients.list_nearest(patient.id or ""):
+        link = _build_resource_link(position, patient, patient_id, options)
+        link.evidence = LinkEvidence.SAME_RESOURCE if version else LinkEvidence.STATED
+        yield link
+    if version:
+        for number in sorted(options.fhir_patients.list_other_numbers(version) - {patient_id}):
+            yield PatientLink(
+                number, patient_id, evidence=LinkEvidence.SAME_RESOURCE, position=position
+            )
+
+
+def _build_resource_link(
+    position: str, patient: Patient, patient_id: str, options: ReadOptions
+) -> PatientLink:
+    resource_id = f"{options.note_id_prefix}/Patient/{patient.id}"
+    return PatientLink(patient_id, patient_id, resource_id=resource_id, position=position)
 
 
 def _confirm_deletion(position: str, entry: Entry, options: ReadOptions) -> bool:
@@ -512,17 +696,40 @@ def _read_links(
     ]
     for link in links:
         is_merge = link.type in ("replaces", "replaced-by")
-        try:
-            patients = (patient, _resolve_reference(link.other, [], options, context))
-            patient_ids = [_select_patient_id(item, system) for item in patients]
-        except ValueError:
+        patients: list[Patient] = []
+        with contextlib.suppress(ValueError):
+            patients = [
+                _add_survivor_number(patient, options, context),
+                _resolve_reference(link.other, [], options, context),
+            ]
+        patient_ids = [value for item in patients if (value := _find_patient_id(item, system))]
+        # An earlier import may have stored notes under a number that such a Patient had then.
+        unnumbered = [
+            item
+            for item in (patient, *patients[1:])
+            if system
+            and _has_no_number(item, system)
+            and (
+                options.fhir_patients.list_nearest(item.id or "")
+                or item in context.patients.values()
+            )
+        ]
+        if not patients or any(
+            item not in unnumbered and not _find_patient_id(item, system) for item in patients
+        ):
             reason = "a linked Patient has no identifier; include it, and check --patient-system"
             yield BadRow(position, reason, is_uncertain=is_merge and not options.is_removal)
             continue
         is_local = context.is_local_reference(link.other.reference or "", options)
         if is_local is False or not (is_local or is_merge):
             yield BadRow(position, _OTHER_SERVER_REASON, is_uncertain=not options.is_removal)
-        else:
+            continue
+        for item in unnumbered if patient_ids else ():
+            if options.fhir_patients.list_nearest(item.id or ""):
+                row = _build_resource_link(position, item, patient_ids[0], options)
+                row.evidence = LinkEvidence.DOUBTFUL
+                yield row
+        if len(patient_ids) == len(patients):
             is_replaced = link.type in ("replaced-by", "refer")
             former_id, patient_id = patient_ids if is_replaced else patient_ids[::-1]
             row = PatientLink(former_id, patient_id, position=position)
@@ -782,7 +989,8 @@ def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions)
         if former_id == patient_id:
             continue
         if form == "id" and any(
-            other.id != patient.id for other in options.fhir_patients.list_nearest(patient_id)
+            other.resource_id != patient.id
+            for other in options.fhir_patients.list_nearest(patient_id)
         ):
             raise SourceFileError(
                 "a record number is also the id under which another Patient may be stored; keep "
@@ -794,8 +1002,17 @@ def _link_earlier_forms(patient: Patient, patient_id: str, options: ReadOptions)
 def _resolve_reference(
     subject: Reference, contained: list[dict[str, Any]], options: ReadOptions, context: Context
 ) -> Patient:
+    patient = _look_up_reference(subject, contained, options, context)
+    return _add_survivor_number(patient, options, context)
+
+
+def _look_up_reference(
+    subject: Reference, contained: list[dict[str, Any]], options: ReadOptions, context: Context
+) -> Patient:
     system = get_patient_system(options)
     reference = subject.reference or ""
+    if reference.startswith("urn:"):
+        reference = context.outdated_urls.get(reference, reference)
     patient = Patient(None, list(filter(None, [subject.identifier])))
     if reference and reference in context.patients:
         patient = context.patients[reference]
@@ -811,15 +1028,31 @@ def _resolve_reference(
     elif reference and (system == "" or not reference.startswith(("urn:", "Patient?"))):
         patient.id = reference
         if system and all(item.system != system for item in patient.identifier):
-            candidates = options.fhir_patients.list_nearest(reference)
-            patient = _select_version(candidates, system) if candidates else patient
+            patient = _find_exported_patient(reference, system, options, context) or patient
     return patient
 
 
-def _select_version(patients: list[Patient], system: str) -> Patient:
-    """Return the latest of `patients`. Raise ValueError if its record number is in doubt."""
-    if len(patients) == 1:
-        return patients[0]
+def _find_exported_patient(
+    reference: str, system: str, options: ReadOptions, context: Context
+) -> Patient | None:
+    """Search the other Bundles and files. Raise ValueError if the record number is in doubt."""
+    patients = options.fhir_patients
+    named_origin = _build_origin([reference], options)
+    origins = [named_origin, context.origin] if named_origin.servers else [context.origin]
+    candidates = patients.list_nearest(reference, origins)
+    if not candidates:
+        if patients.list_nearest(reference):
+            raise ValueError(f"the run has a Patient with the subject's id, {OTHER_HOST_REMEDY}")
+        return None
+    resources = [_restore_number(candidate, options) for candidate in candidates]
+    if len(resources) == 1:
+        return resources[0]
+    if not patients.may_be_of_two_servers(candidates):
+        resources = _list_latest_versions(resources)
+    return _select_version(resources, system)
+
+
+def _list_latest_versions(patients: list[Patient]) -> list[Patient]:
     with contextlib.suppress(ValueError):
         versions = [read_version(item.meta and item.meta.last_updated) for item in patients]
         latest = functools.reduce(_select_later_version, versions)
@@ -828,6 +1061,11 @@ def _select_version(patients: list[Patient], system: str) -> Patient:
             for item, version in zip(patients, versions, strict=True)
             if latest in (None, version)
         ]
+    return patients
+
+
+def _select_version(patients: list[Patient], system: str) -> Patient:
+    """Return the one with the current record number. Raise ValueError if that is in doubt."""
     identifiers = [
         [item for item in patient.identifier if item.system == system] for patient in patients
     ]
@@ -845,9 +1083,9 @@ def _select_version(patients: list[Patient], system: str) -> Patient:
         }
     if len(candidates) != 1:
         raise ValueError(
-            "Patient resources with the subject's id have different record numbers, and no "
-            "meta.lastUpdated orders them; give each export its own directory with the Patient "
-            "of each document"
+            "Patient resources with the subject's id have different record numbers, and may be of "
+            "two servers or have no meta.lastUpdated that orders them; give each export its own "
+            "directory with the Patient of each document"
         )
     return next(iter(candidates.values()))
 
@@ -856,6 +1094,13 @@ def _select_later_version(first: bytes | None, second: bytes | None) -> bytes | 
     if first is None or second is None:
         return None
     return first if compare_versions(first, second, DECIMAL_FORMAT) >= 0 else second
+
+
+def _find_patient_id(patient: Patient, system: str | None) -> str | None:
+    try:
+        return _select_patient_id(patient, system)
+    except ValueError:
+        return None
 
 
 def _select_patient_id(patient: Patient, system: str | None) -> str:

@@ -1,0 +1,231 @@
+"""With `--patient-system`, a removal finds the notes under every number of a FHIR Patient."""
+
+import pytest
+
+from tests.notes.note_files import (
+    encode_json_lines,
+    list_units,
+    read_all_notes,
+    run_remove,
+    run_unanswered,
+)
+from tests.notes.test_fhir_references import build_note
+from tests.notes.test_retractions import wrap_entries
+from tests.notes.test_uncertain_identity import NO_HELD_OUT
+
+ANSWERS = pytest.mark.parametrize("answer", ["same-patient", "other-patient"])
+
+
+def build_patient(patient_id, day, number=None, old_number=None, **links):
+    values = ((number, "usual"), (old_number, "old"))
+    return {
+        "resourceType": "Patient",
+        "id": patient_id,
+        "meta": {"lastUpdated": f"2026-01-0{day}"},
+        "identifier": [
+            {"system": "own", "value": value, "use": use} for value, use in values if value
+        ],
+        "link": [
+            {"type": name.replace("_", "-"), "other": {"reference": f"Patient/{other_id}"}}
+            for name, other_id in links.items()
+        ],
+    }
+
+
+def build_page(*resources, host=None, has_next=False, bundle_type="history"):
+    entries = [
+        {
+            "resource": item,
+            "fullUrl": host and f"https://{host}/{item['resourceType']}/{item['id']}",
+        }
+        for item in resources
+    ]
+    return wrap_entries(*entries, type=bundle_type, link=[{"relation": "next"}] if has_next else [])
+
+
+def build_pages(is_paged, *resources, **fields):
+    if not is_paged:
+        return [build_page(*resources, **fields)]
+    return [build_page(item, has_next=item is not resources[-1], **fields) for item in resources]
+
+
+def prepare_files(tmp_path, *resources, options=()):
+    """Import a new directory with a file for each resource, and return the error."""
+    directory = tmp_path / f"export{len(list(tmp_path.glob('export*')))}"
+    directory.mkdir()
+    for index, resource in enumerate(resources):
+        (directory / f"{index}.ndjson").write_bytes(encode_json_lines([resource]))
+    options = ["--patient-system=own", *NO_HELD_OUT, *options]
+    return run_unanswered(tmp_path, directory.name, None, *options)["error"] or ""
+
+
+def answer_once(tmp_path, answer, *resources):
+    assert "--moved-notes" in prepare_files(tmp_path, *resources)
+    assert not prepare_files(tmp_path, *resources, options=[f"--moved-notes={answer}"])
+    assert not prepare_files(tmp_path, *resources)
+
+
+def store_note(tmp_path, text, number):
+    subject = {"identifier": {"system": "own", "value": number}}
+    assert not prepare_files(tmp_path, build_note(text) | {"subject": subject})
+
+
+@pytest.mark.parametrize("layout", ["page", "pages", "histories"])
+def test_old_number_of_an_earlier_version_merges(tmp_path, layout):
+    store_note(tmp_path, "a", "100")
+    resources = [build_note("b"), build_patient("p", 3, "200"), build_patient("p", 2, "200", "100")]
+    pages = build_pages(layout == "pages", *resources)
+    assert not prepare_files(
+        tmp_path, *(map(build_page, resources) if layout == "histories" else pages)
+    )
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2
+
+
+def test_old_number_of_an_undone_merge_merges_nothing(tmp_path):
+    page = build_page(
+        build_note("a"),
+        build_note("b", "q"),
+        build_patient("p", 3, "100"),
+        build_patient("q", 3, "200"),
+        build_patient("p", 2, replaced_by="q"),
+        build_patient("q", 2, "200", "100", replaces="p"),
+    )
+    assert (prepare_files(tmp_path, page), list_units(tmp_path)) == ("", [["a"], ["b"]])
+
+
+@ANSWERS
+def test_dropped_old_number_of_another_patient_asks(tmp_path, answer):
+    versions = [build_patient("q", 3, "200"), build_patient("q", 2, "200", "100")]
+    page = build_page(
+        build_note("a"), build_note("b", "q"), *versions, build_patient("p", 1, "100")
+    )
+    answer_once(tmp_path, answer, page)
+    assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
+
+
+@ANSWERS
+@pytest.mark.parametrize("is_paged", [False, True])
+@pytest.mark.parametrize(("number", "other_text"), [("100", "b"), ("200", "a")])
+def test_removed_number_of_one_version_asks(tmp_path, answer, is_paged, number, other_text):
+    store_note(tmp_path, "a", "100")
+    run_remove(tmp_path, f"--patient={number}")
+    resources = [build_note("b"), build_patient("p", 2, "200"), build_patient("p", 1, "100")]
+    answer_once(tmp_path, answer, *build_pages(is_paged, *resources))
+    assert read_all_notes(tmp_path) == ([] if answer == "same-patient" else [other_text])
+
+
+def test_removed_number_in_the_history_of_an_earlier_run_asks(tmp_path):
+    store_note(tmp_path, "a", "100")
+    run_remove(tmp_path, "--patient=100")
+    assert not prepare_files(tmp_path, build_page(build_patient("p", 1, "100")))
+    answer_once(tmp_path, "same-patient", build_page(build_note("b"), build_patient("p", 2, "200")))
+    assert read_all_notes(tmp_path) == []
+
+
+@pytest.mark.parametrize("bundle_type", [None, "searchset", "history"])
+def test_merged_patient_without_a_number_takes_that_of_the_survivor(tmp_path, bundle_type):
+    resources = [
+        build_note("a"),
+        build_note("b", "r"),
+        build_patient("p", 1, replaced_by="q"),
+        build_patient("q", 1, replaces="p", replaced_by="r"),
+        build_patient("r", 1, "200", replaces="q"),
+        build_patient("s", 1, replaced_by="t"),
+        build_patient("t", 1, replaced_by="s"),
+    ]
+    files = [build_page(*resources, bundle_type=bundle_type)] if bundle_type else resources
+    assert not prepare_files(tmp_path, *files)
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2
+
+
+@ANSWERS
+@pytest.mark.parametrize("links", [{}, {"replaced_by": "q"}])
+def test_merged_patient_whose_number_only_the_store_has_asks(tmp_path, answer, links):
+    prepare_files(tmp_path, build_note("a"), build_patient("p", 1, "100"))
+    patients = [build_patient("p", 2, **links), build_patient("q", 2, "200", replaces="p")]
+    answer_once(tmp_path, answer, build_note("b", "q"), *patients)
+    assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_merged_patient_whose_lost_number_is_removed_asks(tmp_path, step):
+    store_note(tmp_path, "a", "100")
+    run_remove(tmp_path, "--patient=100")
+    versions = [build_patient("p", 1, "100"), build_patient("p", 2, replaced_by="q")][::step]
+    answer_once(tmp_path, "same-patient", build_note("b"), *versions, build_patient("q", 2, "200"))
+    assert read_all_notes(tmp_path) == []
+
+
+@pytest.mark.parametrize("is_paged", [False, True])
+def test_version_without_a_number_keeps_the_last_one(tmp_path, is_paged):
+    versions = [build_patient("p", 3), build_patient("p", 2, "200"), build_patient("p", 1, "100")]
+    pages = build_pages(is_paged, build_note("a"), *versions)
+    assert "one patient" in prepare_files(tmp_path, *pages, build_patient("q", 3, "200"))
+    assert not prepare_files(tmp_path, *pages)
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 1
+
+
+def build_server_pages(hosts, bundle_type="history"):
+    return [
+        page
+        for day, (host, number) in enumerate(zip(hosts, ("100", "200"), strict=True), 1)
+        for page in build_pages(
+            True,
+            build_note(number, id=number),
+            build_patient("p", day, number),
+            host=host,
+            bundle_type=bundle_type,
+        )
+    ]
+
+
+@pytest.mark.parametrize("bundle_type", ["history", "searchset"])
+def test_document_takes_the_patient_of_its_own_server(tmp_path, bundle_type):
+    assert not prepare_files(tmp_path, *build_server_pages(("a.test", "b.test"), bundle_type))
+    run_remove(tmp_path, "--patient=100")
+    assert read_all_notes(tmp_path) == ["200"]
+
+
+@pytest.mark.parametrize(
+    ("hosts", "indices", "remedy"),
+    [
+        ((None, None), (0, 1, 2, 3), "its own directory"),
+        (("a.test", "b.test"), (0, 2, 3), "--server-alias"),
+    ],
+)
+def test_patient_that_may_be_another_servers_is_refused(tmp_path, hosts, indices, remedy):
+    pages = build_server_pages(hosts)
+    pages[0]["link"] = []
+    assert remedy in prepare_files(tmp_path, *(pages[index] for index in indices))
+
+
+def test_subject_may_be_the_urn_of_an_earlier_version(tmp_path):
+    entries = [
+        {"fullUrl": f"urn:uuid:{day}", "resource": build_patient("p", day, "100")} for day in (2, 1)
+    ]
+    document = build_note("a") | {"subject": {"reference": "urn:uuid:1"}}
+    assert not prepare_files(
+        tmp_path, wrap_entries(*entries, {"resource": document}, type="history")
+    )
+    assert run_remove(tmp_path, "--patient=100")["removed_count"] == 1
+
+
+def test_patient_with_another_number_on_an_unnamed_server_outdates_no_link(tmp_path):
+    first = build_page(build_patient("p", 1, "100", replaced_by="q"), build_patient("q", 1, "200"))
+    assert "its own run" in prepare_files(tmp_path, first, build_page(build_patient("p", 2, "300")))
+
+
+def test_pages_of_two_hosts_with_two_numbers_are_refused(tmp_path):
+    pages = [
+        build_page(build_patient("p", 2, "200"), host="b.test", has_next=True),
+        build_page(build_note("a", id="a"), build_patient("p", 1, "100"), host="a.test"),
+    ]
+    assert "--server-alias" in prepare_files(tmp_path, *pages)
+    assert not prepare_files(tmp_path, *pages, options=["--server-alias=a.test=b.test"])
+    assert run_remove(tmp_path, "--patient=200")["removed_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="two exports of one server with a new number are the same")
+def test_bulk_exports_of_two_servers_in_one_directory_mix_no_patients(tmp_path):
+    resources = [page["entry"][0]["resource"] for page in build_server_pages((None, None))]
+    assert prepare_files(tmp_path, *resources) or len(list_units(tmp_path)) == 2
