@@ -6,9 +6,9 @@
 
 **Fix.** The time of a row that would fail the run is recorded too. The second pass either applies it or fails.
 
-**Open.** With `--skip-bad-rows` such a row may be skipped, and its time would hide an earlier retraction, so it is
-not recorded. Name the Patient file so that it sorts first.
+With `--skip-bad-rows` such a row may be skipped, and its time would hide an earlier retraction, so a further pass
+records it once all Patients are known.
 
-**Cost.** None.
+**Cost.** With both options, a run with a history reads its JSON files three times.
 
 **Test.** `test_entry_times_apply_if_the_patient_file_is_last` in `tests/notes/test_fhir_histories.py`.

@@ -8,7 +8,10 @@ a PDF. As in 0.4.0, the first run stores the earlier text, and each repetition f
 **Failed attempt.** Letting it outdate the earlier entries also hid a retraction, so an older export stored the
 retracted text.
 
-**Open.** Export `meta.lastUpdated`, or erase the note with `data remove --note-id`.
+**Fix.** It outdates only the current entries with an earlier `response.lastModified`, unless the run has
+`--skip-bad-rows`.
 
-**Test.** `test_text_below_an_entry_without_a_text_is_not_stored`, an expected failure, in
+**Cost.** None.
+
+**Test.** `test_text_below_an_entry_without_a_text_is_not_stored` and the next test in
 `tests/notes/test_fhir_histories.py`.

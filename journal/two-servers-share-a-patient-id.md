@@ -9,9 +9,9 @@ one record number. On one server, a later history made an earlier history's numb
 compared by the server of `fullUrl` and the id.
 
 **Cost.** [A changed record number](history-document-takes-an-outdated-patient.md) makes two units again. Two hosts of
-one server need `--server-alias`, or an outdated link applies.
+one server need `--server-alias`.
 
-**Open.** Without `fullUrl`, the later Patient of one server still outdates the link of another's. Those files cannot
+**Open.** Without `fullUrl` and `--patient-system`, the later Patient of one server still outdates the link of another's. Those files cannot
 be told from two histories of one server, in which applying the link would merge two patients permanently.
 
 **Test.** `test_documents_take_the_patient_of_their_own_history` and the next four tests in

@@ -7,6 +7,7 @@ one page the run failed.
 
 **Fix.** In the histories of a run, a `versionId` of up to six digits orders the versions of a document or a Patient
 that have one time.
+Without it, two texts with the latest time fail the run.
 
 **Cost.** Memory for each version during the run.
 

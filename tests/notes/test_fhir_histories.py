@@ -509,12 +509,7 @@ def test_version_ids_order_the_versions_of_one_second(tmp_path, is_paged, status
         assert list_units(tmp_path) == [["b"], ["other"]]
 
 
-SKIPPED_ROW_MARK = pytest.mark.xfail(
-    strict=True, reason="the first pass cannot resolve the subject"
-)
-
-
-@pytest.mark.parametrize("options", [[], pytest.param(["--skip-bad-rows"], marks=SKIPPED_ROW_MARK)])
+@pytest.mark.parametrize("options", [[], ["--skip-bad-rows"]])
 def test_entry_times_apply_if_the_patient_file_is_last(tmp_path, options):
     retraction = build_unversioned_entry("a", "09:00:00", status="entered-in-error")
     write_history(tmp_path, "1", retraction)
@@ -524,10 +519,29 @@ def test_entry_times_apply_if_the_patient_file_is_last(tmp_path, options):
     assert read_all_notes(tmp_path) == ["a"]
 
 
-@pytest.mark.xfail(strict=True, reason="an entry without a text must not hide a retraction")
 def test_text_below_an_entry_without_a_text_is_not_stored(tmp_path):
     entries = [
         build_unversioned_entry("b", "11:00:00", content=[]),
         build_unversioned_entry("outdated", "09:00:00"),
     ]
     assert prepare_pages(tmp_path, entries) or read_all_notes(tmp_path) == []
+
+
+@pytest.mark.parametrize("status", ["current", "entered-in-error"])
+def test_history_with_an_entry_without_a_text_can_be_repeated(tmp_path, status):
+    entries = [
+        build_unversioned_entry("c", "11:00:00", content=[]),
+        build_unversioned_entry("b", "10:00:00", status=status),
+        build_unversioned_entry("a", "09:00:00"),
+        build_unversioned_entry("other", "08:00:00", id="2"),
+    ]
+    for page in (entries, entries if status == "current" else entries[2:]):
+        assert (prepare_pages(tmp_path, page), read_all_notes(tmp_path)) == (None, ["other"])
+
+
+@pytest.mark.parametrize("build_entry", [build_timed_entry, build_unversioned_entry])
+def test_latest_texts_with_one_time_and_no_version_id_are_refused(tmp_path, build_entry):
+    pages = [[build_entry(text, "09:00:00")] for text in "ba"]
+    assert "meta.versionId" in (prepare_pages(tmp_path, *pages) or "")
+    assert prepare_pages(tmp_path, [build_entry("c", "10:00:00")], *pages) is None
+    assert read_all_notes(tmp_path) == ["c"]

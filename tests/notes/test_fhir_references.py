@@ -123,7 +123,6 @@ def test_posted_id_with_two_texts_is_asked_about_once(tmp_path):
     assert (prepare_posted_document(tmp_path, "c"), read_all_notes(tmp_path)) == (None, ["c"])
 
 
-@pytest.mark.xfail(strict=True, reason="an export of a server's amended document is the same")
 def test_posted_id_with_two_texts_and_versions_asks(tmp_path):
     prepare_posted_document(tmp_path, "a", meta={"lastUpdated": "2026-01-01"})
     assert prepare_posted_document(tmp_path, "b", meta={"lastUpdated": "2026-01-02"})
@@ -216,3 +215,12 @@ def test_denied_link_prevails_unless_answers_are_replaced(tmp_path, options, uni
     for run_options in (denial, ["--moved-notes=same-patient", *options]):
         assert prepare_resources(tmp_path, *resources, options=run_options)["error"] is None
     assert len(list_units(tmp_path)) == unit_count
+
+
+@pytest.mark.parametrize("documents", [[], [build_note("b")]])
+@pytest.mark.parametrize("severity", ["fatal", "error", "warning"])
+def test_error_response_fails_the_run(tmp_path, severity, documents):
+    prepare_resources(tmp_path, build_note("a"))
+    outcome = {"resourceType": "OperationOutcome", "issue": [{"severity": severity}]}
+    error = prepare_resources(tmp_path, *documents, outcome)["error"]
+    assert error is None if severity == "warning" else "incomplete" in (error or "")

@@ -180,14 +180,22 @@ class SourceReader:
         known_questions = (answers.given, *(source.values for source in answers.stored.sources))
         if not any(Question.PATIENT_SYSTEM in questions for questions in known_questions):
             return
-        options = replace(self._options, answers=copy.deepcopy(answers))
+        self._scan_json_files()
+        history = self._options.fhir_history
+        # A document outdates its earlier versions only if its subject resolves, or fails the run.
+        if history.page_index and self._options.skips_bad_rows:
+            history.reset_pages()
+            self._scan_json_files()
+        history.reset_pages()
+
+    def _scan_json_files(self) -> None:
+        options = replace(self._options, answers=copy.deepcopy(self._options.answers))
         for path in self._paths:
             if get_source_format(path, options) in (SourceFormat.JSON, SourceFormat.JSONL):
-                # The second pass reports every problem.
+                # The last pass reports every problem.
                 with contextlib.suppress(SourceFileError), open_source_file(path) as file:
                     for _ in read_source(path, file, options):
                         pass
-        options.fhir_history.reset_pages()
 
     def _read_file(
         self, path: Path, fragments: FragmentTable, read_bytes: int, total_bytes: int

@@ -48,6 +48,7 @@ _OTHER_SERVER_REASON = (
     "pass --server-alias HOST=HOST with its host and that of the entry's fullUrl, each with its "
     "base path if the hosts are equal"
 )
+_EARLIER_DOCUMENT_REASON = "an earlier version of a document"
 _FINAL_DOCUMENT_STATUSES = (None, "final", "amended", "corrected", "appended")
 # The HL7 confidentiality codes unrestricted, low, moderate and normal.
 _UNRESTRICTED_LABELS = ("U", "L", "M", "N")
@@ -144,6 +145,14 @@ class DocumentReference(Resource):
     relates_to: list[Relation] = []
 
 
+class Issue(msgspec.Struct):
+    severity: str | None = None
+
+
+class OperationOutcome(msgspec.Struct):
+    issue: list[Issue] = []
+
+
 class Request(msgspec.Struct):
     method: str = ""
     url: str = ""
@@ -233,6 +242,12 @@ def read_resource(
             if patient.id and context.depth == 0:
                 options.fhir_patients.add_patient(_build_version(patient, Origin(), options))
             yield from _read_patient(position, patient, options, context)
+        elif resource_type == "OperationOutcome" and any(
+            issue.severity in ("fatal", "error")
+            for issue in msgspec.convert(resource, OperationOutcome).issue
+        ):
+            reason = "an OperationOutcome reports an error, so the export may be incomplete"
+            yield BadRow(position, reason, is_uncertain=not options.is_removal)
         else:
             # No import stores such a resource, so a removal has nothing to match.
             is_unrelated = options.is_removal and resource_type not in (None, "Bundle")
@@ -350,7 +365,7 @@ def _read_bundle(
                 )
                 raise SourceFileError(reason, entry_position)
             is_recreation = True
-            yield BadRow(entry_position, "an earlier version of a document", is_decoration=True)
+            yield BadRow(entry_position, _EARLIER_DOCUMENT_REASON, is_decoration=True)
         else:
             status = _apply_restrictions(context.status, restrictions, [entry], options)
             inner_context = Context(
@@ -373,12 +388,16 @@ def _read_bundle(
                 is_fatal = isinstance(row, BadRow) and row.is_uncertain
                 if entry_time and (is_applied or (is_fatal and not options.skips_bad_rows)):
                     history.record_document(*entry_time, origin)
+                if entry_time and not options.skips_bad_rows:
+                    row = _skip_replaced_text(row, *entry_time, origin, options)
                 if version_key and is_applied:
                     history.record_version_id(*version_key)
                 if is_history and isinstance(row, (SourceNote, BadRow)):
                     row = _skip_deleted_version(row, options)
                     if isinstance(row, SourceNote) and not (entry_time or options.is_removal):
                         _check_undated_text(row, entry, options)
+                    if isinstance(row, SourceNote) and is_applied and not options.is_removal:
+                        _check_equal_times(row, entry, bool(version_key), options)
                 yield row
         if is_recreation:
             times = later_versions.setdefault(str(entry.resource.get("id")), [])
@@ -392,6 +411,22 @@ def _is_applied(row: Row, options: ReadOptions) -> bool:
         return False
     is_current = row.status in CURRENT_STATUSES
     return not is_current or isinstance(clean_note(row, options.allows_markup), bytes)
+
+
+def _skip_replaced_text(
+    row: Row, document_id: str, time: bytes, origin: Origin, options: ReadOptions
+) -> Row:
+    """A final version without a usable text outdates the earlier texts, but no retraction."""
+    note = row.source if isinstance(row, BadRow) else row
+    if not isinstance(note, SourceNote) or note.status not in CURRENT_STATUSES:
+        return row
+    times, key = options.fhir_history.unreadable_times, (document_id, origin.servers)
+    if compare_times(times.get(key), time) > 0:
+        note.status = NoteStatus.DRAFT
+        return BadRow(note.position, _EARLIER_DOCUMENT_REASON, source=note, is_decoration=True)
+    if not _is_applied(row, options):
+        times[key] = time
+    return row
 
 
 def _check_page_order(position: str, entries: list[Entry]) -> None:
@@ -442,8 +477,7 @@ def _check_undated_text(note: SourceNote, entry: Entry, options: ReadOptions) ->
     if not (is_document and note.note_id) or _read_resource_version(entry):
         return
     history = options.fhir_history
-    text = get_note_text(note.note).encode(errors="surrogatepass")
-    text_hash = hash_text(text) if note.status in CURRENT_STATUSES else None
+    text_hash = _hash_current_text(note)
     first_hash = history.first_text_hashes.setdefault(note.note_id, text_hash)
     is_on_other_page = entry.resource.get("id") in history.document_ids
     if is_on_other_page and first_hash and text_hash and first_hash != text_hash:
@@ -452,6 +486,31 @@ def _check_undated_text(note: SourceNote, entry: Entry, options: ReadOptions) ->
             "time; export the history with meta.lastUpdated or response.lastModified",
             note.position,
         )
+
+
+def _check_equal_times(
+    note: SourceNote, entry: Entry, has_version_id: bool, options: ReadOptions
+) -> None:
+    """Refuse another text with the time of the first version that the history lists."""
+    history, entry_time = options.fhir_history, _read_entry_time(entry, options)
+    time = entry_time[1] if entry_time else note.version
+    # `first_text_hashes` has the notes with a deletion or an undated version above this entry.
+    if not (time and note.note_id) or note.note_id in history.first_text_hashes:
+        return
+    text_hash = _hash_current_text(note)
+    first_time, first_hash = history.first_versions.setdefault(note.note_id, (time, text_hash))
+    is_other_text = first_hash and text_hash and first_hash != text_hash
+    if is_other_text and time == first_time and not has_version_id:
+        raise SourceFileError(
+            "this history has another text of this document with the same time; export it with a "
+            "numeric meta.versionId or with fractions of a second",
+            note.position,
+        )
+
+
+def _hash_current_text(note: SourceNote) -> bytes | None:
+    text = get_note_text(note.note).encode(errors="surrogatepass")
+    return hash_text(text) if note.status in CURRENT_STATUSES else None
 
 
 def _build_origin(
@@ -897,7 +956,7 @@ def _read_document(
         if not is_retracted_by_id:
             yield BadRow(position, str(error), source=row)
             return
-    is_placeholder = context.is_posted and document.id and not (row.note_system or row.version)
+    is_placeholder = context.is_posted and document.id and not row.note_system
     if is_placeholder and is_current and row.note_id:
         # Without an identifier, only the text shows that a sender has used the id again.
         row.note_system = f"|{get_note_text(row.note)}"

@@ -38,6 +38,10 @@ class FhirHistory:
         # The hash of each note's first text without a time in the current history, or None if a
         # deletion or retraction is listed before it.
         self.first_text_hashes: dict[str, bytes | None] = {}
+        # The same for versions with a time, which precedes the hash.
+        self.first_versions: dict[str, tuple[bytes, bytes | None]] = {}
+        # The latest time of a final version without a usable text, by id and its page's servers.
+        self.unreadable_times: dict[tuple[str, frozenset[str]], bytes] = {}
         self.index = self.page_index = 0
         self._page_time: str | None = None
         self._has_next_page = False
@@ -51,6 +55,7 @@ class FhirHistory:
         if not (self._has_next_page or (page_time and page_time == self._page_time)):
             self.document_ids.clear()
             self.first_text_hashes.clear()
+            self.first_versions.clear()
             self.index += 1
         self.page_index += 1
         self._page_time, self._has_next_page = page_time, has_next_page
