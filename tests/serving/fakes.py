@@ -107,6 +107,7 @@ class FakeBackend:
             live_neighbors=site_ids[1:3],
             down_neighbors=[],
             counters={"saved": 3},
+            voter_id=1,
             walk_time_ms=record.walk_time_ms,
         )
         return msgspec.structs.replace(status, **self.status_changes)

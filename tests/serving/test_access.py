@@ -143,6 +143,18 @@ def test_node_with_an_error_is_not_ready(start_server, field):
     assert (response.status, b"/secret" in response.data) == (503, False)
 
 
+@pytest.mark.parametrize(
+    ("site_id", "voter_id", "expected_status"),
+    [("s000", 1, 200), ("s000", 2, 503), ("s001", 2, 200)],
+)
+def test_acceptor_is_ready_only_under_the_voter_id_in_its_committee(
+    start_server, site_id, voter_id, expected_status
+):
+    backend = FakeBackend()
+    backend.status_changes = {"site_id": site_id, "voter_id": voter_id}
+    assert start_server(backend).send_request("GET", "/readyz").status == expected_status
+
+
 def test_node_with_a_slow_disk_is_ready(start_server):
     backend = FakeBackend()
     status = replace(backend.get_status(), storage_error="writes are slow", is_storage_slow=True)

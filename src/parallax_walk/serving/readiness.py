@@ -9,9 +9,11 @@ from aiohttp import web
 from parallax_walk.errors import ReadRefusedError
 from parallax_walk.inference.types import GenerationRequest
 from parallax_walk.protocol.versions import Version
+from parallax_walk.serving.admin_routes import get_site_id
 from parallax_walk.serving.backend import NodeBackend
 from parallax_walk.serving.reads import Reader, RunningAnswer
 from parallax_walk.serving.responses import ApiError, build_json_response
+from parallax_walk.status import NodeStatus
 
 READ_TIMEOUT_S = 2.0
 # Probes share one read for this long, so that their rate does not reach the acceptors.
@@ -54,11 +56,21 @@ class ProbeRoutes:
             return "a certificate of the node is expired or revoked, or its key was replaced"
         if not status.is_caught_up:
             return "the node is catching up"
+        if self._has_outdated_voter_id(status):
+            # A rolling restart must not go on to the next acceptor yet.
+            return "the node has rebooted or was restored, and votes again after the next commit"
         try:
             version = await asyncio.wait_for(self._backend.resolve_version(None), READ_TIMEOUT_S)
         except (ReadRefusedError, TimeoutError):
             return "the node cannot serve the published version; `parallax status` shows why"
         return await self._find_inference_obstacle(version)
+
+    def _has_outdated_voter_id(self, status: NodeStatus) -> bool:
+        record, sites = self._backend.get_newest_record()[0], self._backend.get_manifest().sites
+        return any(
+            get_site_id(sites, voter.site) == status.site_id and voter.voter_id != status.voter_id
+            for voter in record.child_acceptors
+        )
 
     async def _find_inference_obstacle(self, version: Version) -> str | None:
         reader = self._reader
