@@ -68,3 +68,22 @@ def test_manifest_is_not_sent_to_a_revoked_or_replaced_key(tmp_path, defect):
         assert not stale.received_manifests
 
     network.run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_pushed", [False, True])
+@pytest.mark.parametrize("fields", [{"site_id": "other"}, {"public_keys": (bytes(32),)}])
+def test_unknown_site_or_key_delivers_only_a_pushed_manifest(tmp_path, fields, is_pushed):
+    network = Network(tmp_path, site_count=3)
+    manifest = replace(network.manifest, serial=2)
+
+    async def scenario():
+        newer = await network.start_site(1, manifest)
+        newer.signed_manifest, newer.pushed_serial = b"manifest", 2 if is_pushed else 1
+        network.edit_site(1, **fields)
+        member = await network.start_site(0)
+        await wait_until(
+            lambda: member.received_manifests or member.get_counter("connections_refused") >= 5
+        )
+        assert bool(member.received_manifests) == is_pushed
+
+    network.run_scenario(scenario)

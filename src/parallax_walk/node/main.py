@@ -97,6 +97,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
                 site.context.site,
                 lambda: site.manifests.signed_manifest,
                 partial(host.clock.invoke_callback, site.manifests.receive_unlinked_manifest),
+                partial(_get_pushed_serial, site),
             ),
             partial(host.clock.invoke_callback, site.set_link_outage),
         )
@@ -115,6 +116,13 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         stack.callback(host.evaluator.cancel_evaluation)
         await stop_requested.wait()
         await _drain_site(site, host.links)
+
+
+def _get_pushed_serial(site: SiteEngine) -> int:
+    """A site that has caught up with a ledger has already offered its manifest on its links."""
+    anchor = site.replica.anchor
+    has_joined = site.replica.is_caught_up and anchor.slot > 0
+    return site.context.manifest.serial if has_joined else anchor.manifest_serial
 
 
 def _close_host(host: AsyncioHost) -> None:

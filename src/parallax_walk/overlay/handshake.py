@@ -24,7 +24,7 @@ from parallax_walk.overlay.link_messages import (
     create_hello,
     verify_hello,
 )
-from parallax_walk.overlay.manifest_exchange import ManifestExchange
+from parallax_walk.overlay.manifest_exchange import ManifestExchange, is_offer_acceptable
 from parallax_walk.overlay.tls import (
     Credentials,
     LinkRefusedError,
@@ -169,9 +169,9 @@ class Handshake(ConnectionHandler):
         peer_serial = self.peer_hello.manifest_serial
         if exchange is None or self.peer_hello.is_probe or peer_serial == manifest.serial:
             return False
-        return peer_serial > manifest.serial or exchange.send_manifest(
-            self.connection, self.identity, manifest
-        )
+        if peer_serial > manifest.serial:
+            return is_offer_acceptable(self.identity, self.peer_hello.pushed_serial, manifest)
+        return exchange.send_manifest(self.connection, self.identity, manifest)
 
     def _start_timer(self, stage: str, timeout_s: float) -> asyncio.TimerHandle:
         error = LinkLostError(f"no {stage} within {timeout_s:.1f} s")
@@ -186,6 +186,8 @@ class Handshake(ConnectionHandler):
             self._site_indexes = hello.site_indexes
         else:
             hello = create_hello(owner.genesis_hash, refusal=str(self._refusal))
+        if owner.manifest_exchange is not None:
+            hello = replace(hello, pushed_serial=owner.manifest_exchange.get_pushed_serial())
         self.connection.send_link_message(replace(hello, manifest_serial=owner.manifest.serial))
 
     async def _connect_socket(self, address: str, proxy_url: str | None) -> None:

@@ -37,6 +37,8 @@ class LinkHello(msgspec.Struct, frozen=True, tag="hello"):
     manifest_serial: int = 0
     refusal: str | None = None
     site_indexes: tuple[int, int] | None = None
+    # The highest serial that the sender knows to have reached the running consortium.
+    pushed_serial: int = 0
 
 
 class Accept(msgspec.Struct, frozen=True, tag="accept"):

@@ -26,7 +26,9 @@ class ManifestExchange:
         site: int,
         get_signed_manifest: Callable[[], bytes],
         install_manifest: Callable[[bytes], None],
+        get_pushed_serial: Callable[[], int],
     ) -> None:
+        self.get_pushed_serial = get_pushed_serial
         self.install_manifest = install_manifest
         self._site = site
         self._get_signed_manifest = get_signed_manifest
@@ -47,6 +49,14 @@ class ManifestExchange:
         interval_s = 8 * MAX_FRAGMENT_SIZE / (1e6 * mbit_s * _UPLINK_SHARE)
         _send_fragments(connection, memoryview(self._get_signed_manifest()), interval_s)
         return True
+
+
+def is_offer_acceptable(identity: PeerIdentity, pushed_serial: int, manifest: Manifest) -> bool:
+    """A site or key that `manifest` lacks may have started with a file that `push` would refuse."""
+    return pushed_serial > manifest.serial or any(
+        site.site_id == identity.site_id and identity.public_key in site.public_keys
+        for site in manifest.sites
+    )
 
 
 def _send_fragments(connection: Connection, data: memoryview, interval_s: float) -> None:

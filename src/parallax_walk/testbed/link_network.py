@@ -29,6 +29,7 @@ class Endpoint:
         self.frames: list[tuple[int, bytes]] = []
         self.changes: list[Any] = []
         self.signed_manifest = b"manifest"
+        self.pushed_serial = 0
         self.received_manifests: list[bytes] = []
         self.layer = LinkLayer(
             config,
@@ -36,7 +37,12 @@ class Endpoint:
             site,
             lambda *event: self.receive_frame(*event),
             lambda *event: self.changes.append(event),
-            ManifestExchange(site, lambda: self.signed_manifest, self.received_manifests.append),
+            ManifestExchange(
+                site,
+                lambda: self.signed_manifest,
+                self.received_manifests.append,
+                lambda: self.pushed_serial,
+            ),
         )
 
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
