@@ -419,3 +419,10 @@ def test_successor_with_an_id_replaces_a_document_stored_by_identifier(sites):
     )
     report = run_unanswered(site, "b.ndjson", encode_json_lines([successor]))
     assert (report["error"], read_all_notes(site)) == (None, ["b"])
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the prefix of each note")
+def test_retraction_under_another_prefix_erases_no_earlier_note(sites):
+    site, content = sites["guidelines"], b"note_id,state,text\nguide1,entered-in-error,\n"
+    run_unanswered(site, "b.csv", content, "--status-column=state", "--patient-column=")
+    assert read_all_notes(site) == ["<guideline>"]

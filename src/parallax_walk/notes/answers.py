@@ -36,6 +36,8 @@ class TableAnswer(msgspec.Struct):
     stale_roles: frozenset[str] = frozenset()
     # None for a table of format version 3, which applied to every prefix.
     note_id_prefix: str | None = None
+    # The number of columns with a blank name, such as the index that pandas writes.
+    unnamed_column_count: int = 0
 
     def has_roles_in(self, folded_names: frozenset[str]) -> bool:
         return fold_names(self.columns.values()) <= folded_names
@@ -68,9 +70,22 @@ class Answers:
         # For each new set of JSON fields that ignores a default column because a wider table does,
         # that table's fields, and the question to ask unless the export has all of them.
         self.inherited_roles: dict[frozenset[str], tuple[frozenset[str], str]] = {}
+        # The tables from before this run.
+        self.earlier_tables: list[TableAnswer] = []
+        # For each new set of JSON fields, the roles whose named field was taken as an omitted null.
+        self.omitted_roles: dict[frozenset[str], set[str]] = {}
+        # The roles whose named field a JSON object of this run has.
+        self.observed_roles: set[str] = set()
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
+        self.earlier_tables = list(self.stored.tables)
+
+    def has_answer(self, question: str) -> bool:
+        """Whether this run or any stored source has had an answer to `question`."""
+        return question in self.given or any(
+            question in source.values for source in self.stored.sources
+        )
 
     def open_source(self, key: SourceKey, may_omit_names: bool = False) -> SourceAnswers:
         if key not in self._open_sources:

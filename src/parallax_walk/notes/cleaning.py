@@ -5,12 +5,13 @@ import re
 
 from parallax_walk.model.chat import normalize_line_endings
 from parallax_walk.notes.formats.rows import (
+    EXPORTER_MARKERS,
     MAX_NOTE_CHARACTERS,
     BadRow,
     SourceNote,
     is_missing,
 )
-from parallax_walk.notes.note import encode_note, get_note_text
+from parallax_walk.notes.note import Conversation, encode_note, get_note_text
 
 _MARKUP_PREFIXES = {"{\\rtf": "RTF", "%PDF-": "PDF", "<?xml": "XML"}
 _HTML_TAG = re.compile(
@@ -22,6 +23,9 @@ _XML_START = re.compile(r"<(?:!--|[A-Za-z_][\w.:-]{0,100}[\s/>])")
 _XML_END = re.compile(r"""</[A-Za-z_][\w.:-]{0,100}>|["'] ?/>|\sxmlns[:=]""")
 _BASE64 = re.compile(r"(?:data:[\w/;=+.-]{0,100},)?([A-Za-z0-9+/]{14}[A-Za-z0-9+/\n]*+={0,2})")
 _MIN_BINARY_BASE64_LENGTH = 64
+# The start of a list of messages, in JSON or in the Python notation that pandas writes.
+_MESSAGE_LIST = re.compile(r"""\[\s*\{\s*["'](?:role|content)["']\s*:""")
+_MESSAGE_ROLE = re.compile(r"""["']role["']\s*:\s*["'](?:system|user|assistant)["']""")
 
 
 def clean_note(row: SourceNote, allows_markup: bool) -> bytes | BadRow:
@@ -37,13 +41,44 @@ def clean_note(row: SourceNote, allows_markup: bool) -> bytes | BadRow:
         if is_missing(note):
             return BadRow(row.position, "note is empty, or a marker of a missing value")
         if not allows_markup and (markup := detect_markup(note)):
-            reason = f"note is {markup}; convert it to plain text, or keep it with --allow-markup"
-            return BadRow(row.position, reason, is_uncertain=True)
+            return _create_markup_problem(row, markup)
     try:
         return encode_note(note)
     except UnicodeEncodeError:
         reason = "note is not valid text; name its encoding, such as --encoding cp1252"
         return BadRow(row.position, reason, is_uncertain=True)
+
+
+def find_example_problem(row: SourceNote, allows_markup: bool) -> BadRow | None:
+    """Check each string of a supervised example. Return None for a plain note."""
+    if isinstance(note := row.note, str):
+        return None
+    parts = (note.messages,) if isinstance(note, Conversation) else (note.prompt, note.completion)
+    for part in parts:
+        if isinstance(part, str) and not allows_markup and _is_message_list(part):
+            reason = (
+                "the prompt or the completion is a string that holds a list of messages; export "
+                "JSON Lines with arrays, or all messages as JSON in one column named messages, or "
+                "keep the string with --allow-markup"
+            )
+            return BadRow(row.position, reason, is_uncertain=True)
+        texts = [part] if isinstance(part, str) else [message.content for message in part]
+        for text in filter(None, map(str.strip, texts)):
+            if is_missing(text) and text.lower() in EXPORTER_MARKERS:
+                return BadRow(row.position, "a part of the example is a marker of a missing value")
+            # Tags such as `<answer>` and long codes are usual in an example.
+            if not allows_markup and (markup := detect_markup(text)) in ("HTML", "RTF", "PDF"):
+                return _create_markup_problem(row, markup)
+    return None
+
+
+def _is_message_list(text: str) -> bool:
+    return bool(_MESSAGE_LIST.match(text.lstrip()) and _MESSAGE_ROLE.search(text))
+
+
+def _create_markup_problem(row: SourceNote, markup: str) -> BadRow:
+    reason = f"note is {markup}; convert it to plain text, or keep it with --allow-markup"
+    return BadRow(row.position, reason, is_uncertain=True)
 
 
 def detect_markup(text: str) -> str | None:

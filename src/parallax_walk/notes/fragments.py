@@ -50,6 +50,8 @@ class FragmentTable:
         )
         self._connection.execute(f"CREATE TABLE skipped ({', '.join(SkippedLine._fields)}, path)")
         self._connection.execute("CREATE INDEX skipped_by_note ON skipped (note_id)")
+        self._connection.execute("CREATE TABLE candidates (note_key, line_number, version)")
+        self._connection.execute("CREATE INDEX candidates_by_note ON candidates (note_key)")
 
     def close(self) -> None:
         self._connection.close()
@@ -78,6 +80,12 @@ class FragmentTable:
         values = (normalize_identifier(line.note_id), *line[1:], bytes(path))
         self._connection.execute("INSERT INTO skipped VALUES (?, ?, ?, ?, ?)", values)
 
+    def record_candidate_lines(self, lines: Iterable[SkippedLine]) -> None:
+        """A malformed row may be any of `lines`."""
+        for line in lines:
+            values = (normalize_identifier(line.note_id), line.line_number, line.version)
+            self._connection.execute("INSERT INTO candidates VALUES (?, ?, ?)", values)
+
     def join_notes(self) -> Iterator[tuple[Path, SourceNote | BadRow]]:
         """Yield each version of a note at the position of its first line, in the files' order."""
         rows = map(Fragment._make, self._connection.execute(_SELECT_FRAGMENTS))
@@ -95,11 +103,25 @@ class FragmentTable:
                 Question.HAS_COMPLETE_NOTES
             ):
                 yield from self._refuse_lines(versions.pop(), _SHORTENED_REASON)
+            defective_versions = list(filter(_find_defect, versions))
             for lines in versions:
                 lines.sort(key=lambda line: line.line_number)
                 is_zero_based = lines[0].path_index in zero_based_indices
                 skipped_lines = self._list_skipped_lines(lines, versions)
-                yield from self._join_lines(lines, is_zero_based, skipped_lines)
+                is_incomplete = self._has_bad_continuation(lines, defective_versions)
+                yield from self._join_lines(lines, is_zero_based, skipped_lines, is_incomplete)
+
+    def _has_bad_continuation(
+        self, lines: list[Fragment], defective_versions: list[list[Fragment]]
+    ) -> bool:
+        """Whether a malformed row, or rows of another version or patient, may belong to `lines`."""
+        query = """SELECT 1 FROM candidates
+            WHERE note_key = ? AND (version IS NULL OR version = ?) AND line_number IN (?, ?)"""
+        first, last = lines[0], lines[-1]
+        values = (first.note_key, first.version, first.line_number - 1, last.line_number + 1)
+        return self._connection.execute(query, values).fetchone() is not None or any(
+            not _has_common_number(lines, other) for other in defective_versions
+        )
 
     def _list_skipped_lines(
         self, lines: list[Fragment], versions: list[list[Fragment]]
@@ -124,9 +146,13 @@ class FragmentTable:
         ]
 
     def _join_lines(
-        self, lines: list[Fragment], is_zero_based: bool, skipped_lines: list[SkippedLine]
+        self,
+        lines: list[Fragment],
+        is_zero_based: bool,
+        skipped_lines: list[SkippedLine],
+        is_incomplete: bool,
     ) -> Iterator[tuple[Path, SourceNote | BadRow]]:
-        has_bad_line = not all(line.is_draft for line in skipped_lines)
+        has_bad_line = is_incomplete or not all(line.is_draft for line in skipped_lines)
         cause = "is missing" if has_bad_line else _find_defect(lines, 0 if is_zero_based else 1)
         if cause:
             reason = (

@@ -19,6 +19,7 @@ from parallax_walk.notes.note import (
     SourceRecord,
     is_example,
 )
+from parallax_walk.notes.note_prefixes import register_prefix
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.replacements import Replacements
 from parallax_walk.notes.retractions import Retractions, compare_record
@@ -153,6 +154,8 @@ class NoteImporter:
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
         check_identifier_systems(tables, record)
+        if id_digest is not None:
+            register_prefix(self._retractions, record, id_digest)
         if record.joined_rows and id_digest:
             self._retractions.write_row_count(record, id_digest, text_digest)
         if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
@@ -200,6 +203,8 @@ class NoteImporter:
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
         if self._tables.last_folded_note_id or id_digest in self._deletions.pending:
+            return False
+        if self._retractions.precedes_text_retraction(record, text_digest):
             return False
         retractions = self._retractions.list_digests(record, id_digest, text_digest)
         matches = self._tables.execute(_ANY_MATCH, (id_digest, text_digest, *retractions))
@@ -401,10 +406,7 @@ class NoteImporter:
         self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
     ) -> None:
         tables, patient = self._tables, self._patients.find_patient(record.patient_id)
-        has_id_only = record.status != NoteStatus.SUPERSEDED or not record.text
-        note_row, text_row, label_row = self._retractions.list_digests(record, id_digest, digest)
-        row = label_row if record.status == NoteStatus.RESTRICTED else note_row
-        is_new = self._retractions.add_retraction(record, row if has_id_only else text_row, stored)
+        is_new = self._record_retraction(record, stored, id_digest, digest)
         if stored is None and (patient or record.patient_id is None):
             text_unit = tables.find_unit("digest = ?", digest)
             stored = self._find_by_text(patient, text_unit, id_digest, digest)
@@ -418,7 +420,7 @@ class NoteImporter:
         if not self._ignores_versions and compare_record(record, stored.version) < 0:
             self._counts.outdated_count += 1
             return
-        if not (has_id_only or stored.text_digest == digest):
+        if _retracts_text_only(record) and stored.text_digest != digest:
             if is_new and stored.note_id <= self._last_old_note_id:
                 self._unmatched_supersessions[id_digest] = record.format_location()
             return
@@ -429,6 +431,8 @@ class NoteImporter:
         self._deletions.record_preceding_version(record, stored)
         if id_digest is not None:
             self._retractions.add_identified_text(stored, owner)
+        elif stored.id_digest is not None:
+            self._record_retraction(record, stored, stored.id_digest, digest)
         self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
@@ -436,6 +440,15 @@ class NoteImporter:
         condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
         if id_digest is None and (copy := tables.find_note(condition, digest, owner.unit_id)):
             self._retract_note(record, copy, None, digest)
+
+    def _record_retraction(
+        self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
+    ) -> bool:
+        """Return whether the retraction is new."""
+        note_row, text_row, label_row = self._retractions.list_digests(record, id_digest, digest)
+        row = label_row if record.status == NoteStatus.RESTRICTED else note_row
+        row = text_row if _retracts_text_only(record) else row
+        return self._retractions.add_retraction(record, row, stored)
 
     def _is_outdated(
         self,
@@ -449,6 +462,8 @@ class NoteImporter:
             self._replacements.review_document(record, id_digest, self._restores_withdrawn)
         if id_digest and not self._restores_withdrawn:
             if self._deletions.is_deleted(record, id_digest, stored):
+                return True
+            if stored is None and self._retractions.precedes_text_retraction(record, text_digest):
                 return True
             self._deletions.review_retraction(record, id_digest)
         # With `restores_withdrawn`, the later row prevails.
@@ -494,6 +509,10 @@ class NoteImporter:
             ):
                 tables.delete_note(note)
                 self._counts.retracted_count += 1
+
+
+def _retracts_text_only(record: NoteRecord) -> bool:
+    return record.status == NoteStatus.SUPERSEDED and bool(record.text)
 
 
 def _may_lack_lines(record: NoteRecord, stored_text: bytes) -> bool:

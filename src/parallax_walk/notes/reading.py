@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import IO
 
 from parallax_walk.notes.answers import UncertainSourcesError
-from parallax_walk.notes.cleaning import clean_note
+from parallax_walk.notes.cleaning import clean_note, find_example_problem
+from parallax_walk.notes.formats.columns import describe_unobserved_field
 from parallax_walk.notes.formats.fhir_history import OTHER_HOST_REMEDY
 from parallax_walk.notes.formats.rows import (
     BadRow,
@@ -165,6 +166,8 @@ class SourceReader:
         for source, location in self._first_locations.items():
             if inherited_role := answers.inherited_roles.get(source.stored.key.names):
                 self._record_problem(*location, inherited_role[1], is_fatal=True)
+            if reason := describe_unobserved_field(source.stored.key.names, self._options):
+                self._record_problem(*location, reason, is_fatal=True)
         for source in answers.revoke_inheritance():
             if source in self._first_locations and not self._options.is_removal:
                 reason = (
@@ -223,6 +226,8 @@ class SourceReader:
                     position = row.position
                     if row.skipped_line:
                         fragments.record_skipped_line(path, row.skipped_line)
+                    if isinstance(row, BadRow):
+                        fragments.record_candidate_lines(row.candidate_lines)
                     if isinstance(row, SourceNote):
                         note_count += 1
                         sources.add(row.answers)
@@ -251,6 +256,9 @@ class SourceReader:
         if isinstance(row, SourceNote):
             is_retraction = row.status in RETRACTED_STATUSES
             text = clean_note(row, self._options.allows_markup or is_retraction)
+            # A retraction or a removal must find an example that was stored without this check.
+            if isinstance(text, bytes) and not (is_retraction or self._options.is_removal):
+                text = find_example_problem(row, self._options.allows_markup) or text
             if is_retraction and row.note_id is not None and isinstance(text, BadRow):
                 text = b""
             if isinstance(text, bytes):

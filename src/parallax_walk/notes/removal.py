@@ -12,7 +12,9 @@ from parallax_walk.notes.digests import PATIENT_ID_KIND, hash_folded_patient_id,
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.initialization import open_tables
 from parallax_walk.notes.note import NoteRecord, SourceRecord
+from parallax_walk.notes.note_prefixes import has_other_prefix
 from parallax_walk.notes.relocation import forward_local_lists, register_local_list
+from parallax_walk.notes.retractions import Retractions
 from parallax_walk.notes.site_files import find_site
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers, StoredSource
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
@@ -261,6 +263,12 @@ def _check_identity(tables: NoteTables, record: NoteRecord, stored: StoredNote) 
     )
     if stored.text_digest == text_digest:
         return
+    if has_other_prefix(Retractions(tables), record, stored.id_digest or b""):
+        raise UncertainSourcesError(
+            record.format_location() if record.file else "--note-id",
+            "the stored note with this identifier was imported with another --note-id-prefix; to "
+            "remove it, pass the prefix and the identifier as one --note-id",
+        )
     if record.patient_id is not None and owner.is_patient:
         is_same_note = tables.find_patient_unit(record.patient_id) == owner
     else:

@@ -99,6 +99,13 @@ class Retractions:
                 self.write_version(digest + _REINSTATED_SUFFIX, None)
         return True
 
+    def precedes_text_retraction(self, record: NoteRecord, text_digest: bytes) -> bool:
+        """Whether a later version without an identifier retracts the patient's text in `record`."""
+        if record.version is None:
+            return False
+        digest, *_ = self.list_digests(record, None, text_digest)
+        return any(compare_record(record, version) < 0 for version in self.read_versions(digest))
+
     def is_reinstated(self, note: StoredNote) -> bool:
         return bool(self.read_versions((note.id_digest or b"") + _REINSTATED_SUFFIX))
 

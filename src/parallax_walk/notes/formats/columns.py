@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from parallax_walk.notes.answers import TableAnswer, fold_names
 from parallax_walk.notes.formats.rows import ReadOptions, SourceFileError
-from parallax_walk.notes.source_answers import SourceAnswers, SourceKey
+from parallax_walk.notes.source_answers import Question, SourceAnswers, SourceKey
 
 # In lower case, without punctuation or spaces. The meaning of any other column is asked for.
 _DEFAULT_NAMES = {
@@ -20,6 +20,11 @@ _CONTENT_REASON = (
     "the content columns differ from those named earlier; pass --text-column, --prompt-column and "
     "--completion-column, or --messages-column once, in a separate run for this table"
 )
+# The roles whose JSON field may be omitted as null, and the options that declare this.
+_NULLABLE_ROLE_OPTIONS = {
+    "status": "--status-column NAME and declare the empty status, as in --current-status ''",
+    "version": "--version-column NAME",
+}
 
 
 class Layout(NamedTuple):
@@ -71,7 +76,9 @@ def find_layout(
 ) -> Layout:
     """`names` must satisfy `has_note_column`. Raise SourceFileError unless each is explained."""
     columns = _get_named_columns(names, options)
-    indices = {role: _find_column(names, role, columns.get(role)) for role in _ROLES}
+    indices = {
+        role: _find_column(names, role, columns.get(role), may_omit_names) for role in _ROLES
+    }
     # Content columns that the user named take precedence over those with default names.
     named_roles = {
         role for role in _CONTENT_ROLES if columns.get(role) and indices[role] is not None
@@ -87,9 +94,9 @@ def find_layout(
         )
     table = options.answers.find_table(names, options.note_id_prefix)
     if not options.ignores_other_columns:
-        _check_explained(names, layout, table)
+        _check_explained(names, layout, table, options)
     if table is not None:
-        _check_roles_kept(table, indices, columns, options)
+        _check_roles_kept(table, indices, columns, options, may_omit_names)
         if not options.is_removal:
             _check_default_names(table, names, layout, options, may_omit_names)
     else:
@@ -120,7 +127,11 @@ def find_layout(
         option_roles |= table.named_roles if table else frozenset()
         options.answers.add_table(
             TableAnswer(
-                frozenset(names), present, option_roles, note_id_prefix=options.note_id_prefix
+                frozenset(names),
+                present,
+                option_roles,
+                note_id_prefix=options.note_id_prefix,
+                unnamed_column_count=_count_unnamed_columns(names),
             )
         )
     if layout.completion is None and layout.messages is None:
@@ -139,6 +150,47 @@ def find_partition_columns(names: Sequence[str], options: ReadOptions) -> dict[s
     }
 
 
+def list_null_names(names: Sequence[str], options: ReadOptions) -> list[str]:
+    """Return the status and version fields that a JSON object with a note omits as null.
+
+    An option's field may instead be misspelled or renamed. Unless an earlier table has that field
+    and all of `names`, its role is added to `omitted_roles`, which the end of the run checks.
+    """
+    answers, prefix, name_set = options.answers, options.note_id_prefix, fold_names(names)
+    given = {role: getattr(options, f"{role}_column") for role in _NULLABLE_ROLE_OPTIONS}
+    answers.observed_roles.update(role for role in given if _match_name(names, given[role] or ""))
+    if options.is_removal or not has_note_column(names, options):
+        return []
+    table = answers.find_table(names, prefix)
+    remembered = table.columns if table else {}
+    is_known = table is not None and name_set <= fold_names(table.names)
+    null_names = {}
+    for role, given_name in given.items():
+        name = remembered.get(role) if given_name is None and is_known else given_name
+        is_nullable = role != "status" or answers.has_answer(Question.STATUS)
+        if name and is_nullable and not name_set & fold_names([name, remembered.get(role, "")]):
+            null_names[role] = name
+    name_set |= fold_names(null_names.values())
+    if not any(
+        other.note_id_prefix in (prefix, None) and name_set <= fold_names(other.names)
+        for other in answers.earlier_tables
+    ):
+        answers.omitted_roles.setdefault(name_set, set()).update(filter(given.get, null_names))
+    return list(null_names.values())
+
+
+def describe_unobserved_field(names: frozenset[str], options: ReadOptions) -> str | None:
+    """Return the error if objects with `names` omit a field that no object of the run has."""
+    answers = options.answers
+    if not (roles := answers.omitted_roles.get(names, set()) - answers.observed_roles):
+        return None
+    name, option = getattr(options, f"{min(roles)}_column"), _format_option(min(roles))
+    return (
+        f"no column is named {name!r}; check {option}. If the field is null in every object, add "
+        "it to one of them, or add an export that has it to this run"
+    )
+
+
 def list_omitted_names(
     names: Sequence[str], options: ReadOptions, allows_new_names: bool
 ) -> list[str]:
@@ -148,13 +200,8 @@ def list_omitted_names(
     tables = [table for table in known_tables if name_set <= fold_names(table.names)]
     if not tables and allows_new_names:
         # A retraction may have a field that no note has, such as its reason.
-        tables = [
-            table
-            for table in known_tables
-            if all(
-                _match_name(names, table.columns.get(role, "")) for role in ("note_id", "status")
-            )
-        ]
+        tables = list_identifying_tables(names, options)
+        tables = [table for table in tables if _has_role_column(names, table, "status")] or tables
     table = max(reversed(tables), key=lambda table: len(table.columns), default=None)
     given = {role: getattr(options, f"{role}_column") for role in _ROLES}
     columns = (table.columns if table else {}) | {
@@ -173,6 +220,12 @@ def list_omitted_names(
     return [name for folded_name, name in omitted_names.items() if folded_name not in name_set]
 
 
+def list_identifying_tables(names: Sequence[str], options: ReadOptions) -> list[TableAnswer]:
+    """Return the remembered tables whose note identifier column is one of `names`."""
+    tables = options.answers.list_tables(options.note_id_prefix)
+    return [table for table in tables if _has_role_column(names, table, "note_id")]
+
+
 def open_table_source(
     names: Sequence[str], layout: Layout, options: ReadOptions, may_omit_names: bool = False
 ) -> SourceAnswers:
@@ -186,6 +239,14 @@ def open_table_source(
     return options.answers.open_source(
         SourceKey(fold_names(names), options.note_id_prefix, *columns), may_omit_names
     )
+
+
+def _has_role_column(names: Sequence[str], table: TableAnswer, role: str) -> bool:
+    return bool(_match_name(names, table.columns.get(role, "")))
+
+
+def _count_unnamed_columns(names: Sequence[str]) -> int:
+    return sum(not name.strip() for name in names)
 
 
 def _check_patient_absence(
@@ -226,9 +287,16 @@ def _check_other_prefixes(names: Sequence[str], layout: Layout, options: ReadOpt
                 )
 
 
-def _check_explained(names: Sequence[str], layout: Layout, table: TableAnswer | None) -> None:
+def _check_explained(
+    names: Sequence[str], layout: Layout, table: TableAnswer | None, options: ReadOptions
+) -> None:
     """Columns are named by number: in a file without a header, their names are a patient's data."""
     known_names = fold_names(table.names if table and table.has_roles_in(fold_names(names)) else ())
+    if (unnamed_count := _count_unnamed_columns(names)) and any(
+        unnamed_count <= other.unnamed_column_count and fold_names(other.names) == known_names
+        for other in options.answers.list_tables(options.note_id_prefix)
+    ):
+        known_names |= {""}
     numbers = [
         str(index + 1)
         for index, name in enumerate(names)
@@ -251,6 +319,7 @@ def _check_roles_kept(
     indices: dict[str, int | None],
     columns: dict[str, str],
     options: ReadOptions,
+    may_omit_names: bool,
 ) -> None:
     """Without this, `--ignore-other-columns` would ignore a patient column that was renamed."""
     for role in () if options.is_removal else sorted(table.stale_roles):
@@ -270,6 +339,7 @@ def _check_roles_kept(
             raise SourceFileError(
                 f"earlier tables like this one had the column {name!r}; pass {option} NAME with "
                 f"its new name, or {option} '' if this table has none"
+                + _describe_null_options(role, may_omit_names)
             )
 
 
@@ -300,6 +370,12 @@ def _check_default_names(
                 options.answers.inherited_roles[fold_names(names)] = (known_names, reason)
 
 
+def _describe_null_options(role: str, may_omit_names: bool) -> str:
+    if not may_omit_names or role not in _NULLABLE_ROLE_OPTIONS:
+        return ""
+    return f". If objects omit this field where it is null, pass {_NULLABLE_ROLE_OPTIONS[role]}"
+
+
 def _format_option(role: str) -> str:
     return f"--{role.replace('_', '-')}-column"
 
@@ -320,10 +396,13 @@ def _get_named_columns(names: Sequence[str], options: ReadOptions) -> dict[str, 
     return remembered | {role: name for role, name in given.items() if name is not None}
 
 
-def _find_column(names: Sequence[str], role: str, name: str | None) -> int | None:
+def _find_column(
+    names: Sequence[str], role: str, name: str | None, may_omit_names: bool
+) -> int | None:
     indices, option = _match_role(names, role, name), _format_option(role)
     if name and not indices and role not in _CONTENT_ROLES:
-        raise SourceFileError(f"no column is named {name!r}; check {option}")
+        remedy = _describe_null_options(role, may_omit_names)
+        raise SourceFileError(f"no column is named {name!r}; check {option}{remedy}")
     if len(indices) > 1:
         numbers = " and ".join(str(index + 1) for index in indices)
         raise SourceFileError(

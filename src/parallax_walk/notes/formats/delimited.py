@@ -31,7 +31,7 @@ from parallax_walk.notes.formats.rows import (
     SourceNote,
     read_lines,
 )
-from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.formats.values import read_skipped_line, read_values
 from parallax_walk.notes.source_answers import SourceAnswers
 
 # The underline and the row count that SQL clients print, and a spreadsheet's last row.
@@ -79,6 +79,12 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
         elif any(map(str.strip, fields)):
             field_count = len(fields)
             problem = _check_fields(position, fields, header.names, layout)
+            if problem and problem.is_uncertain and not options.is_removal:
+                candidates = (
+                    read_skipped_line([*cells, *partitions.values()], layout, answers)
+                    for cells in _list_alignments(fields, len(header.names))
+                )
+                problem = problem._replace(candidate_lines=frozenset(filter(None, candidates)))
             if may_be_shifted and not problem:
                 field_count_positions[-1].setdefault(field_count, position)
                 # An exporter that quotes one note also quotes each note with a separator.
@@ -197,6 +203,13 @@ def _check_fields(
         )
         return BadRow(position, reason, is_uncertain=True)
     return None
+
+
+def _list_alignments(fields: list[str], column_count: int) -> Iterator[list[str]]:
+    """Yield `column_count` cells for each index at which `fields` may have gained or lost some."""
+    surplus_count = len(fields) - column_count
+    for index in range(min(len(fields), column_count) + 1):
+        yield fields[:index] + [""] * -surplus_count + fields[index + max(surplus_count, 0) :]
 
 
 def _check_field_counts(positions: dict[int, str], header_field_count: int) -> None:

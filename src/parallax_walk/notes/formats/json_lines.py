@@ -2,7 +2,7 @@
 
 import functools
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import IO, Any
 
 import msgspec
@@ -14,6 +14,8 @@ from parallax_walk.notes.formats.columns import (
     find_layout,
     find_partition_columns,
     has_note_column,
+    list_identifying_tables,
+    list_null_names,
     list_omitted_names,
     open_table_source,
 )
@@ -26,7 +28,11 @@ from parallax_walk.notes.formats.rows import (
     SourceNote,
     read_lines,
 )
-from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.formats.values import (
+    check_wrapper_values,
+    is_excluding_status,
+    read_values,
+)
 from parallax_walk.notes.note import NoteStatus
 from parallax_walk.notes.source_answers import SourceAnswers
 
@@ -68,10 +74,16 @@ class RecordParser:
     def __init__(self, options: ReadOptions) -> None:
         self._options = options
         self._get_layout = functools.lru_cache(maxsize=256)(self._find_layout)
+        self._list_null_names = functools.lru_cache(maxsize=256)(
+            functools.partial(list_null_names, options=options)
+        )
         # Whether the file's first note, and its first example without an identifier, has a patient.
         self._has_patient_field: dict[bool, bool] = {}
 
-    def parse_record(self, position: str, record: object, depth: int = 0) -> Iterator[Row]:
+    def parse_record(
+        self, position: str, record: object, wrappers: Sequence[dict[str, Any]] = ()
+    ) -> Iterator[Row]:
+        """`wrappers` has the fields of each object that encloses `record`."""
         if not isinstance(record, dict):
             yield BadRow(position, "not a JSON object")
         elif "resourceType" in record:
@@ -80,15 +92,19 @@ class RecordParser:
             fields = _flatten_objects(record)
             if self._options.partition_values:
                 fields = fields | find_partition_columns(list(fields), self._options)
+            if null_names := self._list_null_names(tuple(fields)):
+                fields = fields | dict.fromkeys(null_names)
             try:
-                row = self._read_fields(position, fields)
+                row = self._read_fields(position, fields, wrappers)
             except SourceFileError:
-                row = self._read_incomplete_fields(position, fields)
+                row = self._read_incomplete_fields(position, fields, wrappers)
                 if not isinstance(row, SourceNote) or row.status == NoteStatus.CURRENT:
                     raise
-            yield from [row] if row else self._parse_wrapper(position, fields, depth)
+            yield from [row] if row else self._parse_wrapper(position, fields, wrappers)
 
-    def _read_fields(self, position: str, fields: dict[str, Any]) -> SourceNote | BadRow | None:
+    def _read_fields(
+        self, position: str, fields: dict[str, Any], wrappers: Sequence[dict[str, Any]]
+    ) -> SourceNote | BadRow | None:
         """Return None if no field holds a note."""
         if (table := self._get_layout(tuple(fields))) is None:
             return None
@@ -96,19 +112,29 @@ class RecordParser:
         if list in map(type, fields.values()):
             self._check_not_wrapper(position, fields)
         row = read_values(position, list(fields.values()), layout, self._options, answers)
+        if isinstance(row, SourceNote):
+            for wrapper in wrappers:
+                check_wrapper_values(row, [wrapper.get(name) for name in fields], layout)
         if isinstance(row, SourceNote) and row.status == NoteStatus.CURRENT:
             self._check_patient_field(row)
         return row
 
-    def _read_incomplete_fields(self, position: str, fields: dict[str, Any]) -> SourceNote | BadRow:
+    def _read_incomplete_fields(
+        self, position: str, fields: dict[str, Any], wrappers: Sequence[dict[str, Any]]
+    ) -> SourceNote | BadRow:
         """Exporters omit null fields, and a retraction needs only its identifier and status."""
         reason = f"no field named {describe_note_columns(self._options)}; check --text-column"
-        is_empty_wrapper = any(
-            value == [] and _is_wrapper_name(name) for name, value in fields.items()
-        )
+        other_fields = {
+            name: value
+            for name, value in fields.items()
+            if value != [] or not _is_wrapper_name(name)
+        }
+        is_empty_wrapper = len(other_fields) < len(fields)
+        if is_empty_wrapper and self._is_note_wrapper(other_fields):
+            fields, is_empty_wrapper = other_fields, False
         omitted_names = list_omitted_names(list(fields), self._options, not is_empty_wrapper)
         try:
-            row = self._read_fields(position, fields | dict.fromkeys(omitted_names))
+            row = self._read_fields(position, fields | dict.fromkeys(omitted_names), wrappers)
         except SourceFileError as error:
             return BadRow(position, f"{reason}. If it is a retraction: {error}", is_uncertain=True)
         if row is None:
@@ -121,11 +147,29 @@ class RecordParser:
             return BadRow(position, reason, source=row)
         return row
 
-    def _parse_wrapper(self, position: str, fields: dict[str, Any], depth: int) -> Iterator[Row]:
+    def _is_note_wrapper(self, fields: dict[str, Any]) -> bool:
+        """Whether `fields`, beside an empty list, are those of a note and not of an export."""
+        options, answers = self._options, self._options.answers
+        values = {fold_names([name]): value for name, value in fields.items() if name.strip()}
+        sources = [SourceAnswers(source, answers.given) for source in answers.stored.sources]
+        for table in list_identifying_tables(list(fields), options):
+            patient, status = (
+                values.get(fold_names([table.columns.get(role, "")]))
+                for role in ("patient", "status")
+            )
+            if table.columns.get("line") and (patient is not None or options.is_removal):
+                return True
+            if any(is_excluding_status(status, source) for source in sources):
+                return True
+        return False
+
+    def _parse_wrapper(
+        self, position: str, fields: dict[str, Any], wrappers: Sequence[dict[str, Any]]
+    ) -> Iterator[Row]:
         """Read the objects in `{"data": [...]}`. They inherit the wrapper's other fields."""
         items = _list_wrapped_items(fields)
-        if not items or depth == MAX_WRAPPER_DEPTH:
-            row = self._read_incomplete_fields(position, fields)
+        if not items or len(wrappers) == MAX_WRAPPER_DEPTH:
+            row = self._read_incomplete_fields(position, fields, wrappers)
             is_empty = isinstance(row, BadRow) and row.is_decoration
             yield (is_empty and self._check_other_lists(position, fields)) or row
             return
@@ -138,7 +182,7 @@ class RecordParser:
                     yield BadRow(position, _FURTHER_LIST_REASON, is_uncertain=True)
         for number, item in enumerate(items, 1):
             record = shared | item if isinstance(item, dict) else item
-            yield from self.parse_record(f"{position}, item {number}", record, depth + 1)
+            yield from self.parse_record(f"{position}, item {number}", record, (*wrappers, shared))
 
     def _check_other_lists(self, position: str, fields: dict[str, Any]) -> BadRow | None:
         """A list beside an empty list of notes may hold deletions, so it is asked about too."""

@@ -19,20 +19,15 @@ from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
 # What databases write for a missing value. In a label or a line of a note, "None" is text.
 NULL_MARKERS = frozenset(("", "NULL", "\\N"))
+# In lower case, what only an exporter writes. Unlike "None" or "N/A", these are never answers.
+EXPORTER_MARKERS = frozenset(
+    {"(null)", "<null>", "[null]", "nan", "<na>", "(clob)", "(blob)", "[object object]"}
+    | {"#n/a", "#name?", "#ref!", "#value!", "#null!", "#div/0!", "#num!"}
+)
 _MISSING_VALUES = frozenset(
     {marker.lower() for marker in NULL_MARKERS}
-    | {"(null)", "<null>", "[null]", "none", "nan", "na", "<na>", "n/a", "#n/a", "undefined"}
-    | {
-        "#name?",
-        "#ref!",
-        "#value!",
-        "#null!",
-        "#div/0!",
-        "#num!",
-        "(clob)",
-        "(blob)",
-        "[object object]",
-    }
+    | {"none", "na", "n/a", "undefined"}
+    | EXPORTER_MARKERS
 )
 _MAX_MISSING_VALUE_LENGTH = max(map(len, _MISSING_VALUES))
 
@@ -89,6 +84,8 @@ class BadRow(NamedTuple):
     # An export without notes may have this row, such as a total.
     is_decoration: bool = False
     skipped_line: SkippedLine | None = None
+    # The lines that a row with a wrong field count may be.
+    candidate_lines: frozenset[SkippedLine] = frozenset()
 
 
 class Notice(NamedTuple):

@@ -23,7 +23,7 @@ from parallax_walk.notes.formats.rows import (
     get_settled_answer,
     is_missing,
 )
-from parallax_walk.notes.identifiers import Identifier, decode_identifier
+from parallax_walk.notes.identifiers import Identifier, decode_identifier, normalize_identifier
 from parallax_walk.notes.note import Conversation, Note, NoteStatus
 from parallax_walk.notes.source_answers import Question, SourceAnswers
 from parallax_walk.notes.versions import encode_version
@@ -38,6 +38,10 @@ _OPTIONAL_ID_TYPES = (type(None), str, bytes, float, Decimal)
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0+)?")
 # A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
+_WRAPPER_REASON = (
+    "the {role} field has different values in this item and in an object that encloses it; rename "
+    "one of the two fields in the export, and name the note's {role} with --{role}-column"
+)
 
 
 def read_values(
@@ -50,24 +54,50 @@ def read_values(
     row = _read_row(position, values, layout, options, answers)
     is_draft = isinstance(row, SourceNote) and row.status == NoteStatus.DRAFT
     is_skipped = (is_draft or isinstance(row, BadRow)) and not options.is_removal
-    if not is_skipped or layout.line is None or layout.note_id is None:
+    if not is_skipped:
         return row
+    line = read_skipped_line(values, layout, answers, is_draft)
+    if isinstance(row, BadRow):
+        return row._replace(skipped_line=line)
+    row.skipped_line = line
+    return row
+
+
+def read_skipped_line(
+    values: Sequence[Any], layout: Layout, answers: SourceAnswers, is_draft: bool = False
+) -> SkippedLine | None:
+    """Return None unless `values` have a note identifier and a line number."""
+    if layout.line is None or layout.note_id is None:
+        return None
     note_id, number = (
         _read_identifier(values[layout.note_id]),
         _read_line_number(values[layout.line]),
     )
     if note_id is None or number is None:
-        return row
+        return None
     version = None
     if layout.version is not None:
         with contextlib.suppress(ValueError):
             version_format = answers.get_answer(Question.VERSION_FORMAT)
             version = read_version(values[layout.version], version_format)
-    line = SkippedLine(note_id, number, version, is_draft)
-    if isinstance(row, BadRow):
-        return row._replace(skipped_line=line)
-    row.skipped_line = line
-    return row
+    return SkippedLine(note_id, number, version, is_draft)
+
+
+def check_wrapper_values(row: SourceNote, values: Sequence[Any], layout: Layout) -> None:
+    """Raise SourceFileError if `values`, of a JSON object that encloses `row`, contradict it."""
+    patient_id = None if layout.patient is None else _read_identifier(values[layout.patient])
+    patient_ids = {normalize_identifier(value) for value in (patient_id, row.patient_id) if value}
+    if len(patient_ids) > 1:
+        raise SourceFileError(_WRAPPER_REASON.format(role="patient"), row.position)
+    status = None if layout.status is None else values[layout.status]
+    if row.status == NoteStatus.CURRENT and is_excluding_status(status, row.answers):
+        raise SourceFileError(_WRAPPER_REASON.format(role="status"), row.position)
+
+
+def is_excluding_status(value: object, answers: SourceAnswers) -> bool:
+    """Whether `value` is known to mark a retraction or a draft, unlike a response's `ok`."""
+    meanings = None if value is None else _list_status_meanings(value, answers)
+    return any(meaning != NoteStatus.CURRENT.name for meaning in meanings or ())
 
 
 def _read_row(
@@ -117,6 +147,8 @@ def _read_row(
             return BadRow(position, reason, is_uncertain=True)
     if layout.line is not None and isinstance(row.note, str) and not is_retracted_by_id:
         row.line_number = _read_line_number(values[layout.line])
+        if values[layout.line] is None and row.note_id is not None and not row.note:
+            return BadRow(position, "note is empty", source=row)
         if row.line_number is None or row.note_id is None:
             reason = "no line number or no note identifier; --line-column '' makes each row a note"
             return BadRow(position, reason, is_uncertain=True)
@@ -144,15 +176,20 @@ def _format_value(value: object) -> str:
     return format(value, "f") if isinstance(value, Decimal) else str(value)
 
 
-def _read_status(
-    position: str, value: object, options: ReadOptions, answers: SourceAnswers
-) -> NoteStatus:
+def _list_status_meanings(value: object, answers: SourceAnswers) -> list[str] | None:
     name = "" if value is None else str(value).strip().casefold()
     if isinstance(value, bytes) and answers.list_answers(Question.STATUS + name) is None:
         name = value.decode(errors="replace").strip().casefold()
     meanings = answers.list_answers(Question.STATUS + name)
     if meanings is None and name in _DEFAULT_STATUSES:
-        return _DEFAULT_STATUSES[name]
+        return [_DEFAULT_STATUSES[name].name]
+    return meanings
+
+
+def _read_status(
+    position: str, value: object, options: ReadOptions, answers: SourceAnswers
+) -> NoteStatus:
+    meanings = _list_status_meanings(value, answers)
     if options.is_removal and meanings != [NoteStatus.RETRACTED.name]:
         return NoteStatus.CURRENT
     if meanings and len(meanings) == 1:
