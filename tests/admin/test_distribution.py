@@ -115,3 +115,17 @@ def test_merge_keeps_the_file_hashes_that_either_copy_pinned(authority):
 def test_clock_skew_is_a_warning_in_both_directions():
     statuses = [describe_clock_skew([0.1, skew_s]).status for skew_s in (-90, 2, 90)]
     assert statuses == ["warning", "ok", "warning"]
+
+
+def test_push_counts_sites_with_replaced_keys_as_disconnected(tmp_path):
+    current = manifest = create_consortium(tmp_path, site_count=5).load_manifest()
+    status, sites = SimpleNamespace(acceptors=RUNNING.acceptors[:5]), list_sites()[:5]
+    for index in range(3):
+        check_push_safety(current, manifest, status, sites)
+        manifest = changes.append_public_key(manifest, f"s{index}", bytes([index]) * 32)
+    with pytest.raises(ConfigurationError, match=r"only 2 of 5 .* s0, s1, s2 with its new key"):
+        check_push_safety(current, manifest, status, sites)
+    # Exposed keys must be locked out even if the walk pauses.
+    exposed_keys = [site.public_keys[-1] for site in current.sites[:3]]
+    revoking = changes.revoke_certificates(manifest, (), exposed_keys)
+    check_push_safety(current, revoking, status, sites)

@@ -194,18 +194,30 @@ def check_push_safety(
             "--force, the walk may need `parallax recover`"
         )
     new_member_count = sum(not site.removed for site in manifest.sites)
+    # A running node loses its links with its old key. A revocation is pushed even at that cost.
+    rekeyed_ids = reachable_ids & {
+        old.site_id
+        for old, new in zip(current.sites, manifest.sites, strict=False)
+        if not new.removed
+        and manifest.is_admitted(old)
+        and old.public_keys[-1] != new.public_keys[-1]
+    }
+    linked_ids = reachable_ids - rekeyed_ids
     running = [
-        msgspec.structs.replace(site, removed=site.removed or site.site_id not in reachable_ids)
+        msgspec.structs.replace(site, removed=site.removed or site.site_id not in linked_ids)
         for site in manifest.sites
     ]
-    remaining_count = len(reachable_ids - removed_ids)
-    if manifest.links != current.links or removed_ids:
+    remaining_count = len(linked_ids - removed_ids)
+    if manifest.links != current.links or removed_ids or rekeyed_ids:
         remaining_count -= len(list_disconnected_sites(running, manifest.links))
     if 2 * len(reachable_ids) > member_count and 2 * remaining_count <= new_member_count:
+        action = "start each added site"
+        if rekeyed_ids:
+            action = f"restart each of {', '.join(sorted(rekeyed_ids))} with its new key"
         raise ConfigurationError(
             f"under manifest {manifest.serial}, only {remaining_count} of {new_member_count} "
             "members would be connected, and the walk needs a majority; push the files in the "
-            "authority's manifests directory one at a time and start each added site, or start "
+            f"authority's manifests directory one at a time and {action}, or start "
             "the sites that are down. After --force, the walk pauses until more sites connect"
         )
 

@@ -1,0 +1,11 @@
+# `push` accepted key replacements that ended the majority
+
+**Found by** an independent test of the operator's tools. One push replaced the keys of three of five running sites, exited 0, and paused the walk.
+
+**Cause.** The check for a connected majority ignored that a node loses its links until it restarts with its new key.
+
+**Fix.** Such sites count as disconnected. A manifest that also revokes the old key is still pushed, because an exposed key must be locked out.
+
+**Cost.** Replacing the keys of half of the sites takes several pushes, or `--force`.
+
+**Test.** `test_push_counts_sites_with_replaced_keys_as_disconnected` in `tests/admin/test_distribution.py`.
