@@ -19,7 +19,7 @@ from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.members import get_newest_key
 from parallax_walk.config.loading import load_node_config
 from parallax_walk.config.model import ModelSpec
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.model import files
 from parallax_walk.node.asyncio_host import open_store
 from parallax_walk.node.certificate_monitor import CertificateMonitor
@@ -183,3 +183,57 @@ def test_site_that_has_stopped_for_two_histories_fails(authority, config, run_ch
         store.write_batch({key: msgspec.msgpack.encode(value)}, ())
     check = run_check(config, "manifest")
     assert check.status == "failed" and command in check.fix
+
+
+def test_damaged_enrolment_file_of_a_relay_fails(config, run_check):
+    path = Path(config.notes.privacy_budget_file).with_suffix(".enrolment.toml")
+    path.write_text("")
+    check = run_check(config, "consent")
+    assert (check.status, str(path) in check.detail) == ("failed", True)
+
+
+def test_relay_needs_no_recorded_enrolment(authority, config, run_check):
+    run_command("consortium", "pause", "--authority", authority.directory)
+    config = replace(config, manifest_file=str(authority.manifest_file))
+    with open_site_store(config) as store:
+        store.write_batch({layout.ACCEPTOR_KEY: b"state"}, ())
+    check = run_check(config, "consent")
+    assert (check.name, check.status) == ("consent", "ok")
+
+
+def truncate_database(config):
+    os.truncate(Path(config.state_directory, "state.db"), 8192)
+
+
+@pytest.mark.parametrize("name", ["manifest", "consent"])
+def test_fix_for_a_damaged_database_is_a_restart(config, run_check, name):
+    truncate_database(config)
+    check = run_check(config, name)
+    assert check.status == "failed" and check.fix.startswith("restart the node")
+    with open_site_store(config):
+        assert run_check(config, name).status == "ok"
+
+
+@pytest.mark.parametrize(("has_values_copy", "expected_epsilon"), [(True, 6), (False, 8)])
+def test_declaration_with_a_damaged_database_uses_the_manifest_that_the_node_salvages(
+    authority, config, tmp_path, has_values_copy, expected_epsilon
+):
+    setting = "training.privacy.epsilon=6"
+    run_command("consortium", "set", setting, "--authority", authority.directory)
+    values = {layout.MANIFEST_KEY: authority.read_signed_manifest()}
+    with open_site_store(config) as store:
+        store.write_batch(values | ({layout.VERSIONS_KEY: b""} if has_values_copy else {}), ())
+    truncate_database(config)
+    options = "--training-percent", 20, "--held-out-percent", 20
+    status = run_command("site", "declare-budget", tmp_path / "sites/s0/node.toml", *options)
+    assert status["epsilon_limit"] == expected_epsilon
+    assert status["spent_share"] == pytest.approx(0.2)
+
+
+def test_intact_database_that_cannot_be_read_is_not_skipped(config, monkeypatch):
+    def fail_read(*_):
+        raise StorageError("disk I/O error")
+
+    monkeypatch.setattr(doctor, "read_value", fail_read)
+    with pytest.raises(StorageError, match="disk I/O error"):
+        doctor.load_site_manifest(config)

@@ -50,10 +50,12 @@ from parallax_walk.storage.continuity import get_runtime_directory
 from parallax_walk.storage.layout import ACCEPTOR_KEY, CONFLICTING_MANIFESTS_KEY, MANIFEST_KEY
 from parallax_walk.storage.ledger_reader import read_fork, read_value
 from parallax_walk.storage.marker_files import MARKER_NAME
+from parallax_walk.storage.salvage import salvage_state
 from parallax_walk.storage.state_directory import (
     BLOB_DIRECTORY_NAME,
     DATABASE_NAME,
     WRITE_COUNT_NAME,
+    find_database_damage,
 )
 from parallax_walk.training.contribution import WEAK_STEP_SCALE
 from parallax_walk.training.supervised import Outcome
@@ -105,7 +107,7 @@ def run_checks(config_file: Path) -> Iterator[Check]:
         default_fix = "copy ca.crt and the newest manifest.json from the authority"
         yield Check("manifest", "failed", str(error), getattr(error, "fix", default_fix))
         return
-    yield _run_check("manifest", "see docs/recovery.md", _check_conflicts, config, manifest)
+    yield _run_state_check("manifest", "see docs/recovery.md", _check_conflicts, config, manifest)
     disk_fix = "give the node's user a writable state_directory"
     yield _run_check("disk", disk_fix, _check_disk, config, manifest)
     # At a site that trains with privacy, the privacy check tests this directory.
@@ -121,6 +123,9 @@ def run_checks(config_file: Path) -> Iterator[Check]:
     yield _run_check("device", device_fix, _check_device, config)
     if config.participation.trains:
         yield from _run_training_checks(config, manifest, notes_check.status != "failed")
+    # Every node loads the enrolment file, also one that does not train.
+    consent_fix = "restore the file that is named; if it is damaged and has no backup, move it away"
+    yield _run_state_check("consent", consent_fix, _check_consent, config, manifest)
     certificate_fix = "restore key_file with mode 600, and certificate_file from the authority"
     certificate_check = _run_check(
         "certificate", certificate_fix, _check_certificate, config, manifest, site
@@ -140,22 +145,49 @@ def _run_training_checks(
     is_blocked = manifest.training.privacy.enabled and privacy_check.status != "ok"
     if has_notes and not is_blocked:
         yield _run_check("training", _NOTES_FIX, _check_training, config, manifest)
-    yield _run_check("consent", "restore the file that is named", _check_consent, config, manifest)
 
 
 def load_site_manifest(config: NodeConfig) -> Manifest:
     """Return the newer of `manifest_file` and the manifest in the state directory."""
     ca_pem = read_text_file(Path(config.ca_file)).encode()
-    candidates = [read_text_file(Path(config.manifest_file)).encode()]
+    manifests = [verify_manifest(read_text_file(Path(config.manifest_file)).encode(), ca_pem)]
     if Path(config.state_directory, DATABASE_NAME).exists():
-        candidates += filter(None, [read_value(Path(config.state_directory), MANIFEST_KEY)])
-    manifests = [verify_manifest(signed, ca_pem) for signed in candidates]
+        manifests += filter(None, [_load_stored_manifest(Path(config.state_directory), ca_pem)])
     if manifests[0].genesis != manifests[-1].genesis:
         raise _CheckError(
             f"{config.manifest_file} and {config.state_directory} have different genesis records",
             "use this consortium's manifest, or a new state_directory for another consortium",
         )
     return select_start_manifest(manifests[-1], manifests[0])
+
+
+def _load_stored_manifest(directory: Path, ca_pem: bytes) -> Manifest | None:
+    """If the database is damaged, return the manifest that the node will salvage at its start."""
+    try:
+        signed = read_value(directory, MANIFEST_KEY)
+        return verify_manifest(signed, ca_pem) if signed else None
+    except ParallaxError:
+        if not find_database_damage(directory):
+            raise
+    state = salvage_state(directory, directory / DATABASE_NAME)
+    signed = state.values.get(MANIFEST_KEY) if state else None
+    return verify_manifest(signed, ca_pem) if signed else None
+
+
+def _run_state_check(
+    name: str,
+    default_fix: str,
+    check: Callable[[NodeConfig, Manifest], Check | str],
+    config: NodeConfig,
+    manifest: Manifest,
+) -> Check:
+    """As `_run_check`, for a `check` that reads the database, which is verified if it fails."""
+    result = _run_check(name, default_fix, check, config, manifest)
+    directory = Path(config.state_directory)
+    if result.status == "failed" and (cause := find_database_damage(directory)):
+        fix = "restart the node, which replaces the database, and run doctor again"
+        return Check(name, "failed", f"{directory / DATABASE_NAME} is damaged: {cause}", fix)
+    return result
 
 
 def _run_check(
@@ -328,7 +360,7 @@ def _check_consent(config: NodeConfig, manifest: Manifest) -> Check | str:
         return Check("consent", "warning", objection, "agree, or ask the authority to undo it")
     directory = Path(config.state_directory)
     has_run = (directory / DATABASE_NAME).exists() and read_value(directory, ACCEPTOR_KEY)
-    if has_run and not consent.has_limits:
+    if has_run and consent.has_notes and not consent.has_limits:
         detail = "no enrolment is recorded, so the site trains only if another site has a copy"
         fix = (
             "restart the node to fetch that copy; if this warning remains, put back "

@@ -402,6 +402,13 @@ class StateDirectory:
             raise StorageError(f"state directory {self._path}: {error}") from error
 
 
+def find_database_damage(state_directory: Path) -> str | None:
+    """Return the damage for which a node would replace the database, or None if none is found."""
+    with suppress(OSError, sqlite3.Error, ConfigurationError):
+        return _find_damage(state_directory / DATABASE_NAME)
+    return None
+
+
 def _find_damage(path: Path) -> str | None:
     """Return what is damaged in the database at `path`. Errors of the machine are raised."""
     # Only the first transaction has a rollback journal, which a read-only connection cannot apply.
