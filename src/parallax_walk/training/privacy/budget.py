@@ -247,7 +247,9 @@ class PrivacyBudget:
                 "run `parallax site declare-budget` again"
             )
         if history.needs_all_replies:
-            cause = "restore" if history.is_restored else "reboot and a recovery"
+            cause = "reboot and a recovery"
+            if history.is_restored:
+                cause = "restore or with a new state directory"
             return (
                 f"the spent privacy budget is unknown: {self.path} may lack releases after a "
                 f"{cause}, so the site neither trains nor reports"
