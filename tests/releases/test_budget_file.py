@@ -85,3 +85,29 @@ def test_overcharge_of_release_0_4_0_is_kept_because_real_spending_gives_the_sam
         restore_costs(history, known)
     step_cost = create_filter(privacy.epsilon, privacy.delta).compute_cost(1.0, 2.0)
     assert budget.get_spent_cost("training", privacy) == pytest.approx(2 * step_cost)
+
+
+def count_charged_steps(directory, name):
+    """Return the cost, in steps, of a history from `write_budget_counters_0_4_0.py`."""
+    source, privacy = Path(__file__).with_name(f"counters_0_4_0_{name}.sqlite"), PrivacySettings()
+    budget = PrivacyBudget(Path(shutil.copy(source, directory)))
+    known = msgspec.msgpack.decode(source.with_suffix(".spending").read_bytes(), type=Spending)
+    with budget.files.edit_history() as history:
+        restore_costs(history, known)
+    step_cost = create_filter(privacy.epsilon, privacy.delta).compute_cost(1.0, 2.0)
+    return budget.get_spent_cost("training", privacy) / step_cost
+
+
+def test_counters_of_0_4_0_add_up_because_a_duplicate_equals_a_repeated_step(tmp_path):
+    for suffix in ("sqlite", "spending"):
+        duplicated, repeated = (
+            Path(__file__).with_name(f"counters_0_4_0_{name}.{suffix}").read_bytes()
+            for name in ("intact_file", "lost_file")
+        )
+        assert duplicated == repeated
+    assert count_charged_steps(tmp_path, "lost_file") == pytest.approx(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two steps give the same files")
+def test_step_that_0_4_0_announced_again_after_a_recovery_is_counted_once(tmp_path):
+    assert count_charged_steps(tmp_path, "intact_file") == pytest.approx(1)
