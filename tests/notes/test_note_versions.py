@@ -241,3 +241,25 @@ def test_hl7_times_of_different_precision_ask_if_their_order_is_in_doubt(tmp_pat
     assert "precision" in (prepare_version(tmp_path, "c", "202701052010") or "")
     assert prepare_version(tmp_path, "c", "20270105201000") is None
     assert read_all_notes(tmp_path) == ["c"]
+
+
+@pytest.mark.parametrize(("first", "second"), [("11:00 AM", "1:00 PM"), ("1:00 AM", "12:30 AM")])
+def test_format_that_ignores_the_meridiem_is_refused(tmp_path, first, second):
+    assert prepare_version(tmp_path, first, f"5 {first}", "--version-format=%d %H:%M %p") is None
+    assert "with %I" in (prepare_version(tmp_path, second, f"5 {second}") or "")
+    options = ["--version-format=%d %I:%M %p", "--replace-answers"]
+    assert prepare_version(tmp_path, second, f"5 {second}", *options) is None
+    assert prepare_version(tmp_path, first, f"5 {first}") is None
+    assert read_all_notes(tmp_path) == [second if "PM" in second else first]
+
+
+def test_24_hour_time_may_have_a_redundant_meridiem(tmp_path):
+    for time in ("00:30 AM", "11:00 AM", "12:30 PM", "13:00 PM"):
+        assert prepare_version(tmp_path, time, f"5 {time}", "--version-format=%d %H:%M %p") is None
+        assert read_all_notes(tmp_path) == [time]
+
+
+def test_12_hour_format_without_a_meridiem_is_refused(tmp_path):
+    error = prepare_version(tmp_path, "a", "5 12:30", "--version-format=%d %I:%M")
+    assert "with %H" in (error or "")
+    assert prepare_version(tmp_path, "a", "5 12:30", "--version-format=%d %H:%M") is None

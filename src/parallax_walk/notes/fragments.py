@@ -25,7 +25,7 @@ _SHORTENED_REASON = (
 
 
 class Fragment(NamedTuple):
-    """The keys are normalized identifiers. `identifiers` is the pickled pair as it was read."""
+    """The keys are normalized identifiers. `identifiers` pickles both and the version."""
 
     note_key: bytes
     patient_key: bytes
@@ -65,7 +65,7 @@ class FragmentTable:
             len(self._files) - 1,
             row.line_number or 0,
             row.position,
-            pickle.dumps((row.patient_id, row.note_id)),
+            pickle.dumps((row.patient_id, row.note_id, row.version)),
             get_note_text(row.note).encode(errors="surrogatepass"),
         )
         self._connection.execute("INSERT INTO fragments VALUES (?, ?, ?, ?, ?, ?, ?, ?)", fragment)
@@ -167,11 +167,10 @@ class FragmentTable:
         row = SourceNote(
             first.position,
             text,
-            version=first.version,
             answers=answers,
             joined_rows=tuple(texts.values()),
         )
-        row.patient_id, row.note_id = pickle.loads(first.identifiers)
+        row.patient_id, row.note_id, row.version = pickle.loads(first.identifiers)
         row.has_draft_line = bool(skipped_lines)
         yield path, row
 

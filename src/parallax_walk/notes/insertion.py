@@ -29,6 +29,7 @@ from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
 from parallax_walk.notes.undated_deletions import UndatedDeletions
 from parallax_walk.notes.unreadable_versions import UNREADABLE_REASON, UnreadableVersions
+from parallax_walk.notes.version_precision import VersionPrecision
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter, is_double_entry_kept
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
@@ -77,6 +78,7 @@ class NoteImporter:
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
+        self._precision = VersionPrecision(self._retractions, skips_bad_rows)
         self._replacements = Replacements(withdrawals, self._retractions, self._patients)
         self._unreadable_versions = UnreadableVersions(self._tables)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
@@ -176,7 +178,7 @@ class NoteImporter:
             record.patient_id = None
         if stored is None and record.status not in CURRENT_STATUSES:
             self._withdrawal_filter.review_patient(record, text_hash)
-        if stored and not self._ignores_versions and compare_record(record, stored.version) < 0:
+        if stored and self._precedes_note(record, text_digest, stored):
             counts.outdated_count += 1
         elif record.status == NoteStatus.UNREADABLE:
             # Only a note that this file has added is known to be up to date.
@@ -199,6 +201,11 @@ class NoteImporter:
         else:
             self._unmatched_supersessions.pop(id_digest, None)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
+
+    def _precedes_note(self, record: NoteRecord, text_digest: bytes, stored: StoredNote) -> bool:
+        if self._ignores_versions:
+            return False
+        return self._precision.precedes_note(record, text_digest, stored)
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
@@ -417,7 +424,7 @@ class NoteImporter:
             )
         if stored is None or (id_digest and not is_new and self._retractions.is_kept_copy(stored)):
             return
-        if not self._ignores_versions and compare_record(record, stored.version) < 0:
+        if self._precedes_note(record, digest, stored):
             self._counts.outdated_count += 1
             return
         if _retracts_text_only(record) and stored.text_digest != digest:
@@ -431,7 +438,7 @@ class NoteImporter:
         self._deletions.record_preceding_version(record, stored)
         if id_digest is not None:
             self._retractions.add_identified_text(stored, owner)
-        elif stored.id_digest is not None:
+        else:
             self._record_retraction(record, stored, stored.id_digest, digest)
         self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
@@ -448,7 +455,9 @@ class NoteImporter:
         note_row, text_row, label_row = self._retractions.list_digests(record, id_digest, digest)
         row = label_row if record.status == NoteStatus.RESTRICTED else note_row
         row = text_row if _retracts_text_only(record) else row
-        return self._retractions.add_retraction(record, row, stored)
+        is_new = self._retractions.add_retraction(record, row, stored)
+        self._precision.record_retraction(record, row, None if self._ignores_versions else stored)
+        return is_new
 
     def _is_outdated(
         self,
@@ -469,6 +478,8 @@ class NoteImporter:
         # With `restores_withdrawn`, the later row prevails.
         self._deletions.pending.pop(id_digest or b"", None)
         digests = self._retractions.list_digests(record, id_digest, text_digest)
+        if not self._restores_withdrawn and self._precision.precedes_retraction(record, digests[0]):
+            return True
         if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
             return True
         if stored and self._retractions.is_truncated_by_draft(record, stored):

@@ -48,7 +48,7 @@ class UndatedDeletions:
         """Return False if `record` repeats a deletion that `stored` has followed."""
         retractions = self._retractions
         is_recreated = retractions.read_versions(id_digest + _RECREATED_SUFFIX)
-        if stored and is_recreated and _is_document_kept(record):
+        if stored and is_recreated and is_document_kept(record):
             return False
         if not retractions.read_versions(id_digest):
             retractions.write_version(id_digest + _IMPORT_TIME_SUFFIX, time.time())
@@ -75,7 +75,7 @@ class UndatedDeletions:
         is_later = (is_pending and order > 0) or any(
             compare_record(record, import_time) > 0 for import_time in import_times
         )
-        if not (is_repeated or is_later or _is_document_kept(record)):
+        if not (is_repeated or is_later or is_document_kept(record)):
             if stored is None:
                 retractions.write_version(id_digest, record.version)
             if not import_times:
@@ -104,7 +104,7 @@ class UndatedDeletions:
             return True
         is_undated_row = record.version is None and record.answers.stored.key.names
         return not (
-            is_undated_row and self._retractions.read_versions(digest) and _is_document_kept(record)
+            is_undated_row and self._retractions.read_versions(digest) and is_document_kept(record)
         )
 
     def record_preceding_version(self, record: NoteRecord, stored: StoredNote) -> None:
@@ -132,7 +132,7 @@ class UndatedDeletions:
             self._unordered_records[id_digest] = record
             is_kept = record.answers.get_answer(Question.DELETED_NOTES) == DeletedNotes.KEEP
         else:
-            is_kept = _is_document_kept(record)
+            is_kept = is_document_kept(record)
         if is_kept:
             retractions.delete_row(id_digest)
             retractions.write_version(id_digest + _RECREATED_SUFFIX, None)
@@ -142,15 +142,17 @@ class UndatedDeletions:
     def check_answers(self) -> None:
         """Call it after the last row. Require an answer for a row that no retraction followed."""
         for record in self._unordered_records.values():
-            _is_document_kept(record)
+            is_document_kept(record)
 
 
-def _is_document_kept(record: NoteRecord) -> bool:
+def is_document_kept(
+    record: NoteRecord, description: str = "a deletion or retraction without a version"
+) -> bool:
     answer = require_answer(
         record.answers,
         Question.DELETED_NOTES,
         record.format_location(),
-        "a deletion or retraction without a version may precede or follow this note's latest "
-        "one; pass --deleted-notes keep if the note exists now, or else --deleted-notes erase",
+        f"{description} may precede or follow this note's latest one; "
+        "pass --deleted-notes keep if the note exists now, or else --deleted-notes erase",
     )
     return answer == DeletedNotes.KEEP

@@ -29,6 +29,36 @@ _MIN_TIMESTAMP_S, _MAX_TIMESTAMP_S = 1e8, 4.2e9
 # Above the rounding error of a time such as 20270105120000.123 that was stored as a float.
 _FLOAT_TOLERANCE_S = 0.01
 
+_DAY_S = 86400
+_DIRECTIVE = re.compile("%(.)")
+_DIRECTIVE_RESOLUTIONS_S = {"H": 3600, "I": 3600, "M": 60, "R": 60, "f": 0.001}
+_DIRECTIVE_RESOLUTIONS_S |= dict.fromkeys("STXcr", 1)
+_MICROSECONDS = re.compile(r":\d\d[.,]\d{4}")
+_ISO_TIME = re.compile(r"[\dW-]+(?:.(?P<H>\d\d):?(?P<M>\d\d)?:?(?P<S>\d\d)?(?P<f>[.,]\d)?)?")
+
+
+class HourFormatError(ValueError):
+    """The version format confuses the 12-hour and the 24-hour clock."""
+
+
+class TimeVersion(bytes):
+    """An encoded time, with the `text` and any `time_format` from which it was parsed."""
+
+    text = time_format = ""
+
+    def encode_interval_end(self) -> bytes:
+        """Return the exclusive end of the interval of `text`. Microseconds count as exact."""
+        number, separator, offset = self.decode().partition(_OFFSET_SEPARATOR)
+        start_s = float(number.removeprefix(_TIME_PREFIX))
+        directives = _DIRECTIVE.findall(self.time_format)
+        if not directives and (match := _ISO_TIME.match(self.text)):
+            directives = [name for name, digits in match.groupdict().items() if digits]
+        if "f" in directives and (start_s != round(start_s, 3) or _MICROSECONDS.search(self.text)):
+            return bytes(self)
+        resolutions_s = [_DIRECTIVE_RESOLUTIONS_S.get(name, _DAY_S) for name in directives]
+        end_s = round(start_s + min(resolutions_s, default=_DAY_S), 6)
+        return f"{_TIME_PREFIX}{end_s}{separator}{offset}".encode()
+
 
 def encode_version(text: str, version_format: str | None) -> bytes:
     """A time without a zone is in UTC. Raise ValueError if `text` is no number or time."""
@@ -42,10 +72,30 @@ def encode_version(text: str, version_format: str | None) -> bytes:
     # `fromisoformat` would take the ninth digit of 20270105201000-0500 for a separator.
     if time is None and text[:9].isdigit():
         raise ValueError("the date and the time have no separator")
+    if time and version_format:
+        _check_hour_format(text, version_format, time)
     version = f"{_TIME_PREFIX}{_get_timestamp(time or datetime.fromisoformat(text))}"
     if time and not time.tzinfo and version_format and "%Z" in version_format:
         version += f"{_OFFSET_SEPARATOR}{_read_zone_offset(text, version_format)}"
-    return version.encode()
+    encoded = TimeVersion(version.encode())
+    encoded.text, encoded.time_format = text, version_format if time and version_format else ""
+    return encoded
+
+
+def _check_hour_format(text: str, time_format: str, time: datetime) -> None:
+    """strptime ignores `%p` with `%H`, and reads 12 as midnight with `%I` alone."""
+    if "%I" in time_format and "%p" not in time_format:
+        raise HourFormatError(
+            "--version-format has %I without %p; pass it with %H for a 24-hour clock, or export "
+            "AM and PM and add %p. Pass --replace-answers if the format is remembered"
+        )
+    if "%H" in time_format and "%p" in time_format:
+        twelve_hour_time = _parse_time(text, time_format.replace("%H", "%I"))
+        if twelve_hour_time not in (None, time):
+            raise HourFormatError(
+                "--version-format has %H, which ignores AM and PM; pass it with %I instead. Pass "
+                "--replace-answers if the format is remembered"
+            )
 
 
 def compare_versions(version: Version, other: Version, version_format: str | None) -> int:

@@ -26,7 +26,7 @@ from parallax_walk.notes.formats.rows import (
 from parallax_walk.notes.identifiers import Identifier, decode_identifier, normalize_identifier
 from parallax_walk.notes.note import Conversation, Note, NoteStatus
 from parallax_walk.notes.source_answers import Question, SourceAnswers
-from parallax_walk.notes.versions import encode_version
+from parallax_walk.notes.versions import HourFormatError, encode_version
 
 # The codes of FHIR.
 _DEFAULT_STATUSES = {
@@ -139,6 +139,8 @@ def _read_row(
         version_format = get_settled_answer(answers, Question.VERSION_FORMAT, "--version-format")
         try:
             row.version = read_version(values[layout.version], version_format)
+        except HourFormatError as error:
+            raise SourceFileError(str(error), position) from None
         except ValueError:
             reason = (
                 "the version is neither a number nor an ISO 8601 time; check --version-column, or "
