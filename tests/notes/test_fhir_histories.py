@@ -545,3 +545,11 @@ def test_latest_texts_with_one_time_and_no_version_id_are_refused(tmp_path, buil
     assert "meta.versionId" in (prepare_pages(tmp_path, *pages) or "")
     assert prepare_pages(tmp_path, [build_entry("c", "10:00:00")], *pages) is None
     assert read_all_notes(tmp_path) == ["c"]
+
+
+@pytest.mark.xfail(strict=True, reason="the names of pages need not sort in their order")
+def test_undated_patient_on_another_page_outdates_a_link(tmp_path):
+    documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
+    resources = [*documents, build_patient(None), build_patient(None, **LINK)]
+    error = prepare_pages(tmp_path, *([{"resource": item}] for item in resources))
+    assert error or len(list_units(tmp_path)) == 2

@@ -224,3 +224,25 @@ def test_error_response_fails_the_run(tmp_path, severity, documents):
     outcome = {"resourceType": "OperationOutcome", "issue": [{"severity": severity}]}
     error = prepare_resources(tmp_path, *documents, outcome)["error"]
     assert error is None if severity == "warning" else "incomplete" in (error or "")
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        DELETION | {"fullUrl": "https://b.example/DocumentReference/1"},
+        {"request": {"method": "DELETE", "url": "https://b.example/DocumentReference/1"}},
+        {
+            "fullUrl": "https://b.example/DocumentReference/1",
+            "resource": build_document("b", id="1", status="entered-in-error"),
+        },
+    ],
+)
+@pytest.mark.parametrize(
+    ("option", "expected_notes"),
+    [("--server-alias=a.example=b.example", []), ("--note-id-prefix=b", ["text 1"])],
+)
+def test_retraction_by_another_server_asks(tmp_path, entry, option, expected_notes):
+    prepare_hosted_document(tmp_path, "a.example", "1")
+    assert "another server" in (prepare_resources(tmp_path, wrap_entries(entry))["error"] or "")
+    assert prepare_resources(tmp_path, wrap_entries(entry), options=[option])["error"] is None
+    assert read_all_notes(tmp_path) == expected_notes

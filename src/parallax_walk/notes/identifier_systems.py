@@ -1,5 +1,7 @@
 """Detects FHIR identifiers that have the same value and different systems."""
 
+from collections.abc import Set
+
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import DIGEST_BYTES
 from parallax_walk.notes.note import NoteRecord, PatientLink
@@ -36,24 +38,43 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
             raise UncertainSourcesError(record.format_location(), _PATIENT_SYSTEM_REASON)
     if record.patient_id and record.patient_host is not None:
         _check_patient_host(tables, record, tables.key.digest_patient_id(record.patient_id))
+    if record.note_id and record.note_servers:
+        digest = tables.key.digest_note_id(record.note_id)
+        if _add_server(tables, record, digest, record.note_servers):
+            raise UncertainSourcesError(
+                record.format_location(),
+                "a document on another server has the same id; pass --server-alias HOST=HOST once "
+                "if both hosts are one server (HOST/PATH=HOST/PATH for two base paths of one "
+                "host), or else import each server with its own --note-id-prefix NAME",
+            )
 
 
-def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: bytes) -> None:
-    """A patient has a row for each server, whose `digest` continues `patient_digest`."""
+def _add_server(tables: NoteTables, record: NoteRecord, digest: bytes, names: Set[str]) -> bool:
+    """Return whether the id with `digest` had only servers other than the one with `names`.
+
+    An id has a row for each name, whose key continues `digest`.
+    """
 
     def digest_name(name: str) -> bytes:
         return tables.key.digest_hash(name.encode(errors="surrogatepass"))
 
-    base = record.patient_host or ""
-    bases, other_hosts = record.answers.list_equivalent_servers(base)
     query = "SELECT * FROM identifier_systems WHERE digest > ? AND digest <= ?"
-    bounds = (patient_digest, patient_digest + b"\xff" * DIGEST_BYTES)
-    host_digests = dict(tables.execute(query, bounds))
-    if any(patient_digest + digest_name(name) in host_digests for name in bases) or any(
-        digest_name(name) in host_digests.values() for name in other_hosts
-    ):
-        return
-    if host_digests and record.answers.get_answer(Question.MOVED_NOTES) != SameText.SAME_PATIENT:
+    host_digests = dict(tables.execute(query, (digest, digest + b"\xff" * DIGEST_BYTES)))
+    is_known = any(
+        any(digest + digest_name(name) in host_digests for name in bases)
+        or any(digest_name(name) in host_digests.values() for name in other_hosts)
+        for bases, other_hosts in map(record.answers.list_equivalent_servers, names)
+    )
+    for name in names:
+        row = (digest + digest_name(name), digest_name(name.partition("/")[0]))
+        if row[0] not in host_digests:
+            tables.execute("INSERT INTO identifier_systems VALUES (?, ?)", row)
+    return bool(host_digests) and not is_known
+
+
+def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: bytes) -> None:
+    is_other = _add_server(tables, record, patient_digest, {record.patient_host or ""})
+    if is_other and record.answers.get_answer(Question.MOVED_NOTES) != SameText.SAME_PATIENT:
         raise UncertainSourcesError(
             record.format_location(),
             "a subject on another server has the same id; pass --server-alias HOST=HOST if both "
@@ -61,8 +82,6 @@ def _check_patient_host(tables: NoteTables, record: NoteRecord, patient_digest: 
             "--moved-notes same-patient if only these are one patient, or "
             "else name subjects by identifier and pass --patient-system URL",
         )
-    row = (patient_digest + digest_name(base), digest_name(base.partition("/")[0]))
-    tables.execute("INSERT INTO identifier_systems VALUES (?, ?)", row)
 
 
 def confirm_link(withdrawals: Withdrawals, link: PatientLink, answers: Answers) -> bool:

@@ -100,6 +100,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     # With the status DRAFT, whether a history lists this version below a deletion without a time.
     precedes_deletion: bool = False
     replaced_document: ReplacedDocument | None = None
+    # The hosts and base paths under which a FHIR export names the server of `note_id`.
+    note_servers: frozenset[str] = frozenset()
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

@@ -305,6 +305,7 @@ class SourceReader:
             row.patient_host,
             row.precedes_deletion,
             row.replaced_document,
+            row.note_servers,
         )
 
     def _count_note(self, row: SourceNote) -> None:

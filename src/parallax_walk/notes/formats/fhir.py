@@ -285,17 +285,19 @@ def _read_bundle(
     if labels and not is_summary and len(entries) < len(bundle.entry):
         raise ValueError("the Bundle's label may be that of an invalid entry")
     patients = dict(context.patients)
-    page_origin, versions = None, {}
+    page_origin, page_servers, versions = None, frozenset[str](), {}
     if is_history:
         has_next_page = any(link.relation == "next" for link in bundle.link or ())
         history.start_page(bundle.get_time(), has_next_page)
         if not options.is_removal:
             _check_page_order(position, list(entries.values()))
-        urls = (
+        urls = [
             entry.full_url
             for entry in entries.values()
             if entry.resource.get("resourceType") in ("Patient", "DocumentReference")
-        )
+            or _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
+        ]
+        page_servers = _list_servers(urls)
         page_origin = _build_origin(urls, options, history.index)
         versions = _record_versions(position, entries, page_origin, options)
     outdated_urls: dict[str, str] = {}
@@ -342,6 +344,7 @@ def _read_bundle(
         version_key = _read_version_key(entry, options) if is_version else None
         origin = page_origin or _build_origin([entry.full_url], options)
         later_origins = history.list_later_origins(*entry_time) if entry_time else []
+        servers = page_servers | _list_servers([entry.full_url, entry.request.url])
         is_recreation = False
         if entry.request.method == "DELETE":
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
@@ -352,6 +355,8 @@ def _read_bundle(
                 row = _read_deletion(entry_position, entry, bundle, options, is_on_other_page)
                 if is_history and isinstance(row, SourceNote) and row.note_id:
                     history.first_text_hashes.setdefault(row.note_id, None)
+                if isinstance(row, SourceNote):
+                    row.note_servers = servers
                 yield row
         elif entry.request.method == "PATCH" and resource_type in (None, "Binary", "Parameters"):
             url = entry.request.url
@@ -381,6 +386,10 @@ def _read_bundle(
                 origin,
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
+                # Unlike an identifier, an id is unique only on its server.
+                has_id = resource_type == "DocumentReference" and entry.resource.get("id")
+                if has_id and isinstance(row, SourceNote):
+                    row.note_servers = servers
                 # A skipped row, such as a draft, leaves the earlier entries in effect.
                 is_applied = is_version and _is_applied(row, options)
                 is_recreation |= is_applied
@@ -513,12 +522,16 @@ def _hash_current_text(note: SourceNote) -> bytes | None:
     return hash_text(text) if note.status in CURRENT_STATUSES else None
 
 
+def _list_servers(urls: Iterable[str | None]) -> frozenset[str]:
+    return frozenset(base for url in urls if url and (base := parse_server_base(url)))
+
+
 def _build_origin(
     urls: Iterable[str | None], options: ReadOptions, history_index: int = 0
 ) -> Origin:
     """All aliases of a server give one name, and a URN gives none."""
     servers = set()
-    for base in filter(None, {parse_server_base(url) for url in urls if url}):
+    for base in _list_servers(urls):
         bases, other_hosts = open_fhir_source(options).list_equivalent_servers(base)
         servers.add(min({base.partition("/")[0], *other_hosts} if other_hosts else bases))
     return Origin(frozenset(servers), history_index)

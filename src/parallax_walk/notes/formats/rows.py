@@ -71,6 +71,7 @@ class SourceNote(msgspec.Struct, gc=False):
     patient_host: str | None = None
     precedes_deletion: bool = False
     replaced_document: ReplacedDocument | None = None
+    note_servers: frozenset[str] = frozenset()
 
 
 class BadRow(NamedTuple):
