@@ -90,3 +90,9 @@ def test_joined_amendment_with_a_coarser_time_asks(tmp_path):
     assert not prepare_rows(tmp_path, (1, 1, 1, "a", TIME), header=header, options=options)["error"]
     report = prepare_rows(tmp_path, (1, 1, 1, "b", DATE), header=header)
     assert "--ignore-versions" in (report["error"] or "")
+
+
+@pytest.mark.xfail(strict=True, reason="a note's version is stored without its precision")
+def test_version_within_the_time_of_a_stored_note_asks(tmp_path):
+    prepare_note(tmp_path, DATE, "final", text="b")
+    assert prepare_note(tmp_path, TIME, "final")
