@@ -14,6 +14,7 @@ from parallax_walk.status import PauseCause
 from parallax_walk.testbed.simulator.event_loop import ViolationError
 from parallax_walk.testbed.simulator.schedule import Schedule
 from parallax_walk.testbed.simulator.simulation import Simulation
+from parallax_walk.testbed.simulator.stalls import _is_recovery_justified
 from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from parallax_walk.walk import placement
 from parallax_walk.walk.state import decode_walk_state
@@ -163,6 +164,25 @@ def test_site_that_is_added_to_an_idle_walk_becomes_a_voter(spare_site):
     simulation.start_site(3)
     simulation.loop.run_for(10)
     assert simulation.hosts[3].engine.context.voter in simulation.checker.chosen[-1].child_acceptors
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_site_that_is_added_and_removed_during_a_blackout_requires_recovery(spare_site, is_removed):
+    simulation = ScriptedSimulation(6)
+    founders = list(range(5))
+    simulation.cut_power(founders)
+    assert simulation.authority.add_site()
+    if is_removed:
+        assert simulation.authority.remove_site(5)
+        simulation.stop_sites([5])
+    simulation.start_sites(founders)
+    for site in founders:
+        simulation.install_newest_manifest(site)
+    assert _is_recovery_justified(simulation, 0) == is_removed
+    if is_removed:
+        assert not simulation.expect_recovery()
+    else:
+        simulation.expect_resumption()
 
 
 def get_region_pair_load(record):

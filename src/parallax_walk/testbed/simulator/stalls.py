@@ -145,9 +145,17 @@ def _is_recovery_justified(simulation: Simulation, site: int) -> bool:
         for entry in hosts[member].engine.replica.latest.chain.entries
         if entry.record.next_holder and entry.record.position >= anchor.position
     }
-    if not members >= holders | {voter.site for voter in committee} | list_members(
-        simulation, anchor
-    ):
+    known_sites = list_members(simulation, anchor)
+    if known_sites:
+        # A site that was added after `anchor` may hold a newer save too.
+        known_sites |= {
+            index
+            for manifest in simulation.manifests.values()
+            if manifest.serial > anchor.manifest_serial
+            for index, entry in enumerate(manifest.sites)
+            if not entry.removed and simulation.manifest.sites[index].removed
+        }
+    if not members >= holders | {voter.site for voter in committee} | known_sites:
         return True
     continuous = [
         voter
