@@ -208,3 +208,32 @@ def test_prefixed_identifier_does_not_erase_the_note_of_another_system(tmp_path)
 def test_undeclared_status_of_a_wrapper_is_asked_about(tmp_path):
     export = {"status": "deleted", "notes": [build_record(1, status="final")]}
     assert prepare_resources(tmp_path, export, options=["--status-column=status"])["error"]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"mrn,note_id,text\n1,1,No evidence",
+        b"mrn,note_id,prompt,completion\n1,1,Code?,J45.9",
+        b"mrn,note_id,line,text\n1,1,1,Seen\n1,1,2,No evidence",
+        b"note_id,text,mrn\n1,Seen,1234",
+    ],
+)
+def test_truncated_csv_file_changes_no_stored_note(tmp_path, content):
+    for _ in range(2):
+        assert run_unanswered(tmp_path, "a.csv", content)["error"] is None
+    assert "line break" in (run_unanswered(tmp_path, "a.csv", content[:-2])["error"] or "")
+    report = run_unanswered(tmp_path, "a.csv", content[:-2] + b"\r\n")
+    assert report["amended_count"] + report["moved_count"] == 1
+
+
+@pytest.mark.parametrize("row", [b"1,1,Other", b'1,1,"No"', b"2,1,No evidence"])
+def test_complete_last_row_needs_no_line_break(tmp_path, row):
+    prepare_rows(tmp_path, (1, 1, "No evidence"))
+    report = run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n" + row)
+    assert report["amended_count"] + report["moved_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a complete CSV file may lack its last line break too")
+def test_truncated_csv_file_stores_no_partial_new_note(tmp_path):
+    assert run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n1,1,No evi")["error"]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from parallax_walk.notes.formats.rows import MAX_NOTE_CHARACTERS, BadRow, SkippedLine, SourceNote
 from parallax_walk.notes.identifiers import normalize_identifier
-from parallax_walk.notes.note import get_note_text
+from parallax_walk.notes.note import CellRole, get_note_text
 from parallax_walk.notes.source_answers import Question, SourceAnswers
 
 _SELECT_FRAGMENTS = """
@@ -42,6 +42,8 @@ class FragmentTable:
 
     def __init__(self) -> None:
         self._files: list[tuple[Path, SourceAnswers]] = []
+        # By the `path_index` and the `position` of a file's last row.
+        self._unterminated_cells: dict[tuple[int, str], CellRole] = {}
         self._connection = sqlite3.connect("")
         self._connection.execute(f"CREATE TABLE fragments ({', '.join(Fragment._fields)})")
         self._connection.execute(
@@ -69,6 +71,8 @@ class FragmentTable:
             get_note_text(row.note).encode(errors="surrogatepass"),
         )
         self._connection.execute("INSERT INTO fragments VALUES (?, ?, ?, ?, ?, ?, ?, ?)", fragment)
+        if row.unterminated_cell:
+            self._unterminated_cells[fragment.path_index, row.position] = row.unterminated_cell
 
     def record_whole_note(self, row: SourceNote) -> None:
         """Lines are joined at the end of the run, and must not replace a later file's note."""
@@ -172,6 +176,8 @@ class FragmentTable:
         )
         row.patient_id, row.note_id, row.version = pickle.loads(first.identifiers)
         row.has_draft_line = bool(skipped_lines)
+        cells = (self._unterminated_cells.get((line.path_index, line.position)) for line in lines)
+        row.unterminated_cell = next(filter(None, cells), None)
         yield path, row
 
     def _refuse_lines(self, lines: list[Fragment], reason: str) -> Iterator[tuple[Path, BadRow]]:

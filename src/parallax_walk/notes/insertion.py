@@ -12,11 +12,14 @@ from parallax_walk.notes.identifier_systems import check_identifier_systems, con
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     RETRACTED_STATUSES,
+    CellRole,
     NoteRecord,
     NoteStatus,
     PatientForms,
     PatientLink,
     SourceRecord,
+    decode_note,
+    get_note_text,
     is_example,
 )
 from parallax_walk.notes.note_prefixes import register_prefix
@@ -263,6 +266,8 @@ class NoteImporter:
             self._add_note(record, patient, text_unit, holder, id_digest, text_hash, text_digest)
             return
         unit_id, is_amended = stored.unit_id, stored.text_digest != text_digest
+        if record.unterminated_cell:
+            self._check_truncation(record, stored, patient)
         if is_amended:
             self._check_amendment(record, stored)
         if patient is not None and patient.unit_id != unit_id:
@@ -360,6 +365,27 @@ class NoteImporter:
             tables.last_folded_note_id,
             patient.folded_digest,
         )
+
+    def _check_truncation(
+        self, record: NoteRecord, stored: StoredNote, patient: Unit | None
+    ) -> None:
+        """Raise UncertainSourcesError if truncation can explain how `record` changes `stored`."""
+        if record.unterminated_cell == CellRole.PATIENT:
+            owner = self._tables.get_unit(stored.unit_id)
+            may_be_truncated = bool(
+                patient and owner.is_patient and patient.unit_id != owner.unit_id
+            )
+        else:
+            text = get_note_text(decode_note(record.text))
+            stored_text = get_note_text(decode_note(self._tables.read_text(stored)))
+            may_be_truncated = text != stored_text and stored_text.startswith(text)
+        if may_be_truncated:
+            raise UncertainSourcesError(
+                record.format_location(),
+                "the file may be truncated, because it has no final line break and its last cell "
+                "shortens or moves a stored note; export it again, or append a line break if it "
+                "is complete",
+            )
 
     def _check_amendment(self, record: NoteRecord, stored: StoredNote) -> None:
         is_from_this_file = stored.note_id > self._last_note_id_before_file

@@ -61,6 +61,11 @@ RETRACTED_STATUSES = (
 )
 
 
+class CellRole(Enum):
+    CONTENT = auto()
+    PATIENT = auto()
+
+
 class ReplacedDocument(msgspec.Struct, gc=False):
     """What else finds the target of a FHIR replacement, which may be stored without its id."""
 
@@ -102,6 +107,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     replaced_document: ReplacedDocument | None = None
     # The hosts and base paths under which a FHIR export names the server of `note_id`.
     note_servers: frozenset[str] = frozenset()
+    # Set if a delimited file ends in this unquoted cell, without a line break.
+    unterminated_cell: CellRole | None = None
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"

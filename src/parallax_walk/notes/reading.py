@@ -306,6 +306,7 @@ class SourceReader:
             row.precedes_deletion,
             row.replaced_document,
             row.note_servers,
+            row.unterminated_cell,
         )
 
     def _count_note(self, row: SourceNote) -> None:

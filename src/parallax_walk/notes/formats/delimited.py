@@ -32,6 +32,7 @@ from parallax_walk.notes.formats.rows import (
     read_lines,
 )
 from parallax_walk.notes.formats.values import read_skipped_line, read_values
+from parallax_walk.notes.note import CellRole
 from parallax_walk.notes.source_answers import SourceAnswers
 
 # The underline and the row count that SQL clients print, and a spreadsheet's last row.
@@ -68,6 +69,7 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     note_column_name = next(header.names[index] for index in layout if index is not None)
     # A separator in any column but the last one shifts the following cells.
     ends_with_text = len(header.names) - 1 in (layout.text, layout.completion)
+    ends_with_patient = len(header.names) - 1 == layout.patient
     may_be_shifted = not ends_with_text and options.quoting != Quoting.STANDARD
     field_count_positions: list[dict[int, str]] = [{}]
     for position, fields, record_lines in _read_records(
@@ -90,7 +92,15 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                 # An exporter that quotes one note also quotes each note with a separator.
                 may_be_shifted = not _has_quoted_note(fields, record_lines, layout)
             values = [*fields, *partitions.values()]
-            yield problem or read_values(position, values, layout, options, answers)
+            row = problem or read_values(position, values, layout, options, answers)
+            is_terminated = record_lines[-1].endswith(("\n", '"')) or field_count > len(fields)
+            if (
+                isinstance(row, SourceNote)
+                and not is_terminated
+                and (ends_with_text or ends_with_patient)
+            ):
+                row.unterminated_cell = CellRole.CONTENT if ends_with_text else CellRole.PATIENT
+            yield row
     header_lines = [first_lines[header.line_number - 1]]
     for _, cells in split_records(header_lines, header.separator, keeps_empty_cells=True):
         for positions in field_count_positions if may_be_shifted else ():

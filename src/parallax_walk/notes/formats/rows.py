@@ -13,7 +13,14 @@ from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.answers import Answers
 from parallax_walk.notes.formats.fhir_history import FhirHistory
 from parallax_walk.notes.formats.fhir_patients import FhirPatients
-from parallax_walk.notes.note import Note, NoteStatus, PatientForms, PatientLink, ReplacedDocument
+from parallax_walk.notes.note import (
+    CellRole,
+    Note,
+    NoteStatus,
+    PatientForms,
+    PatientLink,
+    ReplacedDocument,
+)
 from parallax_walk.notes.source_answers import NO_ANSWERS, SourceAnswers
 
 MAX_NOTE_CHARACTERS = 32 * 1024 * 1024
@@ -72,6 +79,7 @@ class SourceNote(msgspec.Struct, gc=False):
     precedes_deletion: bool = False
     replaced_document: ReplacedDocument | None = None
     note_servers: frozenset[str] = frozenset()
+    unterminated_cell: CellRole | None = None
 
 
 class BadRow(NamedTuple):
