@@ -4,16 +4,12 @@
 
 **Cause.** Every site that was added after a recovery was exempt from it, even if its files showed an earlier membership.
 
-**Fix.** Only files without an entry for this consortium are exempt, and only if the state directory is the one that `site init` created.
-So a backup from before the site's first start asks too.
+**Fix.** No site is exempt. If the site runs `site init` again, and the backups of the authority and of all members predate it, every file
+equals that of a new site. So every private site that is added after a recovery with a possible loss asks for a declaration.
 
-**Cost.** A new site that is added after such a recovery declares 0 if its state directory was copied before the first start.
+**Failed attempt.** Exempting only files without a trace of this consortium missed the second `site init`.
 
-**What no fix can detect.** If the site runs `site init` again instead, and the backups of the authority and of all members predate it, no disk has a trace of its membership.
-Every file then equals that of a new site, so its operator must declare unasked.
+**Cost.** A new site declares 0 once in such a consortium.
 
-**Attempt.** Asking every site that is added after such a recovery closes the leak, and costs each new site a declaration of 0. The promise check
-then fails, because it requires that only restored sites need an operator.
-
-**Tests.** `test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration` and `test_former_member_without_budget_files_needs_a_declaration`,
-whose second case is an expected failure.
+**Tests.** `test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration`, `test_former_member_without_budget_files_needs_a_declaration`
+and `test_site_that_was_added_after_a_recovery_trains_after_declaring_zero`.

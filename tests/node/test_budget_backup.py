@@ -414,7 +414,7 @@ def add_site_again(consortium):
     consortium.start_node(12)
 
 
-def test_site_that_was_added_after_a_recovery_needs_no_declaration(tmp_path, monkeypatch):
+def test_site_that_was_added_after_a_recovery_trains_after_declaring_zero(tmp_path, monkeypatch):
     consortium = BudgetConsortium(tmp_path, monkeypatch)
     backup = consortium.back_up_machine()
     consortium.restore_sites(consortium.sites, backup[1], "file_copy_and_reboot")
@@ -424,30 +424,16 @@ def test_site_that_was_added_after_a_recovery_needs_no_declaration(tmp_path, mon
     consortium.start_sites(consortium.sites[1:])
     consortium.expect_recovery()
     add_site_again(consortium)
+    assert not consortium.release_result(STEP)
+    assert "with 0 if it has never trained" in consortium.backup.get_status().error
+    consortium.budget.declare_spending({"training": 0.0, "held_out": 0.0}, consortium.settings)
+    consortium.loop.run_for(2)
     assert consortium.release_result(STEP)
 
 
-def test_new_site_with_outdated_neighbors_needs_no_declaration(tmp_path):
-    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
-    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 0, True, *[False] * 3)
-    for generation in (0, 2**60):
-        request = request._replace(generation=generation, has_joined_later=True)
-        assert not exchange.exchange_spending(request, False).needs_declaration
-
-
-@pytest.mark.parametrize(
-    "evidence",
-    [
-        RestoreEvidence.LOST_STATE,
-        pytest.param(
-            RestoreEvidence.UNUSED_STATE,
-            marks=pytest.mark.xfail(strict=True, reason="a second `site init` equals a new site"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("evidence", [RestoreEvidence.LOST_STATE, RestoreEvidence.UNUSED_STATE])
 def test_former_member_without_budget_files_needs_a_declaration(tmp_path, evidence):
     request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 2**60, *[True] * 5)
-    request = request._replace(has_joined_later=True)
     for process_evidence in (evidence, None):
         budget = PrivacyBudget(tmp_path / "budget")
         exchange = BudgetExchange(budget, Continuity.REBOOTED, process_evidence)

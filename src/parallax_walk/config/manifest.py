@@ -29,7 +29,7 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     address: str | None = None
     uplink_mbit_s: float | None = None
     removed: bool = False
-    # `Manifest.generation` when the site was added. No recovery up to it has lost its releases.
+    # `Manifest.generation` when the site was added.
     joined_generation: int = 0
     # How often `reconcile` gave it a new index, under which no member has its earlier spending.
     move_count: int = 0

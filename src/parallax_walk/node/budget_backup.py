@@ -112,7 +112,7 @@ class BudgetBackup:
                 cause = f"`reconcile` gave this site a new index or {cause}"
             return (
                 f"{result.status.error}; {cause}, so every member may have lost releases of this "
-                f"site; run {_DECLARE_COMMAND}"
+                f"site; run {_DECLARE_COMMAND}, with 0 if it has never trained or reported"
             )
         if result.needs_all_replies:
             return f"{result.status.error}; {self._describe_wait()}"
@@ -218,8 +218,6 @@ class BudgetBackup:
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
             has_lost_state=self._has_lost_state,
-            has_joined_later=anchor.lossy_generation <= site.joined_generation
-            and not site.move_count,
             requires_privacy=self._requires_privacy,
         )
         tests_writing = self._tests_writing or self.storage_error is not None

@@ -33,8 +33,6 @@ class ExchangeRequest(NamedTuple):
     has_all_replies: bool
     # Whether the replica has lacked its own state, which a certificate can reveal after the start.
     has_lost_state: bool = False
-    # Whether the manifest added the site after the recovery of `generation`.
-    has_joined_later: bool = False
     # Whether the site requires privacy, whatever the manifest says.
     requires_privacy: bool = False
 
@@ -75,9 +73,6 @@ class BudgetExchange:
         try:
             with files.edit_history(tests_writing) as history:
                 is_restored = not self._has_started and self._start_process(history)
-                if self._evidence is RestoreEvidence.LOST_STATE:
-                    # A backup from before the first start hides an earlier membership.
-                    history.generations.setdefault(request.genesis_hash, 0)
                 self._budget.check_declaration(history, request.settings, is_restored)
                 lacked_costs = restore_costs(history, request.known)
                 _verify_history(history, request)
@@ -148,16 +143,14 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
         history.verified_run_id = history.run_id
     if history.needs_all_replies or history.has_pending_declaration:
         return
-    # A new site whose neighbors are outdated must not record that it preceded a recovery.
     if request.generation or request.has_rejoined:
         generation = max(_get_generation(history, request), request.generation)
         history.generations[request.genesis_hash] = generation
 
 
 def _get_generation(history: History, request: ExchangeRequest) -> int:
-    """Files with an entry for this consortium belong to a site that was a member before."""
-    default = request.generation if request.has_joined_later else 0
-    return max(history.generations.get(request.genesis_hash, default), request.known.generation)
+    """A site that was added after a recovery may have had a membership that it erased."""
+    return max(history.generations.get(request.genesis_hash, 0), request.known.generation)
 
 
 def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
