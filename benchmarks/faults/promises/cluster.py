@@ -97,6 +97,8 @@ class CheckedCluster(LocalCluster):
         self.added_api_urls: dict[str, str] = {}
         # The neighbors of each added site. Its links have no proxy.
         self.added_neighbors: dict[str, list[str]] = {}
+        # Added after a recovery with a possible loss. They must declare before their first charge.
+        self.undeclared_site_ids: set[str] = set()
         self.operator_lock = asyncio.Lock()
         # The store id and slot on disk just before each database was damaged.
         self.damaged_databases: dict[str, tuple[int, int]] = {}
@@ -186,20 +188,25 @@ class CheckedCluster(LocalCluster):
         """Follow docs/privacy.md at each site that asks for a declaration after a recovery."""
         while True:
             await asyncio.sleep(2)
+            for site_id in self.undeclared_site_ids:
+                is_uncharged = not self.list_events("privacy_charged", site_id)
+                detail = f"{site_id} trained without a declaration"
+                self.history.check_condition(is_uncharged, "privacy", detail)
             for site_id, status in (await self.fetch_statuses()).items():
                 if "the consortium was recovered since" in str(status):
                     await self._declare_budget(site_id)
 
     async def _declare_budget(self, site_id: str) -> None:
         is_restored = any(site == site_id for site, _ in self.history.state_losses)
-        self.history.check_condition(is_restored, "no operator", f"{site_id} needs a declaration")
+        is_expected = is_restored or site_id in self.undeclared_site_ids
+        self.history.check_condition(is_expected, "no operator", f"{site_id} needs a declaration")
         budgets = [
             msgspec.structs.asdict(sample.privacy_budget)
             for sample in self.history.statuses
             if sample.site_id == site_id and sample.privacy_budget
         ] + self.list_events("privacy_charged", site_id)
         training, held_out = (
-            min(100, math.ceil(100 * max(item.get(name) or 0 for item in budgets)))
+            min(100, math.ceil(100 * max((item.get(name) or 0 for item in budgets), default=0)))
             for name in ("spent_share", "held_out_spent_share")
         )
         options = ("--training-percent", training, "--held-out-percent", held_out)
@@ -208,6 +215,7 @@ class CheckedCluster(LocalCluster):
         async with self.site_locks[site_id]:
             if not self.is_node_running(site_id):
                 return
+            self.undeclared_site_ids.discard(site_id)
             await self.run_command("site", "declare-budget", config_path, *options)
         self.history.declaration_count += 1
         self.history.repair_times.append(time.time())

@@ -58,6 +58,8 @@ async def add_site(cluster: CheckedCluster, random: Random, fault: Fault) -> Non
         cluster.install_files(site_id, "site.crt", "ca.crt", "manifest.json")
         cluster.added_api_urls[site_id] = f"http://{api_address}"
         cluster.added_neighbors[site_id] = neighbors
+        if any(item.may_have_lost_saved_updates for item in cluster.history.recoveries):
+            cluster.undeclared_site_ids.add(site_id)
         await cluster.start_node(site_id)
         cluster.members.append(site_id)
         fault.sites = [site_id]
