@@ -431,6 +431,13 @@ def test_site_that_was_added_after_a_recovery_trains_after_declaring_zero(tmp_pa
     assert consortium.release_result(STEP)
 
 
+def test_new_site_with_outdated_neighbors_needs_a_declaration(tmp_path):
+    exchange = BudgetExchange(PrivacyBudget(tmp_path / "budget"), Continuity.REBOOTED, None)
+    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 0, True, *[False] * 3)
+    assert not exchange.exchange_spending(request, False).needs_declaration
+    assert exchange.exchange_spending(request._replace(generation=2**60), False).needs_declaration
+
+
 @pytest.mark.parametrize("evidence", [RestoreEvidence.LOST_STATE, RestoreEvidence.UNUSED_STATE])
 def test_former_member_without_budget_files_needs_a_declaration(tmp_path, evidence):
     request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 2**60, *[True] * 5)
