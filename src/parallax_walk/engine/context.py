@@ -8,6 +8,7 @@ from parallax_walk.config.manifest import Manifest
 from parallax_walk.engine.disk_queue import DiskQueue
 from parallax_walk.engine.events import Event
 from parallax_walk.engine.host import Host
+from parallax_walk.engine.routing.congestion import CongestionMonitor
 from parallax_walk.engine.routing.network import Network
 from parallax_walk.engine.suspensions import SuspensionMonitor
 from parallax_walk.engine.visits.backoff import VisitBackoff
@@ -37,6 +38,7 @@ class Context:
         self.random = Random(host.boot_id)
         self.visit_backoff = VisitBackoff(self.get_time)
         self.suspensions = SuspensionMonitor(self.get_time)
+        self.congestion = CongestionMonitor()
         self.event_counts: Counter[str] = Counter()
         # Set when the process is about to stop and must hand on its duties.
         self.is_draining = False

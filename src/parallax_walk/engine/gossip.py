@@ -1,5 +1,7 @@
 """Exchanging status with neighbors: certificates, manifests, and catching up after a start."""
 
+from msgspec.structs import replace
+
 from parallax_walk.engine import events
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.context import Context
@@ -50,9 +52,14 @@ class Gossip:
             self._manifests.identifiers,
             replica.writer.ledger_end,
             self._context.topology.digest,
+            self._context.get_time(),
         )
         self._spendings.send_changes()
-        self._context.network.send_to_neighbors(neighbors, status)
+        for neighbor in neighbors:
+            echo_time = self._context.congestion.get_echo_time(neighbor, status.sent_at)
+            self._context.network.send_to_neighbors(
+                [neighbor], replace(status, echo_time=echo_time)
+            )
 
     def poll(self) -> None:
         replica, now = self._replica, self._context.get_time()
@@ -139,6 +146,9 @@ class Gossip:
             self._replica.learn_chain(status.committed)
         if origin not in self._neighbors.statuses:
             return
+        context.congestion.record_status(
+            origin, status.sent_at, status.echo_time, context.get_time()
+        )
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
         self._link_state.compare_digest(origin, status.topology_digest)
         self._manifests.offer_manifests(origin, status)

@@ -25,6 +25,9 @@ class NeighborStatus(Message, frozen=True, tag=2):
     manifests: tuple[ManifestIdentifier, ...]
     ledger_end: int
     topology_digest: int
+    # For the link's round trip: times on the sender's clock, and on the receiver's.
+    sent_at: float = 0.0
+    echo_time: float | None = None
 
 
 class ManifestUpdate(Message, frozen=True, tag=3):

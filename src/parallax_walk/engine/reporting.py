@@ -2,6 +2,7 @@
 
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.pauses import get_pause
+from parallax_walk.engine.routing.congestion import CONGESTED_MESSAGE
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.engine.suspensions import UNSTABLE_MESSAGE
 from parallax_walk.engine.versions.explanations import explain_publication
@@ -20,6 +21,8 @@ def get_node_status(
     pause = get_pause(site, is_revoked, key_error)
     route = decode_walk_state(replica.committed.entries[0].walk_state).route
     exclusion = context.visit_backoff.describe_suspension()
+    if context.congestion.is_saturated:
+        exclusion = CONGESTED_MESSAGE
     if context.suspensions.is_excluded:
         exclusion = UNSTABLE_MESSAGE
     return NodeStatus(

@@ -143,6 +143,7 @@ class SiteEngine:
         self.context.network.receive_frame(neighbor, frame)
 
     def set_link_state(self, neighbor: int, is_up: bool) -> None:
+        self.context.congestion.reset_link(neighbor)
         if is_up:
             self.neighbors.statuses[neighbor] = None
         else:
@@ -171,6 +172,7 @@ class SiteEngine:
         self._is_poll_requested = False
         now = self._host.clock.get_time()
         self._detect_suspension(now)
+        self._detect_congestion(now)
         self._advertise()
         self._leases.poll()
         # The order puts the handoff's critical path first.
@@ -228,6 +230,13 @@ class SiteEngine:
         if delay_s > MIN_TICK_DELAY_S and suspensions.is_excluded:
             self._holder.skip_visit()
 
+    def _detect_congestion(self, now: float) -> None:
+        context, congestion = self.context, self.context.congestion
+        if context.suspensions.is_measuring:
+            congestion.discard_samples()
+        neighbors = congestion.update_links(self.neighbors.list_live(), now)
+        self._link_state.advertise(congested_neighbors=neighbors)
+
     def _is_busy(self) -> bool:
         return (
             self.replica.is_acceptor_site
@@ -250,6 +259,7 @@ class SiteEngine:
             is_durable
             and self._host.trainer.is_ready()
             and not self.context.suspensions.is_excluded
+            and not self.context.congestion.is_saturated
             and not self.context.visit_backoff.is_suspended
             and not self._regenerator.has_undelivered_update
         )

@@ -31,6 +31,8 @@ class Advertisement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_stale: bool = False
     # The site can write, and will be durable once it has caught up.
     is_catching_up: bool = False
+    # The neighbors whose control messages have waited for seconds on their links to this site.
+    congested_neighbors: tuple[int, ...] = ()
 
 
 def _hash_advertisement(advertisement: Advertisement) -> int:
@@ -82,6 +84,9 @@ class Topology:
         (self._saving.add if advertisement.is_saving else self._saving.discard)(site)
         if advertisement.is_unstable != (known is not None and known.is_unstable):
             self._stale_sites.update(advertisement.neighbors)
+        old_congested = known.congested_neighbors if known else ()
+        if old_congested != advertisement.congested_neighbors:
+            self._stale_sites |= {site, *old_congested, *advertisement.congested_neighbors}
         old_neighbors = known.neighbors if known else ()
         if old_neighbors != advertisement.neighbors:
             self._stale_sites |= {site} | ({*old_neighbors} ^ {*advertisement.neighbors})
@@ -128,6 +133,7 @@ class Topology:
                     self._edges[site] = tuple(
                         edge._replace(delay_s=UNSTABLE_DELAY_S)
                         if known[edge.neighbor].is_unstable
+                        or self._is_congested(site, edge.neighbor)
                         else edge
                         for edge in static.edges[site]
                         if edge.neighbor in neighbors
@@ -146,6 +152,11 @@ class Topology:
             trainable=reachable & self._trainable & static.trainable,
             durable=reachable & self._durable,
         )
+
+    def _is_congested(self, site: int, neighbor: int) -> bool:
+        """Return whether both ends advertise that their link is congested."""
+        first, second = self.advertisements[site], self.advertisements[neighbor]
+        return neighbor in first.congested_neighbors and site in second.congested_neighbors
 
     def _extend_connected_sites(self) -> None:
         """Search from the sites that gained a link. `merge` starts over if one was lost."""

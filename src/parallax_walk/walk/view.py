@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-# The delay of an edge to a site that is suspended repeatedly, so that paths avoid the site.
+# The delay of a congested edge, or one to a repeatedly suspended site, so that paths avoid it.
 UNSTABLE_DELAY_S = 2.0
 
 

@@ -12,6 +12,7 @@ from parallax_walk.engine.context import Context
 from parallax_walk.engine.messages import Resign
 from parallax_walk.engine.versions.publisher import Publisher
 from parallax_walk.engine.visits.lookahead import Lookahead
+from parallax_walk.engine.visits.lost_turn import LostTurnMonitor
 from parallax_walk.engine.visits.turn import Handoff, Turn
 from parallax_walk.engine.visits.undelivered_update import UndeliveredUpdateMonitor
 from parallax_walk.engine.visits.walk_clock import WalkClock
@@ -28,6 +29,7 @@ from parallax_walk.protocol.records import Kind
 OWN_DIFF_DELAY_S = 0.002
 MAX_PROMPT_ELECTION_COUNT = 8
 MAX_MISSING_SAVE_COUNT = 1
+FENCED_MESSAGE = "fenced by a higher ballot"
 
 
 class HolderRole:
@@ -50,6 +52,7 @@ class HolderRole:
         self._lookahead = lookahead
         self._clock = WalkClock(context)
         self._update_monitor = UndeliveredUpdateMonitor(context)
+        self._turn_monitor = LostTurnMonitor(context)
         self._turn: Turn | None = None
         self._heartbeat_at = self._turn_started_at = 0.0
         # The weights of saves for which a turn has already timed out.
@@ -66,6 +69,7 @@ class HolderRole:
         if self._turn is not None and not holder.has_token(replica.state):
             self._drop_token(self._turn, "superseded")
         self._update_monitor.check_chain(replica.latest.chain, self._turn_started_at)
+        self._turn_monitor.check_chain(replica.latest.chain)
         if replica.environment.can_write:
             self._writable_at = now
         if holder.can_take_token(replica.state):
@@ -117,6 +121,7 @@ class HolderRole:
             self.poll,
         )
         self._heartbeat_at = self._turn_started_at = turn.received_at
+        self._turn_monitor.record_turn(turn)
 
     def _can_commit_soon(self) -> bool:
         settings, chain = self._context.manifest.walk, self._replica.latest.chain
@@ -202,6 +207,8 @@ class HolderRole:
 
     def _resign(self, turn: Turn, cause: str) -> None:
         self._drop_token(turn, cause)
+        if cause != FENCED_MESSAGE:
+            self._turn_monitor.discard_turn()
         chain = self._replica.latest.chain
         message = Resign([entry.record.hash for entry in chain.entries])
         sites = {voter.site for voter in chain.get_voters()}
@@ -216,4 +223,4 @@ class HolderRole:
             and rejection.term_id == get_term_id(state.anchor)
             and rejection.promised_ballot > state.latest.ballot
         ):
-            self._resign(self._turn, "fenced by a higher ballot")
+            self._resign(self._turn, FENCED_MESSAGE)

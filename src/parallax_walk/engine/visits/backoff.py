@@ -20,7 +20,7 @@ MAX_SUSPENSION_S = 600.0
 class VisitBackoff:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self._get_time = get_time
-        self._failure_count = self._success_count = 0
+        self._failure_count = self._success_count = self.total_failure_count = 0
         self._lost_s = self._first_success_at = 0.0
         self._suspended_until = float("-inf")
         self._first_round: int | None = None
@@ -45,6 +45,7 @@ class VisitBackoff:
 
     def record_failure(self, duration_s: float) -> None:
         self._failure_count += 1
+        self.total_failure_count += 1
         self._success_count = 0
         self._lost_s += duration_s
         suspension_s = min(self._lost_s + LAST_FAILURE_FACTOR * duration_s, MAX_SUSPENSION_S)

@@ -31,7 +31,7 @@ class UndeliveredUpdateMonitor:
         """Call this before a turn starts. `turn_started_at` is the start of the previous one."""
         context, updates, self._updates = self._context, self._updates, []
         for update, is_resigned in updates:
-            if is_resigned and _is_first_discarded(update, chain.tail):
+            if is_resigned and has_election_in_slot(chain.tail, update.slot, update):
                 # A candidate may have counted its own update already.
                 if not context.visit_backoff.has_last_visit_failed:
                     context.log_event(events.VisitFailed(update.slot, UNDELIVERED_MESSAGE))
@@ -47,10 +47,10 @@ class UndeliveredUpdateMonitor:
         ]
 
 
-def _is_first_discarded(update: Record, tail: Record) -> bool:
-    """Return whether `tail` descends from an election on the parent of `update`."""
+def has_election_in_slot(tail: Record, slot: int, record: Record) -> bool:
+    """Return whether `tail` descends from an election in `slot` that followed that of `record`."""
     elections = ((tail.election_slot, tail.election_id), *tail.earlier_elections)
-    return tail.generation == update.generation and any(
-        (slot, previous_id) == (update.slot, update.election_id)
-        for (slot, _), (_, previous_id) in pairwise(elections)
+    return tail.generation == record.generation and any(
+        (start, previous_id) == (slot, record.election_id)
+        for (start, _), (_, previous_id) in pairwise(elections)
     )
