@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import WalkSettings
+from parallax_walk.engine.messages import LedgerRequest, LedgerRows
 from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -87,7 +88,22 @@ def test_site_whose_downloads_outlast_many_publications_keeps_storing_versions()
         assert sum(len(frame) for queue in queues for _, _, frame in queue) < 3 * 100_000
 
 
-@pytest.mark.xfail(strict=True, reason="the route and the pushed diffs follow declared rates only")
+def test_ledger_replies_do_not_pile_up_on_a_slow_link():
+    simulation = ScriptedSimulation(5, uplinks={4: 0.03}, walk=WalkSettings())
+    simulation.stop_sites([4])
+    simulation.wait_for_saves(150, timeout_s=120)
+    simulation.start_site(4)
+    requests, replies = [], []
+    for site in range(4):
+        network = simulation.hosts[site].engine.context.network
+        network.subscribe(LedgerRequest, lambda origin, _: requests.append(origin))
+    network = simulation.hosts[4].engine.context.network
+    network.subscribe(LedgerRows, lambda origin, _: replies.append(origin))
+    assert not simulation.loop.run_until(lambda: requests.count(4) - len(replies) > 3, 90)
+    assert simulation.machines[4].disk.rows.keys() >= set(range(1, 150))
+
+
+@pytest.mark.xfail(strict=True, reason="a site whose slow turns succeed has one in every round")
 def test_site_with_undeclared_slow_links_leaves_half_of_the_updates():
     simulation = ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings())
     site = simulation.list_others(simulation.list_acceptors())[0]

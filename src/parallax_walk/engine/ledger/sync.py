@@ -40,6 +40,8 @@ REQUEST_INTERVAL_S = 3.0
 MAX_GAP_COUNT = 64
 # An urgent reply delays the token's weights.
 MAX_URGENT_ROW_COUNT = 64
+# An estimate of the encoded size of a row with its certificate, in bytes.
+ROW_SIZE = 1000
 # A slot that is missing for this long is also requested from a site that is not a neighbor.
 NEIGHBOR_TIMEOUT_S = 8.0
 # After this long without progress, `ledger_end` passes the slots that are still missing.
@@ -71,6 +73,7 @@ class LedgerSync:
         self._oldest_gap = (0, context.get_time())
         # The time of the first request since the last reply.
         self._unanswered_since = math.inf
+        self._requested_at = -math.inf
         self._record_progress()
         context.network.subscribe(LedgerRequest, self._receive_request)
         context.network.subscribe(LedgerRows, self._receive_rows)
@@ -161,9 +164,17 @@ class LedgerSync:
             self._sources.insert(0, context.random.choice(distant_sites))
         self._ask_next_source()
 
+    def _is_reply_in_transit(self) -> bool:
+        """Return whether a second reply would only queue behind the first on a slow link."""
+        context = self._context
+        if self._unanswered_since == math.inf:
+            return False
+        transfer_s = MAX_URGENT_ROW_COUNT * ROW_SIZE / context.network.get_path_rate(context.site)
+        return context.get_time() - self._requested_at < transfer_s
+
     def _ask_next_source(self) -> None:
-        if self._gaps and self._sources:
-            now = self._context.get_time()
+        if self._gaps and self._sources and not self._is_reply_in_transit():
+            self._requested_at = now = self._context.get_time()
             self._unanswered_since = min(self._unanswered_since, now)
             request = LedgerRequest(
                 [(gap.start, gap.stop) for gap in self._gaps],
