@@ -231,3 +231,37 @@ def test_stopped_acceptors_are_replaced_while_an_import_is_awaited():
         simulation.loop.run_for(5)
     assert set(stopped).isdisjoint(simulation.list_acceptors())
     assert simulation.get_pause(holder).cause is PauseCause.AWAITS_IMPORT
+
+
+def test_blackout_needs_recovery_if_a_site_was_added_and_removed_since_the_anchor(spare_site):
+    simulation, founders = ScriptedSimulation(5), range(4)
+    simulation.cut_power(founders)
+    assert simulation.authority.add_site() and simulation.authority.remove_site(4)
+    simulation.stop_sites([4])
+    simulation.start_sites(founders)
+    for site in founders:
+        simulation.install_newest_manifest(site)
+    assert "a required site was removed" in simulation.expect_pause().reason
+
+
+@pytest.mark.parametrize(
+    "has_current_manifest",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="no image names the added site")
+        ),
+    ],
+)
+def test_images_of_all_founders_wait_for_a_site_added_later(spare_site, has_current_manifest):
+    simulation, founders = ScriptedSimulation(5), range(4)
+    backups, old_manifest = simulation.create_backups(), simulation.machines[0].signed_manifest
+    simulation.authority.add_site()
+    simulation.wait_for_saves(30)
+    simulation.stop_sites(simulation.sites)
+    simulation.restore_sites(founders, backups, "block_and_reboot")
+    manifest = next(reversed(simulation.manifests)) if has_current_manifest else old_manifest
+    for site in founders:
+        simulation.machines[site].signed_manifest = manifest
+    simulation.start_sites(founders)
+    assert simulation.expect_pause().sites == (4,)
