@@ -5,7 +5,7 @@
 **Cause.** Pushed diffs filled the network's queues, and the site received its messages up to minutes late. Bytes kept arriving, so no link timed out.
 It stayed on the route, and could not [count its lost turns](regenerated-turns-were-no-failures.md), because it had not heard of them yet.
 
-**Fix.** The status messages between neighbors carry a timestamp and an echo. Paths avoid a link for 120 s after both ends have measured a round trip of over 4 s.
+**Fix.** The status messages between neighbors carry a timestamp and an echo. Paths avoid a link for 120 s after both ends have measured a round trip of 4 s more than its declared rate and delay explain.
 A site leaves the route while the last round trip on each of its links is that long.
 
 **Failed attempts.**

@@ -9,6 +9,7 @@ from parallax_walk.engine.manifests import ManifestKeeper
 from parallax_walk.engine.messages import NeighborStatus
 from parallax_walk.engine.routing.link_state import LinkState
 from parallax_walk.engine.routing.neighbors import Neighbors
+from parallax_walk.engine.routing.network import CONTROL_SIZE
 from parallax_walk.engine.routing.spending_table import SpendingTable
 from parallax_walk.errors import InvalidMessageError
 from parallax_walk.protocol.forks import is_ancestry_hidden, is_conflict, is_first_history, is_root
@@ -133,6 +134,14 @@ class Gossip:
         known = [topology.advertisements[site] for site in topology.get_view().reachable]
         return len(known) >= majority and all(item.boot_position <= position for item in known)
 
+    def _record_round_trip(self, neighbor: int, status: NeighborStatus) -> None:
+        """Count only the time that the link's declared delay and rate do not explain."""
+        context, echo_time = self._context, status.echo_time
+        for edge in context.topology.static_view.edges[context.site]:
+            if edge.neighbor == neighbor and echo_time is not None:
+                echo_time += 2 * (edge.delay_s + CONTROL_SIZE / edge.bytes_per_s)
+        context.congestion.record_status(neighbor, status.sent_at, echo_time, context.get_time())
+
     def _receive_status(self, origin: int, status: NeighborStatus) -> None:
         context = self._context
         if not status.committed.entries:
@@ -146,9 +155,7 @@ class Gossip:
             self._replica.learn_chain(status.committed)
         if origin not in self._neighbors.statuses:
             return
-        context.congestion.record_status(
-            origin, status.sent_at, status.echo_time, context.get_time()
-        )
+        self._record_round_trip(origin, status)
         previous, self._neighbors.statuses[origin] = self._neighbors.statuses[origin], status
         self._link_state.compare_digest(origin, status.topology_digest)
         self._manifests.offer_manifests(origin, status)
