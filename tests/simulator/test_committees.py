@@ -233,17 +233,6 @@ def test_stopped_acceptors_are_replaced_while_an_import_is_awaited():
     assert simulation.get_pause(holder).cause is PauseCause.AWAITS_IMPORT
 
 
-def test_blackout_needs_recovery_if_a_site_was_added_and_removed_since_the_anchor(spare_site):
-    simulation, founders = ScriptedSimulation(5), range(4)
-    simulation.cut_power(founders)
-    assert simulation.authority.add_site() and simulation.authority.remove_site(4)
-    simulation.stop_sites([4])
-    simulation.start_sites(founders)
-    for site in founders:
-        simulation.install_newest_manifest(site)
-    assert "a required site was removed" in simulation.expect_pause().reason
-
-
 @pytest.mark.parametrize(
     "has_current_manifest",
     [

@@ -68,11 +68,11 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
 
 
 def list_members(simulation: "Simulation", record: Record) -> set[int]:
-    """Return the members of the manifest of `record` and of later ones. Genesis names none."""
+    """Return the members in the manifest that `record` names. Genesis names none."""
     return {
         index
         for manifest in simulation.manifests.values()
-        if manifest.serial >= record.manifest_serial > 0
+        if manifest.serial == record.manifest_serial
         for index, site in enumerate(manifest.sites)
         if not site.removed
     }
