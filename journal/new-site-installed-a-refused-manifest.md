@@ -6,7 +6,8 @@
 from a site that it did not know, and that had only read it from `manifest_file`. Release 0.4.0 did not.
 
 **Fix.** The hello names the highest serial that the sender knows to have reached the consortium: that of its newest committed record, or of its
-manifest once it has caught up. A site takes a manifest from an unknown site or key only if that serial is above its own.
+manifest once it has caught up. A site takes a manifest from an unknown site or key only if that serial covers the offered manifest.
+A first fix compared it with the receiver's serial, so in a second independent test a member that had missed a push still took the refused one.
 Refusing all unknown senders would strand a site whose neighbors were all replaced by new sites.
 
 **Cost.** One integer in each hello.

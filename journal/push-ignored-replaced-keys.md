@@ -4,8 +4,9 @@
 
 **Cause.** The check for a connected majority ignored that a node loses its links until it restarts with its new key.
 
-**Fix.** Such sites count as disconnected. A manifest that also revokes the old key is still pushed, because an exposed key must be locked out.
+**Fix.** Such sites count as disconnected, for the majority and the acceptors' quorum. A first fix missed the quorum, as a second independent test showed.
+One key can be replaced although no acceptor can be spared. A manifest that also revokes the old key is still pushed, because an exposed key must be locked out.
 
-**Cost.** Replacing the keys of half of the sites takes several pushes, or `--force`.
+**Cost.** Replacing more keys than the acceptors can spare takes several pushes, or `--force`.
 
 **Test.** `test_push_counts_sites_with_replaced_keys_as_disconnected` in `tests/admin/test_distribution.py`.

@@ -7,7 +7,8 @@
 **Cause.** The status knew only [revocations](revoked-site-reported-a-valid-certificate.md), but neighbors refuse a replaced key too.
 
 **Fix.** The status names a replacement that the node's manifest lists, or that a neighbor's refusal reports, with the `pause_cause` `revoked`.
-A key that the neighbor does not know yet is no such case.
+A key that the neighbor does not know yet is no such case. The advice names the last pushed manifest: in a second independent test,
+"the newest" made a site spread one that `push` had refused.
 
 **Cost.** An optional field in the refusal.
 

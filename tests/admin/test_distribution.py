@@ -121,7 +121,11 @@ def test_push_counts_sites_with_replaced_keys_as_disconnected(tmp_path):
     current = manifest = create_consortium(tmp_path, site_count=5).load_manifest()
     status, sites = SimpleNamespace(acceptors=RUNNING.acceptors[:5]), list_sites()[:5]
     for index in range(3):
-        check_push_safety(current, manifest, status, sites)
+        if index < 2:
+            check_push_safety(current, manifest, status, sites)
+        else:
+            with pytest.raises(ConfigurationError, match=r"keys of s0, s1, .* can lose only 1"):
+                check_push_safety(current, manifest, status, sites)
         manifest = changes.append_public_key(manifest, f"s{index}", bytes([index]) * 32)
     with pytest.raises(ConfigurationError, match=r"only 2 of 5 .* s0, s1, s2 with its new key"):
         check_push_safety(current, manifest, status, sites)

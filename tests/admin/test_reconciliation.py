@@ -109,6 +109,7 @@ def test_own_order_is_kept_only_if_no_member_has_seen_it(
         Client, "list_signed_manifests", lambda _: [copy.manifest_file.read_bytes()]
     )
     monkeypatch.setattr(Client, "get_status", lambda _: create_status("s0", reachable_count))
+    monkeypatch.setattr(Client, "list_versions", lambda _: [])
     monkeypatch.setattr("time.sleep", lambda duration_s: None)
     result = run_command("consortium", "reconcile", "--authority", authority.directory)
     merged, outcome = authority.load_manifest(), "kept" if reachable_count == 8 else "withdrawn"
@@ -204,6 +205,7 @@ def test_order_is_withdrawn_if_the_first_answer_hides_its_push(authorities, monk
 
     monkeypatch.setattr(Client, "list_signed_manifests", list_signed_manifests)
     monkeypatch.setattr(Client, "get_status", lambda _: statuses[-1])
+    monkeypatch.setattr(Client, "list_versions", lambda _: [])
     monkeypatch.setattr("time.sleep", advance_time)
     run_command("consortium", "reconcile", "--authority", authority.directory)
     assert authority.load_manifest().rollback is None
@@ -221,6 +223,50 @@ def test_renumbered_order_is_not_adopted_by_a_copy_that_had_its_original(authori
     merged, warnings = sign_reconciliation(authority, [renumbered])
     assert merged.rollback is None
     assert any("step 3 is withdrawn" in warning for warning in warnings)
+
+
+def test_rollback_that_both_copies_ordered_gets_no_new_serial(authorities):
+    authority, copy = authorities
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    incoming = sign_edit(copy, changes.order_rollback, FIRST_VERSION)
+    merged, warnings = sign_reconciliation(authority, [incoming], covers_all_sites=True)
+    assert merged.rollback is None
+    assert any("step 3 is withdrawn" in warning for warning in warnings)
+
+
+@pytest.mark.parametrize(
+    "is_version_listed",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="neither a manifest nor a version of the node shows the finished rollback",
+            ),
+        ),
+    ],
+)
+def test_finished_rollback_that_no_manifest_shows_is_not_repeated(
+    authorities, monkeypatch, is_version_listed
+):
+    authority, copy = authorities
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    for version in (FIRST_VERSION, None):
+        sign_edit(copy, changes.order_rollback, version)
+    versions = [
+        SimpleNamespace(step=step, weights_hash=FIRST_VERSION.weights_hash.hex())
+        for step in ((3, 64) if is_version_listed else (3,))
+    ]
+    monkeypatch.setattr(Client, "list_versions", lambda _: versions)
+    monkeypatch.setattr(Client, "list_signed_manifests", lambda _: [copy.read_signed_manifest()])
+    monkeypatch.setattr(Client, "get_status", lambda _: create_status("s0", 8))
+    monkeypatch.setattr("time.sleep", lambda duration_s: None)
+    run_command("consortium", "reconcile", "--authority", authority.directory)
+    assert authority.load_manifest().rollback is None
 
 
 def test_canceled_order_is_not_revived(authorities):

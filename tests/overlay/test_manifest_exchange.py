@@ -74,11 +74,11 @@ def test_manifest_is_not_sent_to_a_revoked_or_replaced_key(tmp_path, defect):
 @pytest.mark.parametrize("fields", [{"site_id": "other"}, {"public_keys": (bytes(32),)}])
 def test_unknown_site_or_key_delivers_only_a_pushed_manifest(tmp_path, fields, is_pushed):
     network = Network(tmp_path, site_count=3)
-    manifest = replace(network.manifest, serial=2)
+    manifest = replace(network.manifest, serial=3)
 
     async def scenario():
         newer = await network.start_site(1, manifest)
-        newer.signed_manifest, newer.pushed_serial = b"manifest", 2 if is_pushed else 1
+        newer.signed_manifest, newer.pushed_serial = b"manifest", 3 if is_pushed else 2
         network.edit_site(1, **fields)
         member = await network.start_site(0)
         await wait_until(

@@ -5,7 +5,7 @@ import time
 import msgspec
 
 from parallax_walk.admin.topology import list_disconnected_sites
-from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.recovery_histories import get_active_order
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
@@ -45,6 +45,15 @@ def collect_manifests(client: Client) -> tuple[list[bytes], bool]:
         for status in (first, last)
     )
     return signed_manifests, covers_all_sites
+
+
+def has_restored_version(client: Client, order: Rollback) -> bool:
+    """Return whether the node lists the target of `order` under a later step."""
+    target = order.version
+    return any(
+        version.step > target.step and version.weights_hash == target.weights_hash.hex()
+        for version in client.list_versions()
+    )
 
 
 def is_recovery_pending(manifest: Manifest) -> bool:
@@ -211,7 +220,7 @@ def check_push_safety(
     if manifest.links != current.links or removed_ids or rekeyed_ids:
         remaining_count -= len(list_disconnected_sites(running, manifest.links))
     if 2 * len(reachable_ids) > member_count and 2 * remaining_count <= new_member_count:
-        action = "start each added site"
+        action = "start each added site with the file that was last pushed"
         if rekeyed_ids:
             action = f"restart each of {', '.join(sorted(rekeyed_ids))} with its new key"
         raise ConfigurationError(
@@ -219,6 +228,15 @@ def check_push_safety(
             "members would be connected, and the walk needs a majority; push the files in the "
             f"authority's manifests directory one at a time and {action}, or start "
             "the sites that are down. After --force, the walk pauses until more sites connect"
+        )
+    # One key must be replaceable even if no acceptor can be spared, as with 3 or 4 sites.
+    if live_acceptor_count >= quorum_size and len(rekeyed_ids | removed_ids) > max(1, spare_count):
+        raise ConfigurationError(
+            f"manifest {manifest.serial} replaces the keys of {', '.join(sorted(rekeyed_ids))}, "
+            f"but the acceptors can lose only {spare_count} and keep their quorum; push the files "
+            "in the authority's manifests directory one at a time, and restart each site with its "
+            "new key and the file that was last pushed. After --force, the walk may pause until "
+            "they have restarted"
         )
 
 

@@ -107,11 +107,12 @@ def _find_unpushed_order(authority: Authority, others: Sequence[Manifest]) -> Ro
         return None
     if authority.load_earlier_manifest(order.serial).rollback != order:
         return None
-    for base in map(authority.find_ancestor, others):
+    for other in others:
+        base = authority.find_ancestor(other)
         if base is None or base.serial >= order.serial:
             return None
-        # `order` may be that of `base` under the serial of an earlier reconciliation.
-        if base.rollback is not None and base.rollback.version == order.version:
+        # `order` may be that of `base` under a new serial, or both copies may have signed it.
+        if any(item and item.version == order.version for item in (base.rollback, other.rollback)):
             return None
     return order
 

@@ -32,7 +32,7 @@ def reconcile_manifests(
     as_json: JsonOption = False,
 ) -> None:
     """Merge manifests that another copy of the authority signed. This copy's settings win."""
-    from parallax_walk.admin.distribution import collect_manifests
+    from parallax_walk.admin.distribution import collect_manifests, has_restored_version
     from parallax_walk.admin.reconciliation import sign_reconciliation
 
     authority = open_authority(authority_directory)
@@ -41,7 +41,9 @@ def reconcile_manifests(
         signed_manifests = [path.read_bytes() for path in manifest_files]
     else:
         with create_client(urls, api_key, ca_file) as client:
-            if authority.load_manifest().rollback is None:
+            if (order := authority.load_manifest().rollback) is None or has_restored_version(
+                client, order
+            ):
                 signed_manifests = client.list_signed_manifests()
             else:
                 signed_manifests, covers_all_sites = collect_manifests(client)

@@ -21,7 +21,10 @@ from parallax_walk.overlay.tls import Credentials
 from parallax_walk.status import REKEY_FIX
 
 RENEWAL_FIX = "ask the authority to run `parallax consortium renew`, then replace certificate_file"
-NEW_KEY_FIX = "install the newest manifest.json, key and certificate together, and restart the node"
+NEW_KEY_FIX = (
+    "install the new key, its certificate and the manifest that was last pushed, "
+    "not a later one, and restart the node"
+)
 NEW_ROOT_FIX = "export the best adapter, and start a new consortium from it with a new authority"
 
 

@@ -170,7 +170,7 @@ class Handshake(ConnectionHandler):
         if exchange is None or self.peer_hello.is_probe or peer_serial == manifest.serial:
             return False
         if peer_serial > manifest.serial:
-            return is_offer_acceptable(self.identity, self.peer_hello.pushed_serial, manifest)
+            return is_offer_acceptable(self.identity, self.peer_hello, manifest)
         return exchange.send_manifest(self.connection, self.identity, manifest)
 
     def _start_timer(self, stage: str, timeout_s: float) -> asyncio.TimerHandle:

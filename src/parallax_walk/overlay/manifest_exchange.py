@@ -11,6 +11,7 @@ from collections.abc import Callable
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.overlay.connection import Connection
 from parallax_walk.overlay.framing import CONTROL_PRIORITY, MAX_FRAGMENT_SIZE, encode_fragment
+from parallax_walk.overlay.link_messages import LinkHello
 from parallax_walk.overlay.tls import PeerIdentity
 
 _MIN_INTERVAL_S = 10.0
@@ -51,9 +52,9 @@ class ManifestExchange:
         return True
 
 
-def is_offer_acceptable(identity: PeerIdentity, pushed_serial: int, manifest: Manifest) -> bool:
+def is_offer_acceptable(identity: PeerIdentity, hello: LinkHello, manifest: Manifest) -> bool:
     """A site or key that `manifest` lacks may have started with a file that `push` would refuse."""
-    return pushed_serial > manifest.serial or any(
+    return hello.pushed_serial >= hello.manifest_serial or any(
         site.site_id == identity.site_id and identity.public_key in site.public_keys
         for site in manifest.sites
     )
