@@ -201,6 +201,17 @@ def test_relay_needs_no_recorded_enrolment(authority, config, run_check):
     assert (check.name, check.status) == ("consent", "ok")
 
 
+def test_fix_for_a_missing_enrolment_starts_with_the_limits(authority, config, run_check):
+    run_command("consortium", "pause", "--authority", authority.directory)
+    participation = replace(config.participation, trains=True)
+    config = replace(
+        config, manifest_file=str(authority.manifest_file), participation=participation
+    )
+    with open_site_store(config) as store:
+        store.write_batch({layout.ACCEPTOR_KEY: b"state"}, ())
+    assert run_check(config, "consent").fix.startswith("set max_epsilon and max_delta")
+
+
 def truncate_database(config):
     os.truncate(Path(config.state_directory, "state.db"), 8192)
 

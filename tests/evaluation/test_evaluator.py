@@ -67,6 +67,7 @@ def evaluate_plans(
     backup=None,
     consent=None,
     storage_error=None,
+    changed_privacy=None,
 ):
     manifest = Simulation(draw_schedule(0, 7)).manifest
     training = replace(manifest.training, privacy=privacy)
@@ -84,6 +85,8 @@ def evaluate_plans(
         evaluator = WorkerEvaluator(
             client, Scheduler(), consent or default_consent, backup or default_backup
         )
+        current_training = replace(training, privacy=changed_privacy or privacy)
+        (backup or default_backup).manifest = replace(manifest, training=current_training)
         results = []
         for plan, step in zip(plans, steps or range(len(plans)), strict=True):
             result = asyncio.get_running_loop().create_future()
@@ -157,6 +160,14 @@ def test_restored_site_waits_for_replies_instead_of_abstaining():
     client = RecordingClient()
     evaluate_version(client, PrivacySettings(), backup=RestoredBackup(5))
     assert client.request.abstention_cause is None
+
+
+@pytest.mark.parametrize("privacy", [PrivacySettings(), PLAIN])
+@pytest.mark.parametrize(("epsilon", "cause"), [(4.0, None), (9.0, AbstentionCause.NO_CONSENT)])
+def test_privacy_settings_that_changed_before_the_charge_apply_to_it(privacy, epsilon, cause):
+    client, expected = RecordingClient(), PrivacySettings(epsilon=epsilon)
+    evaluate_version(client, privacy, backup=RestoredBackup(3), changed_privacy=expected)
+    assert (client.request.settings.privacy, client.request.abstention_cause) == (expected, cause)
 
 
 def test_new_site_waits_for_its_enrolment_instead_of_abstaining(monkeypatch):

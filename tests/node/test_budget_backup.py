@@ -12,7 +12,11 @@ from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.engine.messages import Spendings, encode_message
 from parallax_walk.errors import PrivacyBudgetError, StorageError, WorkerError
 from parallax_walk.node import asyncio_host
-from parallax_walk.node.budget_backup import CONFIRMATION_TIMEOUT_S, EXCHANGE_TIMEOUT_S
+from parallax_walk.node.budget_backup import (
+    CONFIRMATION_TIMEOUT_S,
+    EXCHANGE_TIMEOUT_S,
+    BudgetBackup,
+)
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.evaluator import REPLY_TIMEOUT_S
 from parallax_walk.node.trainer import PrivateVisit, WorkerTrainer
@@ -462,7 +466,7 @@ def test_restored_site_that_is_added_again_after_a_recovery_needs_a_declaration(
 
 
 @pytest.mark.parametrize("is_enrolment_private", [False, True])
-def test_recovery_while_privacy_is_off_needs_a_declaration_after_a_private_enrolment(
+def test_recovery_while_privacy_is_off_needs_a_declaration_after_any_enrolment(
     tmp_path, monkeypatch, is_enrolment_private
 ):
     consortium = BudgetConsortium(tmp_path, monkeypatch)
@@ -472,7 +476,47 @@ def test_recovery_while_privacy_is_off_needs_a_declaration_after_a_private_enrol
     restore_all_sites(consortium, consortium.back_up_machine())
     start_and_recover(consortium)
     consortium.set_privacy(enabled=True)
-    assert consortium.release_result(STEP) != is_enrolment_private
+    assert not consortium.release_result(STEP)
+    consortium.budget.declare_spending({"training": 0.0}, consortium.settings)
+    consortium.loop.run_for(2)
+    assert consortium.release_result(STEP)
+
+
+def test_site_that_is_added_while_privacy_is_off_needs_a_declaration_once_it_is_on(tmp_path):
+    budget = PrivacyBudget(tmp_path / "budget")
+    exchange = BudgetExchange(budget, Continuity.REBOOTED, RestoreEvidence.UNUSED_STATE)
+    request = ExchangeRequest(Spending(), PrivacySettings(enabled=False), b"a", 2**60, *[True] * 4)
+    assert not exchange.exchange_spending(request, False).changes.generation
+    result = exchange.exchange_spending(request._replace(settings=PrivacySettings()), False)
+    assert result.needs_declaration and "new state directory" in result.status.error
+
+
+def test_charge_before_the_first_exchange_after_catching_up_replaces_no_declaration(tmp_path):
+    budget = PrivacyBudget(tmp_path / "budget")
+    exchange = BudgetExchange(budget, Continuity.REBOOTED, RestoreEvidence.UNUSED_STATE)
+    request = ExchangeRequest(Spending(), PrivacySettings(), b"a", 2**60, *[True] * 4)
+    assert not exchange.exchange_spending(request._replace(is_caught_up=False), False).status.error
+    budget.charge_release(STEP, request.settings)
+    assert exchange.exchange_spending(request, False).needs_declaration
+
+
+@pytest.mark.parametrize("has_legacy_charges", [False, True])
+def test_recovery_of_0_4_0_stops_only_a_site_without_charges(
+    consortium, tmp_path, has_legacy_charges
+):
+    engine = consortium.hosts[0].engine
+    # Release 0.4.0 stored no details, no `lossy_generation` and no step offset.
+    entry = Mock(record=Mock(generation=1, lossy_generation=0, recovery=None))
+    site = Mock(replica=engine.replica, spendings=Mock(get_own_spending=Spending))
+    site.context = Mock(site=0, manifest=replace(consortium.manifest, recovery=entry))
+    site.context.host.disk = engine.context.host.disk
+    site.spending_quorum = Mock(is_confirmed=True, list_unanswered=lambda: [LAST_SITE])
+    budget = PrivacyBudget(tmp_path / "upgraded")
+    if has_legacy_charges:
+        budget.charge_release(STEP, consortium.settings)
+    backup = BudgetBackup(budget, site, lambda function, callback: callback(function()))
+    refusal = backup.get_refusal()
+    assert refusal is None if has_legacy_charges else "was recovered" in refusal
 
 
 @pytest.mark.parametrize(

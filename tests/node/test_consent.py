@@ -202,6 +202,16 @@ def test_manifest_lists_the_sites_that_were_added_after_the_last_weakening(tmp_p
     assert sign_epsilon(7) == ()
 
 
+@pytest.mark.parametrize("assignment", ["epsilon=20", "delta=1e-6"])
+def test_limit_that_is_raised_while_privacy_is_off_is_a_weakening(tmp_path, assignment):
+    first = create_consortium(tmp_path, 4).load_manifest()
+    plain = changes.set_settings(first, ["training.privacy.enabled=false"])
+    raised = changes.set_settings(plain, [f"training.privacy.{assignment}"])
+    assert changes.list_unweakened_site_ids([plain], plain) == ("s0", "s1", "s2", "s3")
+    assert changes.list_unweakened_site_ids([plain], raised) == ()
+    assert "this raises" in changes.describe_weakened_privacy(plain, raised)[0]
+
+
 def test_site_whose_guarantee_was_never_weakened_enrols_after_a_recovery():
     simulation, current = ScriptedSimulation(12), Enrolment("", False, 8.0, 1e-7, False)
     [site, *_] = simulation.list_others([item.author for item in simulation.checker.chosen])

@@ -73,6 +73,14 @@ def test_recovery_takes_the_newest_weights_of_the_chain_or_of_any_site():
         assert point.parent == chain.entries[index == 0]
 
 
+def test_lossless_recovery_inherits_the_generation_of_a_recovery_of_0_4_0():
+    sources = {WEIGHTS.weights_hash: 0}
+    entry = create_entry(
+        COMMITTED.entries[0], WEIGHTS, sources, generation=2, previous_lossy_generation=1
+    )
+    assert (entry.record.lossy_generation, entry.record.step_offset) == (1, 0)
+
+
 def append_updates(chain, count):
     for _ in range(count):
         chain = append_record(chain)

@@ -4,10 +4,11 @@ import asyncio
 import json
 import math
 import shutil
+import sqlite3
 import sys
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import cycle
 from pathlib import Path
 from random import Random
@@ -184,14 +185,25 @@ class CheckedCluster(LocalCluster):
                 self.history.statuses.append(sample)
             await asyncio.sleep(1)
 
+    def read_charges(self, site_id: str, split: str) -> list[tuple[float, float, int]]:
+        query = "SELECT noise_multiplier, sample_rate, release_count FROM charges WHERE split = ?"
+        if not (path := self.get_budget_path(site_id)).exists():
+            return []
+        with closing(sqlite3.connect(path)) as database:
+            return database.execute(query, (split,)).fetchall()
+
+    def check_uncharged(self, site_id: str) -> None:
+        """An evaluation report logs no `privacy_charged`, so only the budget file shows it."""
+        is_charged = self.list_events("privacy_charged", site_id) or any(
+            self.read_charges(site_id, split) for split in ("training", "held_out")
+        )
+        detail = f"{site_id} trained or reported without a declaration"
+        self.history.check_condition(not is_charged, "privacy", detail)
+
     async def declare_budgets(self) -> None:
         """Follow docs/privacy.md at each site that asks for a declaration after a recovery."""
         while True:
             await asyncio.sleep(2)
-            for site_id in self.undeclared_site_ids:
-                is_uncharged = not self.list_events("privacy_charged", site_id)
-                detail = f"{site_id} trained without a declaration"
-                self.history.check_condition(is_uncharged, "privacy", detail)
             for site_id, status in (await self.fetch_statuses()).items():
                 if "the consortium was recovered since" in str(status):
                     await self._declare_budget(site_id)
@@ -215,7 +227,9 @@ class CheckedCluster(LocalCluster):
         async with self.site_locks[site_id]:
             if not self.is_node_running(site_id):
                 return
-            self.undeclared_site_ids.discard(site_id)
+            if site_id in self.undeclared_site_ids:
+                self.check_uncharged(site_id)
+                self.undeclared_site_ids.remove(site_id)
             await self.run_command("site", "declare-budget", config_path, *options)
         self.history.declaration_count += 1
         self.history.repair_times.append(time.time())

@@ -1,10 +1,8 @@
 """Checks the promises of docs/privacy.md and docs/site-options.md."""
 
-import sqlite3
 import warnings
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import closing
 from itertools import pairwise
 
 from benchmarks.faults.promises.cluster import CheckedCluster
@@ -33,14 +31,6 @@ def compute_epsilon(charges: Iterable[Charge], delta: float) -> float:
         return 0.0
     with warnings.catch_warnings(action="ignore"):
         return float(rdp.get_privacy_spent(orders=RENYI_ORDERS, rdp=sum(costs), delta=delta)[0])
-
-
-def read_charges(cluster: CheckedCluster, site_id: str, split: str) -> list[Charge]:
-    query = "SELECT noise_multiplier, sample_rate, release_count FROM charges WHERE split = ?"
-    if not (path := cluster.get_budget_path(site_id)).exists():
-        return []
-    with closing(sqlite3.connect(path)) as database:
-        return database.execute(query, (split,)).fetchall()
 
 
 def check_marker(cluster: CheckedCluster) -> dict[str, float]:
@@ -87,6 +77,8 @@ def check_budgets(
 ) -> dict[str, float]:
     """Every release is charged, and no budget is exceeded or reset."""
     history, check = cluster.history, cluster.history.check_condition
+    for site_id in cluster.undeclared_site_ids:
+        cluster.check_uncharged(site_id)
     manifest = manifests[max(manifests)]
     limit = manifest.training.privacy
     if not limit.enabled:
@@ -108,7 +100,7 @@ def check_budgets(
     for index, site in enumerate(manifest.sites):
         site_id = site.site_id
         events = cluster.list_events("privacy_charged", site_id)
-        charges = read_charges(cluster, site_id, "training")
+        charges = cluster.read_charges(site_id, "training")
         charged_count = sum(count for _, _, count in charges)
         charge_count += charged_count
         # The releases that a restore lost come back as a cost, which the events show.
@@ -127,7 +119,7 @@ def check_budgets(
             (noise, batch_size / notes.training_unit_count, count)
             for (noise, batch_size), count in plans.items()
         ]
-        sources = {"file": charges, "held_out": read_charges(cluster, site_id, "held_out")}
+        sources = {"file": charges, "held_out": cluster.read_charges(site_id, "held_out")}
         for name, items in (sources | {"log": logged}).items():
             epsilon = compute_epsilon(items, limit.delta)
             epsilons.append(epsilon)

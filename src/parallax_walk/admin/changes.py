@@ -187,9 +187,9 @@ def format_assignments(tables: Mapping[str, Any], prefix: str = "") -> Iterator[
 def describe_weakened_privacy(current: Manifest, changed: Manifest) -> list[str]:
     """Return a warning for each change that weakens the sites' privacy guarantee."""
     before, after = current.training.privacy, changed.training.privacy
-    if not after.enabled:
-        message = "this turns differential privacy off: model updates can reveal note text"
-        return [message] if before.enabled else []
+    if before.enabled and not after.enabled:
+        return ["this turns differential privacy off: model updates can reveal note text"]
+    # A site that enrols while privacy is off also takes its limits from epsilon and delta.
     return [
         f"this raises training.privacy.{name} from {getattr(before, name):g} to "
         f"{getattr(after, name):g}, which weakens every site's privacy guarantee"

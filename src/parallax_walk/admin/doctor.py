@@ -363,9 +363,9 @@ def _check_consent(config: NodeConfig, manifest: Manifest) -> Check | str:
     if has_run and consent.has_notes and not consent.has_limits:
         detail = "no enrolment is recorded, so the site trains only if another site has a copy"
         fix = (
-            "restart the node to fetch that copy; if this warning remains, put back "
-            "privacy-budget.enrolment.toml, or set max_epsilon and max_delta, or "
-            "requires_privacy = false, under [participation] in node.toml"
+            "set max_epsilon and max_delta, or requires_privacy = false, under [participation] in "
+            "node.toml, or put back privacy-budget.enrolment.toml, and restart the node; a restart "
+            "alone suffices only if `parallax status` does not call the enrolment lost"
         )
         return Check("consent", "warning", detail, fix)
     return consent.get_idle_reason() or "node.toml allows training under this manifest"

@@ -17,6 +17,16 @@ def list_recovery_ids(history: RecoveryHistory) -> tuple[RecoveryId, ...]:
     return *earlier_ids, get_recovery_id(record)
 
 
+def get_lossy_generation(manifest: Manifest) -> int:
+    """Return the generation of the newest recovery that may have lost updates, or 0.
+
+    Releases before 0.5.0 did not record whether a recovery was lossy, so each of theirs counts.
+    """
+    records = (history.entry.record for history in manifest.recovery_histories)
+    generations = (item.lossy_generation if item.recovery else item.generation for item in records)
+    return max(generations, default=0)
+
+
 def list_possible_histories(
     manifest: Manifest, record: Record, recovery_id: RecoveryId | None = None
 ) -> list[RecoveryHistory]:

@@ -9,6 +9,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from parallax_walk.config.manifest import Manifest
+from parallax_walk.config.recovery_histories import get_lossy_generation
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
@@ -38,14 +40,7 @@ class BudgetBackup:
     Create it before `site` starts, whose first write replaces the evidence of a restore.
     """
 
-    def __init__(
-        self,
-        budget: PrivacyBudget,
-        site: SiteEngine,
-        run_job: JobRunner,
-        requires_privacy: bool = False,
-    ) -> None:
-        self._requires_privacy = requires_privacy
+    def __init__(self, budget: PrivacyBudget, site: SiteEngine, run_job: JobRunner) -> None:
         self._budget = budget
         self._context = site.context
         self._replica = site.replica
@@ -78,6 +73,11 @@ class BudgetBackup:
         self._quorum.on_progress = self.request_exchange
         self._quorum.request_confirmation()
         self._poll_files()
+
+    @property
+    def manifest(self) -> Manifest:
+        """The current manifest, whose limit applies to the next charge."""
+        return self._context.manifest
 
     @property
     def is_caught_up(self) -> bool:
@@ -207,18 +207,19 @@ class BudgetBackup:
         self._has_new_plain_steps = False
         anchor = self._replica.anchor
         site = self._context.manifest.sites[self._context.site]
+        step_offset = anchor.step_offset if anchor.lossy_generation else 0
         request = ExchangeRequest(
             self._table.get_own_spending(),
             self._context.manifest.training.privacy,
             self._context.manifest.genesis.hash,
-            (anchor.step_offset if anchor.lossy_generation else 0) + site.move_count,
+            (step_offset or get_lossy_generation(self._context.manifest)) + site.move_count,
             self._replica.is_caught_up,
             self._replica.has_rejoined
             and self._context.manifest.serial >= self._replica.anchor.manifest_serial,
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
             has_lost_state=self._has_lost_state,
-            requires_privacy=self._requires_privacy,
+            is_legacy_generation=not (step_offset or site.move_count),
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

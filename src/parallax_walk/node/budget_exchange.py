@@ -22,8 +22,8 @@ class ExchangeRequest(NamedTuple):
     known: Spending
     settings: PrivacySettings
     genesis_hash: bytes
-    # The step offset of the last lossy recovery, or 0, plus the site's `move_count`. It rises
-    # whenever every member may have lost the site's spending.
+    # The step offset of the last lossy recovery, or else its generation, or 0, plus the site's
+    # `move_count`. It rises whenever every member may have lost the site's spending.
     generation: int
     is_caught_up: bool
     has_rejoined: bool
@@ -33,8 +33,8 @@ class ExchangeRequest(NamedTuple):
     has_all_replies: bool
     # Whether the replica has lacked its own state, which a certificate can reveal after the start.
     has_lost_state: bool = False
-    # Whether the site requires privacy, whatever the manifest says.
-    requires_privacy: bool = False
+    # Whether `generation` is that of a recovery before release 0.5.0.
+    is_legacy_generation: bool = False
 
 
 class ExchangeResult(NamedTuple):
@@ -125,13 +125,16 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
     if not request.is_caught_up:
         return
     # Files that `site init` has just created look like those of a site that never released.
-    is_unused = not (history.verified_run_id or history.charges)
+    # A charge can precede this exchange. Only those of run 0, before release 0.5.0, are evidence.
+    is_unused = not history.verified_run_id and all(run_id for run_id, _ in history.charges)
     # The copy in memory is outdated if a backup had it, or if the site ran on another machine.
     has_lost_state = history.lost_state_run_id > history.verified_run_id
     if (is_unused or has_lost_state) and _has_new_recovery(history, request):
         history.restored_run_id = history.run_id
     # A reboot can hide a disk image, whose releases no quorum need know after a recovery.
-    if not history.is_verified and _has_new_recovery(history, request):
+    # Releases before 0.5.0 recorded no generation, so an upgrade makes their recoveries look new.
+    is_unverified = not (history.is_verified or request.is_legacy_generation)
+    if is_unverified and _has_new_recovery(history, request):
         history.recovered_run_id = history.run_id
     # Until a site has rejoined, a recovery may still follow.
     is_complete = request.has_rejoined and request.is_confirmed
@@ -154,16 +157,11 @@ def _get_generation(history: History, request: ExchangeRequest) -> int:
 
 
 def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
-    """Return whether a recovery since the files were last complete may have lost a release."""
-    # Privacy may have been on between the backup of the files and the current manifest.
-    guarantee = request.known.guarantee
-    uses_privacy = (
-        request.settings.enabled
-        or request.requires_privacy
-        or bool(guarantee and guarantee.is_private)
-        or bool(history.charges or history.spending.runs)
-    )
-    return uses_privacy and _get_generation(history, request) < request.generation
+    """Return whether a recovery since the files were last complete may have lost a release.
+
+    This holds without privacy too: the recovery may have erased every trace of a private period.
+    """
+    return _get_generation(history, request) < request.generation
 
 
 def _needs_declaration(history: History, request: ExchangeRequest) -> bool:

@@ -108,6 +108,9 @@ class WorkerEvaluator:
             elif budget_error:
                 # A comparison could not leave the site now, and a restart would discard it.
                 raise budget_error
+        if (training := self._backup.manifest.training).privacy != manifest.training.privacy:
+            # The privacy settings changed during a wait above, and nothing is charged yet.
+            return await self._measure_version(replace(manifest, training=training), task)
         restore_count = self._backup.restore_count
         measurement = await self._client.measure_version(weights, request)
         if measurement.abstention_cause == AbstentionCause.UNREADABLE:

@@ -80,9 +80,7 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
         config = add_budget_copies(config, manifest.genesis.hash)
         consent = Consent(config, record_enrolment(config))
         trainer_client = TrainerClient(config, manifest.model, site.request_poll)
-        backup = BudgetBackup(
-            open_budget(config.notes), site, host.clock.start_daemon_job, consent.requires_privacy
-        )
+        backup = BudgetBackup(open_budget(config.notes), site, host.clock.start_daemon_job)
         backup.on_restore = trainer_client.clear_refusal
         host.trainer = WorkerTrainer(
             trainer_client, host.clock, consent, manifest, backup, RemovalMonitor(config.notes)

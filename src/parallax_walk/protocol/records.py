@@ -182,7 +182,7 @@ class Payload(Extensible, frozen=True):
     excess_age: int = 0
     # Set in a recovery record since release 0.5.0. Like `visit`, it is not inherited.
     recovery: RecoveryDetails | None = None
-    # The generation of the recovery that set the step offset.
+    # The generation of the recovery that set the step offset, or of one before release 0.5.0.
     lossy_generation: int = 0
 
     def get_identity(self) -> Hashable:

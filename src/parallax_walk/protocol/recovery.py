@@ -69,6 +69,7 @@ def create_recovery_entry(
     has_linear_hash: bool = False,
     dropped_order_serial: int = 0,
     choices: RecoveryDetails = NO_CHOICES,
+    previous_lossy_generation: int = 0,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -101,13 +102,14 @@ def create_recovery_entry(
         step, weights.weights_hash, parent.walk_time_ms, step_offset=published.step_offset
     )
     is_postponed = has_linear_hash and published.weights_hash in sources
+    lossy_generation = parent.lossy_generation or previous_lossy_generation
     return create_child(
         parent,
         Kind.RECOVER,
         sources[weights.weights_hash],
         point.parent.walk_state,
         generation=generation,
-        lossy_generation=parent.lossy_generation if loss is None else generation,
+        lossy_generation=lossy_generation if loss is None else generation,
         step=step,
         next_acceptors=acceptors,
         next_holder=None,

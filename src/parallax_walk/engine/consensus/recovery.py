@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.recovery_histories import (
+    get_lossy_generation,
     is_history_ambiguous,
     list_recovery_ids,
     select_history,
@@ -283,6 +284,7 @@ class RecoveryPlanner:
             is_linear_hash(weights.weights_hash),
             dropped_serial,
             choices,
+            get_lossy_generation(manifest),
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
