@@ -8,6 +8,11 @@ os.environ.setdefault("OMP_NUM_THREADS", "1")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
+def pytest_xdist_auto_num_workers():
+    """Count the usable cores. By default, xdist counts all of the machine's."""
+    return len(os.sched_getaffinity(0))
+
+
 @pytest.fixture(scope="session", autouse=True)
 def runtime_directory(tmp_path_factory):
     """Keep the volatile counters of the tests' state directories out of /dev/shm."""
