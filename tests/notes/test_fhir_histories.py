@@ -344,6 +344,22 @@ def test_undated_pages_with_one_outcome_are_imported(tmp_path, latest_entry, tex
     assert (prepare_pages(tmp_path, *pages), read_all_notes(tmp_path)) == (None, expected_notes)
 
 
+@pytest.mark.parametrize(
+    ("version_ids", "expected_notes"),
+    [(["1", None], []), (["2", "3", None], []), ([None, "3", "4"], ["a"])],
+)
+def test_version_ids_reveal_an_ascending_page(tmp_path, version_ids, expected_notes):
+    entries = [
+        {"resource": build_version("a", 1, meta={"lastUpdated": "2026-01-01", "versionId": value})}
+        if value
+        else DELETION
+        for value in version_ids
+    ]
+    assert "oldest entry first" in (prepare_pages(tmp_path, entries) or "")
+    assert prepare_pages(tmp_path, entries[::-1]) is None
+    assert read_all_notes(tmp_path) == expected_notes
+
+
 @pytest.mark.xfail(strict=True, reason="a newest-first history of a recreation is the same")
 def test_ascending_page_with_one_time_applies_its_last_deletion(tmp_path):
     error = prepare_pages(tmp_path, [build_timed_entry("a", "09:00:00"), DELETION])

@@ -439,9 +439,10 @@ def _skip_replaced_text(
 
 
 def _check_page_order(position: str, entries: list[Entry]) -> None:
-    """Refuse a page with ascending times if only its order says whether a document is deleted."""
+    """Refuse an ascending page if only its order says whether a document is deleted."""
     changes: dict[str, list[tuple[bool, bool]]] = {}
     times: list[tuple[str, bytes | None]] = []
+    version_ids: dict[str | None, list[int]] = {}
     for entry in entries:
         with contextlib.suppress(msgspec.ValidationError, ValueError):
             if is_deletion := entry.request.method == "DELETE":
@@ -450,6 +451,8 @@ def _check_page_order(position: str, entries: list[Entry]) -> None:
             elif entry.resource.get("resourceType") == "DocumentReference":
                 resource = msgspec.convert(entry.resource, Resource)
                 document_id, version = resource.id, (resource.meta or Meta()).last_updated
+                if version_id := (resource.meta or Meta()).parse_version_id():
+                    version_ids.setdefault(document_id, []).append(version_id)
             else:
                 continue
             if document_id:
@@ -457,16 +460,19 @@ def _check_page_order(position: str, entries: list[Entry]) -> None:
                 # A server may omit the fraction of a second in one field and keep it in the other.
                 text = _SECOND_FRACTION.sub("", version or entry.response.last_modified or "")
                 times.append((document_id, read_version(text)))
-    if not _is_ascending(times):
-        return
+    has_ascending_times = _is_ascending(times)
     groups = [list(group) for _, group in itertools.groupby(times, lambda item: item[0])]
     # Such a page may join the newest-first histories of single documents.
     is_grouped = len(groups) == len(changes) and not any(map(_is_ascending, groups))
-    for items in changes.values():
+    for document_id, items in changes.items():
         is_first_deletion, has_first_version = items[0]
         is_last_deletion, has_last_version = items[-1]
-        is_ordered = (has_first_version and has_last_version) or (is_grouped and is_first_deletion)
-        if is_first_deletion != is_last_deletion and not is_ordered:
+        if is_first_deletion == is_last_deletion or (has_first_version and has_last_version):
+            continue
+        ids = version_ids.get(document_id)
+        # No deletion precedes version 1.
+        has_ascending_ids = ids and (ids[0] < ids[-1] or (is_last_deletion and ids[0] == 1))
+        if has_ascending_ids or (has_ascending_times and not (is_grouped and is_first_deletion)):
             raise SourceFileError(
                 "this history lists its oldest entry first, and has a document and its deletion; "
                 "export it newest first, or with response.lastModified in each deletion and "
