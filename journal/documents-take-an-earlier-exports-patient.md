@@ -12,9 +12,8 @@ if different record numbers have no order, the run asks.
 **Failed attempt.** At first only `meta.lastUpdated` ordered them, so a tree of incremental exports was refused every
 night after a changed number. A number that another version lists with `use: old` now counts as the earlier one.
 
-**Cost.** Memory for each file's version of a Patient. As in separate runs, a number that changes between two exports
-without `use: old` or a link leaves two units, unless the later export repeats the documents.
+**Cost.** Memory for each file's version of a Patient. A number that changes without `use: old` or a link
+[asks](changed-fhir-number-splits-a-patient.md).
 
-**Test.** `test_documents_take_the_record_number_of_their_own_export`,
-`test_document_without_a_patient_beside_it_takes_the_new_record_number` and, expected to fail,
-`test_new_record_number_in_a_later_export_splits_no_patient` in `tests/notes/test_fhir_references.py`.
+**Test.** `test_documents_take_the_record_number_of_their_own_export` and
+`test_document_without_a_patient_beside_it_takes_the_new_record_number` in `tests/notes/test_fhir_references.py`.

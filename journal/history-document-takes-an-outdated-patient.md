@@ -9,7 +9,8 @@ exited 0 and left the older documents.
 [gave one server's documents to another's patient](two-servers-share-a-patient-id.md), failed every run if the later
 version had no number, and made a removal of the former number miss. It is reverted.
 
-**Open.** As in 0.4.0, a number that changes without `use: old` or a link makes two units. Remove both numbers.
+**Fix.** The run [asks whether the two numbers are one patient](changed-fhir-number-splits-a-patient.md).
 
-**Test.** `test_documents_take_the_latest_patient_of_all_histories`, an expected failure, in
-`tests/notes/test_fhir_histories.py`.
+**Cost.** One question for each such pair of numbers.
+
+**Test.** `test_documents_take_the_latest_patient_of_all_histories` in `tests/notes/test_fhir_histories.py`.

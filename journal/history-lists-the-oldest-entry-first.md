@@ -7,13 +7,15 @@ omitted a document that was created again.
 the Bundle decides, and FHIR prescribes newest first. The times of the other entries were never checked against that.
 
 **Fix.** The run fails if the times of a page's documents and deletions ascend, in whole seconds, and the two orders
-disagree on whether such a document is deleted.
+disagree on whether such a document is deleted. It also fails if that document's `meta.versionId` ascends, or if its first entry
+is version 1 and its last a deletion.
 
-**Open.** A page with fewer than two different times, or with only one of the two entries, is also a valid page of a
+**Open.** A page with neither two different times nor such version ids, or with only one of the two entries, is also a valid page of a
 newest-first history, and is read as one. A question there would stop ordinary histories.
 
 **Cost.** Such a history must be exported again, newest first or with both times.
 
-**Test.** In `tests/notes/test_fhir_histories.py`, `test_ascending_history_with_an_unordered_deletion_is_refused`, and
+**Test.** In `tests/notes/test_fhir_histories.py`, `test_ascending_history_with_an_unordered_deletion_is_refused`,
+`test_version_ids_reveal_an_ascending_page`, and
 the expected failures `test_ascending_page_with_one_time_applies_its_last_deletion` and
 `test_ascending_pages_with_one_time_store_a_recreated_document`.

@@ -21,6 +21,14 @@ def build_history(*resources, **fields):
     return wrap_entries(*({"resource": item} for item in resources), type="history", **fields)
 
 
+def prepare_with_answer(tmp_path, source, answer):
+    """Assert that the import of `source` asks for `--moved-notes`, and only once."""
+    options = ["--patient-system=own", *NO_HELD_OUT]
+    assert "--moved-notes" in (run_unanswered(tmp_path, source, None, *options)["error"] or "")
+    for answers in ([f"--moved-notes={answer}"], []):
+        assert run_unanswered(tmp_path, source, None, *options, *answers)["error"] is None
+
+
 def build_patient(day, **fields):
     meta = {"lastUpdated": f"2026-01-0{day}"} if day else {}
     return {"resourceType": "Patient", "id": "1", "meta": meta, **fields}
@@ -245,14 +253,13 @@ def test_skipped_entry_hides_no_earlier_entry(tmp_path, latest_fields, status, e
     assert read_all_notes(tmp_path) == expected_notes
 
 
-@pytest.mark.xfail(strict=True, reason="the histories of two servers without fullUrl are the same")
 @pytest.mark.parametrize("step", [1, -1])
 def test_documents_take_the_latest_patient_of_all_histories(tmp_path, step):
     for index, (text, day) in enumerate([("a", 1), ("b", 2)][::step]):
         patient = build_patient(day, identifier=[{"system": "own", "value": f"{day}00"}])
         history = build_history(build_version(text, day, id=text), patient)
         (tmp_path / f"{index}.json").write_bytes(encode_json_lines([history]))
-    assert run_unanswered(tmp_path, ".", None, "--patient-system=own")["error"] is None
+    prepare_with_answer(tmp_path, ".", "same-patient")
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 2
 
 
@@ -284,11 +291,12 @@ def build_unversioned_entry(text, time=None, **fields):
 
 def prepare_pages(tmp_path, *pages, options=()):
     """Import one history with a file for each page, and return the error."""
+    (tmp_path / "pages").mkdir(exist_ok=True)
     for number, entries in enumerate(pages, 1):
         link = [{"relation": "next"}] if number < len(pages) else []
         page = wrap_entries(*entries, type="history", link=link)
-        (tmp_path / f"page{number}.json").write_bytes(encode_json_lines([page]))
-    return run_unanswered(tmp_path, ".", None, *options)["error"]
+        (tmp_path / f"pages/{number}.json").write_bytes(encode_json_lines([page]))
+    return run_unanswered(tmp_path, "pages", None, *options)["error"]
 
 
 def prepare_first_version(tmp_path):
@@ -428,10 +436,11 @@ def build_numbered_patient(day, number):
 @pytest.mark.parametrize("days", [(1, 2), (2, 1)])
 @pytest.mark.parametrize(("number", "expected_notes"), [("100", ["200"]), ("200", ["100"])])
 def test_documents_take_the_patient_of_their_own_history(tmp_path, days, number, expected_notes):
+    (tmp_path / "exports").mkdir()
     for day, text in zip(days, ("100", "200"), strict=True):
         resources = [build_version(text, 3, id=text), build_numbered_patient(day, text)]
-        write_history(tmp_path, text, *({"resource": item} for item in resources))
-    assert run_unanswered(tmp_path, ".", None, "--patient-system=own")["error"] is None
+        write_history(tmp_path / "exports", text, *({"resource": item} for item in resources))
+    prepare_with_answer(tmp_path, "exports", "other-patient")
     assert run_remove(tmp_path, f"--patient={number}")["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
 
@@ -563,9 +572,22 @@ def test_latest_texts_with_one_time_and_no_version_id_are_refused(tmp_path, buil
     assert read_all_notes(tmp_path) == ["c"]
 
 
-@pytest.mark.xfail(strict=True, reason="the names of pages need not sort in their order")
-def test_undated_patient_on_another_page_outdates_a_link(tmp_path):
+def build_patient_pages(*patients):
     documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
-    resources = [*documents, build_patient(None), build_patient(None, **LINK)]
-    error = prepare_pages(tmp_path, *([{"resource": item}] for item in resources))
-    assert error or len(list_units(tmp_path)) == 2
+    return [[{"resource": item}] for item in (*documents, *patients)]
+
+
+@pytest.mark.parametrize("day", [None, 2])
+@pytest.mark.parametrize(("answer", "unit_count"), [("same-patient", 1), ("other-patient", 2)])
+def test_link_that_an_unordered_patient_above_it_lacks_asks(tmp_path, day, answer, unit_count):
+    pages = build_patient_pages(build_patient(day), build_patient(day, **LINK))
+    assert "--moved-notes" in (prepare_pages(tmp_path, *pages) or "")
+    for options in ([f"--moved-notes={answer}", *NO_HELD_OUT], []):
+        assert prepare_pages(tmp_path, *pages, options=options) is None
+        assert len(list_units(tmp_path)) == unit_count
+
+
+def test_link_of_the_first_listed_patient_asks_nothing(tmp_path):
+    pages = build_patient_pages(build_patient(None, **LINK), build_patient(None))
+    assert prepare_pages(tmp_path, *pages, options=NO_HELD_OUT) is None
+    assert list_units(tmp_path) == [["a", "b"]]

@@ -225,7 +225,80 @@ def test_pages_of_two_hosts_with_two_numbers_are_refused(tmp_path):
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="two exports of one server with a new number are the same")
-def test_bulk_exports_of_two_servers_in_one_directory_mix_no_patients(tmp_path):
-    resources = [page["entry"][0]["resource"] for page in build_server_pages((None, None))]
-    assert prepare_files(tmp_path, *resources) or len(list_units(tmp_path)) == 2
+def build_bulk_exports():
+    return [page["entry"][0]["resource"] for page in build_server_pages((None, None))]
+
+
+@pytest.mark.parametrize("options", [[], ["--moved-notes=other-patient"], ["--skip-bad-rows"]])
+def test_bulk_exports_of_two_servers_in_one_directory_mix_no_patients(tmp_path, options):
+    resources = build_bulk_exports()
+    for export in (resources[:2], resources[2:]):
+        assert "its own directory" in prepare_files(tmp_path, *resources, options=options)
+        assert not prepare_files(tmp_path, *export, options=["--moved-notes=other-patient"])
+    assert prepare_files(tmp_path, *resources, options=["--moved-notes=same-patient"])
+    assert list_units(tmp_path) == [["100"], ["200"]]
+
+
+def test_bulk_exports_of_one_server_in_one_directory_ask_once(tmp_path):
+    answer_once(tmp_path, "same-patient", *build_bulk_exports())
+    assert run_remove(tmp_path, "--patient=100")["removed_count"] == 2
+    assert (prepare_files(tmp_path, *build_bulk_exports()), read_all_notes(tmp_path)) == ("", [])
+
+
+def test_link_to_an_id_of_two_bulk_exports_is_refused(tmp_path):
+    patients = [build_patient("q", 1, "300", replaced_by="p"), *build_bulk_exports()[1::2]]
+    assert "its own directory" in prepare_files(tmp_path, *patients)
+
+
+def test_number_that_was_removed_before_its_first_export_asks_when_it_changes(tmp_path):
+    store_note(tmp_path, "a", "100")
+    run_remove(tmp_path, "--patient=100")
+    assert not prepare_files(tmp_path, *build_bulk_exports()[:2])
+    answer_once(tmp_path, "same-patient", *build_bulk_exports()[2:])
+    assert read_all_notes(tmp_path) == []
+
+
+def build_numbered_export(day, host, bundle_type="searchset"):
+    resources = build_note(f"{day}00", id=f"{day}00"), build_patient("p", day, f"{day}00")
+    return build_page(*resources, host=host, bundle_type=bundle_type)
+
+
+@ANSWERS
+@pytest.mark.parametrize("bundle_type", ["searchset", "history"])
+@pytest.mark.parametrize("first_host", [None, "a.test"])
+@pytest.mark.parametrize("second_host", [None, "a.test"])
+def test_changed_number_asks_once(tmp_path, answer, bundle_type, first_host, second_host):
+    assert not prepare_files(tmp_path, build_numbered_export(1, first_host))
+    answer_once(tmp_path, answer, build_numbered_export(2, second_host, bundle_type))
+    assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
+
+
+def test_stored_number_of_an_earlier_version_asks(tmp_path):
+    store_note(tmp_path, "a", "100")
+    page = build_page(build_note("b"), build_patient("p", 2, "200"), build_patient("p", 1, "100"))
+    answer_once(tmp_path, "same-patient", page)
+    assert list_units(tmp_path) == [["a", "b"]]
+
+
+def test_former_number_without_notes_or_of_another_patient_asks_nothing(tmp_path):
+    store_note(tmp_path, "a", "200")
+    for day in (1, 2):
+        assert not prepare_files(tmp_path, build_patient("p", day, f"{day}00"))
+    assert not prepare_files(tmp_path, build_patient("p", 3, "300"), build_patient("q", 3, "200"))
+
+
+def prepare_undated_exports(tmp_path):
+    return [
+        prepare_files(tmp_path, build_note(number), build_patient("p", 1, number) | {"meta": {}})
+        for number in ("100", "200")
+    ]
+
+
+def test_undated_exports_may_reuse_an_id(tmp_path):
+    assert not any(prepare_undated_exports(tmp_path))
+    assert list_units(tmp_path) == [["100"], ["200"]]
+
+
+@pytest.mark.xfail(strict=True, reason="exports that number their resources anew are the same")
+def test_changed_number_of_an_undated_patient_splits_no_patient(tmp_path):
+    assert any(prepare_undated_exports(tmp_path)) or len(list_units(tmp_path)) == 1

@@ -10,7 +10,7 @@ from tests.notes.note_files import (
     run_remove,
     run_unanswered,
 )
-from tests.notes.test_fhir_histories import prepare_hosted_document
+from tests.notes.test_fhir_histories import prepare_hosted_document, prepare_with_answer
 from tests.notes.test_nightly_exports import prepare_resources
 from tests.notes.test_retractions import DELETION, wrap_entries
 from tests.notes.test_uncertain_identity import NO_HELD_OUT
@@ -69,9 +69,11 @@ def test_documents_take_the_record_number_of_their_own_export(tmp_path, separato
         meta = {"lastUpdated": f"2026-01-0{day}"} if is_dated else {}
         write_export(tmp_path, f"{day}{separator}", number, documents * (day - 1), meta=meta)
     error = run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"]
-    if separator == "-" and not is_dated:
+    if separator == "-":
         assert "its own directory" in (error or "")
-    else:
+    if is_dated:
+        prepare_with_answer(tmp_path, "exports", "same-patient")
+    if separator == "/" or is_dated:
         assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3
 
 
@@ -187,12 +189,11 @@ def test_document_without_a_patient_beside_it_takes_the_new_record_number(tmp_pa
     assert run_remove(tmp_path, "--patient=200")["removed_count"] == 3
 
 
-@pytest.mark.xfail(strict=True, reason="two exports may give one id to different patients")
 def test_new_record_number_in_a_later_export_splits_no_patient(tmp_path):
     for day, (number, text) in enumerate([("100", "a"), ("200", "b")], 1):
         meta = {"lastUpdated": f"2026-01-0{day}"}
         write_export(tmp_path, f"{day}/", number, [build_note(text, id=text)], meta=meta)
-    assert run_unanswered(tmp_path, "exports", None, "--patient-system=own")["error"] is None
+    prepare_with_answer(tmp_path, "exports", "same-patient")
     assert list_units(tmp_path) == [["a", "b"]]
 
 

@@ -3,7 +3,11 @@
 from typing import NamedTuple
 
 from parallax_walk.notes.note import PatientLink
+from parallax_walk.notes.tables import NoteTables
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+_READ_NUMBER = "SELECT max(system_digest) FROM identifier_systems WHERE digest = ?"
+_WRITE_NUMBER = "REPLACE INTO identifier_systems VALUES (?, ?)"
 
 
 class TrackedResource(NamedTuple):
@@ -20,11 +24,23 @@ def track_resource(withdrawals: Withdrawals, link: PatientLink) -> TrackedResour
         tables.key.digest_hash(f"{prefix}{link.resource_id}".encode(errors="surrogatepass"))
         for prefix in ("", "withdrawn ")
     ]
-    query = "SELECT max(system_digest) FROM identifier_systems WHERE digest = ?"
     resource = TrackedResource(
-        keys[0], *(tables.execute(query, (key,)).fetchone()[0] for key in keys)
+        keys[0], *(tables.execute(_READ_NUMBER, (key,)).fetchone()[0] for key in keys)
     )
     digest = tables.key.digest_patient_id(link.patient_id)
     key = keys[1] if withdrawals.is_withdrawn((Kind.PATIENT, digest)) else keys[0]
-    tables.execute("REPLACE INTO identifier_systems VALUES (?, ?)", (key, digest))
+    tables.execute(_WRITE_NUMBER, (key, digest))
     return resource
+
+
+def replace_server_number(tables: NoteTables, link: PatientLink) -> bytes | None:
+    """Record the number on `link.resource_server`. Return the last there or on an unnamed one."""
+    keys = [
+        tables.key.digest_hash(f"server {name} {link.resource_id}".encode(errors="surrogatepass"))
+        for name in (link.resource_server, "")
+    ]
+    digests: list[bytes | None] = [
+        tables.execute(_READ_NUMBER, (key,)).fetchone()[0] for key in keys
+    ]
+    tables.execute(_WRITE_NUMBER, (keys[0], tables.key.digest_patient_id(link.patient_id)))
+    return digests[0] or digests[1]

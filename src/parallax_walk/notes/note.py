@@ -120,6 +120,10 @@ class LinkEvidence(Enum):
     DOUBTFUL = auto()
     # Two versions of a FHIR Patient have these numbers, and one may have been a typing error.
     SAME_RESOURCE = auto()
+    # The same, if they may be of one server. The import asks even if neither number is withdrawn.
+    CHANGED_NUMBER = auto()
+    # Two FHIR Patients with one id have these numbers, and a reference may mean either.
+    AMBIGUOUS_SUBJECT = auto()
 
 
 class PatientLink(msgspec.Struct, gc=False):
@@ -135,6 +139,8 @@ class PatientLink(msgspec.Struct, gc=False):
     mixed_system: str | None = None
     # If set, the source states only that the FHIR Patient with this id now has `patient_id`.
     resource_id: str | None = None
+    # Set if a server assigned `resource_id`. It is empty if no `fullUrl` names that server.
+    resource_server: str | None = None
     # The id and the `entry_key` of the Patient in a FHIR history that states this link.
     resource_version: tuple[str, tuple[int, int]] | None = None
     # With `resource_id`, it applies to the numbers that earlier imports saw for that id.

@@ -65,7 +65,8 @@ class PatientQuestions:
                 _join_locations(self._unanswered_moves),
                 f"some {subject} have moved between this patient and another or a withdrawn one; "
                 "pass --moved-notes same-patient if the two record numbers are one patient, or "
-                "--moved-notes other-patient if the notes were misfiled. The answer applies to "
+                "--moved-notes other-patient if they are two, as with misfiled notes. "
+                "The answer applies to "
                 f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately",
             )
         if self._unanswered_texts:

@@ -3,9 +3,11 @@
 import functools
 from collections.abc import Iterator
 
+import msgspec
+
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_folded_patient_id, hash_text, is_hash_held_out
-from parallax_walk.notes.fhir_resources import track_resource
+from parallax_walk.notes.fhir_resources import replace_server_number, track_resource
 from parallax_walk.notes.former_notes import FormerNotes
 from parallax_walk.notes.note import LinkEvidence, NoteRecord, PatientLink
 from parallax_walk.notes.patient_questions import PatientQuestions
@@ -108,6 +110,8 @@ class PatientTracker:
         self._merged_resources: list[PatientLink] = []
         # By the digests of the former and the current record number.
         self._doubtful_links: dict[tuple[bytes, bytes, LinkEvidence], PatientLink] = {}
+        # By `resource_id`, the digest of each FHIR Patient's last record number in this import.
+        self._resource_numbers: dict[str, bytes] = {}
         # By unit, the withdrawn patients who had each of its withdrawn texts.
         self._common_owners: dict[int, set[bytes]] = {}
         for table in _TEMPORARY_TABLES:
@@ -195,6 +199,8 @@ class PatientTracker:
                 self._merged_resources.append(link)
             else:
                 self._record_resource(link)
+                digest = self._tables.key.digest_patient_id(link.patient_id)
+                self._resource_numbers[link.resource_id] = digest
             return
         if link.evidence != LinkEvidence.STATED:
             self._add_doubtful_link(
@@ -216,6 +222,11 @@ class PatientTracker:
     def _record_resource(self, link: PatientLink) -> None:
         is_withdrawn = self._withdrawals.is_withdrawn
         resource = track_resource(self._withdrawals, link)
+        if link.resource_server is not None:
+            change = msgspec.structs.replace(link, evidence=LinkEvidence.CHANGED_NUMBER)
+            self._add_doubtful_link(replace_server_number(self._tables, link), change)
+            if not link.resource_server:
+                self._add_doubtful_link(resource.former_digest, change)
         if link.evidence != LinkEvidence.STATED:
             self._add_doubtful_link(resource.withdrawn_digest, link)
             self._add_doubtful_link(resource.former_digest, link)
@@ -252,7 +263,7 @@ class PatientTracker:
         if (
             source is None
             and not is_former_withdrawn
-            and link.evidence == LinkEvidence.SAME_RESOURCE
+            and link.evidence in (LinkEvidence.SAME_RESOURCE, LinkEvidence.CHANGED_NUMBER)
         ):
             return False
         if source and tables.get_survivor(source) == self.find_patient(link.patient_id):
@@ -263,6 +274,27 @@ class PatientTracker:
         source = source or tables.add_unit(former_digest, True, False)
         target = self._register_identifier(link.patient_id)
         return target is not None and self._merge_units(source.unit_id, target.unit_id)
+
+    def _resolve_ambiguous_subjects(self) -> int:
+        """Return the number of merges. Raise UncertainSourcesError if a subject is two patients."""
+        merged_count = 0
+        for (former_digest, digest, evidence), link in self._doubtful_links.items():
+            if evidence != LinkEvidence.AMBIGUOUS_SUBJECT:
+                continue
+            entries = [(Kind.PATIENT, former_digest), (Kind.PATIENT, digest)]
+            if all(map(self._withdrawals.is_withdrawn, entries)):
+                continue
+            merged_count += self._resolve_doubtful_link(former_digest, digest, link)
+            patient = self.find_patient(link.patient_id)
+            if patient is None or patient != self.find_patient(link.former_patient_id):
+                raise UncertainSourcesError(
+                    f"{link.file!r}, {link.position}",
+                    "Patient resources with the referenced id have different record numbers; give "
+                    "each export its own directory with the Patient of each document, or pass "
+                    "--moved-notes same-patient once if all are of one server, every such number "
+                    "has changed, and no run has answered other-patient for it",
+                )
+        return merged_count
 
     def link_units(self, source: Unit, target: Unit) -> None:
         self._tables.execute("INSERT INTO links VALUES (?, ?)", (source.unit_id, target.unit_id))
@@ -410,6 +442,8 @@ class PatientTracker:
         """Merge units and select the splits of new ones. Return the number of merges."""
         links = self._tables.execute("SELECT DISTINCT * FROM links")
         merged_count = sum(self._merge_units(*link) for link in links)
+        # The notes of such a subject have moved, which must not count as evidence of a merge.
+        merged_count += self._resolve_ambiguous_subjects()
         for row in self._list_evidence("restoration"):
             merged_count += self._resolve_restoration(*row)
         for row in self._list_evidence("move"):
@@ -421,10 +455,12 @@ class PatientTracker:
             self._resolve_shared_notes(*row)
         for resource_link in self._merged_resources:
             self._record_resource(resource_link)
+        current_digests = set(self._resource_numbers.values())
         # A merge may withdraw a number of a link that was already considered.
         while link_count := sum(
             self._resolve_doubtful_link(former_digest, digest, link)
-            for (former_digest, digest, _), link in self._doubtful_links.items()
+            for (former_digest, digest, evidence), link in self._doubtful_links.items()
+            if evidence != LinkEvidence.CHANGED_NUMBER or former_digest not in current_digests
         ):
             merged_count += link_count
         self._questions.check_answers()

@@ -153,6 +153,8 @@ class SourceReader:
                 doubtful_links[pair] = link
             else:
                 current_pairs.add(pair)
+                if patients.may_have_lost_link(patient):
+                    link.evidence = LinkEvidence.DOUBTFUL
                 yield link
         for pair, link in doubtful_links.items():
             if pair not in current_pairs and not self._options.is_removal:
@@ -214,7 +216,7 @@ class SourceReader:
                         self._add_notice(f"{str(path)!r}: {row.text}")
                         continue
                     if isinstance(row, PatientLink):
-                        is_stated = row.evidence != LinkEvidence.SAME_RESOURCE
+                        is_stated = row.evidence in (LinkEvidence.STATED, LinkEvidence.DOUBTFUL)
                         self.report.patient_link_count += is_stated and row.resource_id is None
                     if isinstance(row, (PatientLink, PatientForms)):
                         row.file = str(path)

@@ -589,6 +589,7 @@ def _build_version(
     patient: Patient, origin: Origin, options: ReadOptions
 ) -> PatientVersion[Patient]:
     version = PatientVersion(patient.id or "", patient, None, frozenset(), origin)
+    version.links = patient.link
     if system := get_patient_system(options):
         version.numbers = frozenset(
             item.value for item in patient.identifier if item.system == system and item.value
@@ -717,12 +718,14 @@ def _read_patient(
     if system and options.fhir_patients.list_nearest(patient.id or ""):
         link = _build_resource_link(position, patient, patient_id, options)
         link.evidence = LinkEvidence.SAME_RESOURCE if version else LinkEvidence.STATED
+        # Without this evidence of a server, the source may number its resources in each export.
+        if version or (patient.meta and patient.meta.last_updated and not context.is_posted):
+            link.resource_server = min(context.origin.servers, default="")
         yield link
     if version:
         for number in sorted(options.fhir_patients.list_other_numbers(version) - {patient_id}):
-            yield PatientLink(
-                number, patient_id, evidence=LinkEvidence.SAME_RESOURCE, position=position
-            )
+            for evidence in (LinkEvidence.SAME_RESOURCE, LinkEvidence.CHANGED_NUMBER):
+                yield PatientLink(number, patient_id, evidence=evidence, position=position)
 
 
 def _build_resource_link(
@@ -808,6 +811,7 @@ def _read_links(
                 row.evidence = LinkEvidence.DOUBTFUL
                 yield row
         if len(patient_ids) == len(patients):
+            yield from _link_candidates(position, link.other, patient_ids[1], options, context)
             is_replaced = link.type in ("replaced-by", "refer")
             former_id, patient_id = patient_ids if is_replaced else patient_ids[::-1]
             row = PatientLink(former_id, patient_id, position=position)
@@ -938,6 +942,9 @@ def _read_document(
                 subject_host = parse_server_base(document.subject.reference or "")
                 row.patient_host = subject_host or parse_server_base(context.url)
             yield from _link_earlier_forms(patient, row.patient_id, options)
+            yield from _link_candidates(
+                position, document.subject, row.patient_id, options, context
+            )
             yield from _read_forms(position, patient, options)
             if (document.subject.reference or "").startswith("#"):
                 yield from _read_links(position, patient, options, context)
@@ -1110,14 +1117,34 @@ def _look_up_reference(
     return patient
 
 
+def _list_candidates(
+    reference: str, options: ReadOptions, context: Context
+) -> list[PatientVersion[Patient]]:
+    named_origin = _build_origin([reference], options)
+    origins = [named_origin, context.origin] if named_origin.servers else [context.origin]
+    return options.fhir_patients.list_nearest(reference, origins)
+
+
+def _link_candidates(
+    position: str, target: Reference, number: str, options: ReadOptions, context: Context
+) -> Iterator[PatientLink]:
+    """Link the other record numbers that `target` may mean if the run has two servers."""
+    system, reference = get_patient_system(options), target.reference
+    if not (system and reference) or reference in context.patients:
+        return
+    if target.identifier and target.identifier.system == system:
+        return
+    candidates = _list_candidates(reference, options, context)
+    for other in sorted(options.fhir_patients.list_unrelated_numbers(candidates, number)):
+        yield PatientLink(other, number, evidence=LinkEvidence.AMBIGUOUS_SUBJECT, position=position)
+
+
 def _find_exported_patient(
     reference: str, system: str, options: ReadOptions, context: Context
 ) -> Patient | None:
     """Search the other Bundles and files. Raise ValueError if the record number is in doubt."""
     patients = options.fhir_patients
-    named_origin = _build_origin([reference], options)
-    origins = [named_origin, context.origin] if named_origin.servers else [context.origin]
-    candidates = patients.list_nearest(reference, origins)
+    candidates = _list_candidates(reference, options, context)
     if not candidates:
         if patients.list_nearest(reference):
             raise ValueError(f"the run has a Patient with the subject's id, {OTHER_HOST_REMEDY}")

@@ -27,6 +27,7 @@ class PatientVersion(msgspec.Struct, Generic[Resource]):
     version_id: int | None = None
     # The `numbers` of all versions in its history, which share this set.
     history_numbers: set[str] = set()
+    links: Sequence[object] = ()
 
     def is_later(self, other: "PatientVersion[Resource]") -> bool:
         """Times decide, or else `meta.versionId` on one server, or else the order on one page."""
@@ -36,6 +37,16 @@ class PatientVersion(msgspec.Struct, Generic[Resource]):
             return self.version_id > other.version_id
         key, other_key = self.entry_key, other.entry_key
         return bool(key and other_key and key[0] == other_key[0] and key < other_key)
+
+    def may_be_later(self, other: "PatientVersion[Resource]") -> bool:
+        """Whether neither `is_later` nor the order of one history's pages puts `other` after it."""
+        key, other_key = self.entry_key, other.entry_key
+        if self.origin.is_same_history(other.origin) and key and other_key and key >= other_key:
+            return self.is_later(other)
+        return not other.is_later(self)
+
+    def has_common_number(self, other: "PatientVersion[Resource]") -> bool:
+        return bool((self.numbers | self.history_numbers) & (other.numbers | other.history_numbers))
 
     def has_other_numbers(self, other: "PatientVersion[Resource]") -> bool:
         numbers, other_numbers = self.history_numbers, other.history_numbers
@@ -122,6 +133,16 @@ class FhirPatients(Generic[Resource]):
             for version in self.list_versions(patient)
         )
 
+    def may_have_lost_link(self, patient: PatientVersion[Resource]) -> bool:
+        """Whether a version that may be the latest lacks one of `patient.links`."""
+        return any(
+            any(link not in version.links for link in patient.links)
+            and version.may_be_later(patient)
+            and version.is_same_resource(patient)
+            and not self.is_outdated(version)
+            for version in self.list_versions(patient)
+        )
+
     def list_other_numbers(self, patient: PatientVersion[Resource]) -> set[str]:
         """Return the record numbers of the other versions of `patient` that it does not list."""
         return {
@@ -152,6 +173,22 @@ class FhirPatients(Generic[Resource]):
         }
         number = numbers.pop() if len(numbers) == 1 else None
         return None if number and self.list_other_holders(number, patient.resource_id) else number
+
+    def list_unrelated_numbers(
+        self, patients: list[PatientVersion[Resource]], number: str
+    ) -> set[str]:
+        """Return the numbers of the `patients` that share only an id with the one with `number`."""
+        selected = [patient for patient in patients if patient.number == number]
+        selected = selected or [patient for patient in patients if patient.number is None]
+        return {
+            patient.number
+            for patient in patients
+            if patient.number
+            and not any(
+                patient.origin.is_same_server(other.origin) or patient.has_common_number(other)
+                for other in selected
+            )
+        }
 
     def may_be_of_two_servers(self, patients: list[PatientVersion[Resource]]) -> bool:
         """Whether two of `patients` have nothing in common but their id."""
