@@ -38,7 +38,7 @@ from parallax_walk.config.node_config import NodeConfig
 from parallax_walk.config.signed_manifest import decode_unverified_manifest, verify_manifest
 from parallax_walk.errors import ConfigurationError, ParallaxError, PrivacyBudgetError
 from parallax_walk.node.asyncio_host import list_last_run_paths
-from parallax_walk.node.certificate_monitor import RENEWAL_FIX, CertificateMonitor
+from parallax_walk.node.certificate_monitor import NEW_KEY_FIX, RENEWAL_FIX, CertificateMonitor
 from parallax_walk.node.consent import Consent, load_enrolment
 from parallax_walk.notes.dataset import open_notes
 from parallax_walk.overlay.neighbors import NeighborSpec, list_neighbors
@@ -405,7 +405,7 @@ def _check_certificate(config: NodeConfig, manifest: Manifest, site: int) -> Che
     if key.public_bytes_raw() != manifest.sites[site].public_keys[-1]:
         raise _CheckError(
             f"{config.key_file} is not this site's newest key in manifest {manifest.serial}",
-            "install the newest manifest.json, key and certificate together",
+            NEW_KEY_FIX,
         )
     expiry, name, fix = CertificateMonitor(config).get_expiry()
     start = certificate.not_valid_before_utc

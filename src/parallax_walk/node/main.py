@@ -117,10 +117,15 @@ async def _serve_until_stopped(config: NodeConfig) -> None:
 
 
 def _get_pushed_serial(site: SiteEngine) -> int:
-    """A site that has caught up with a ledger has already offered its manifest on its links."""
-    anchor = site.replica.anchor
+    """Links have spread the manifest of a site that has caught up, or reaches a genesis key."""
+    anchor, manifest = site.replica.anchor, site.context.manifest
+    reachable = site.context.topology.get_view().reachable
+    reaches_genesis_key = any(
+        voter.site in reachable and len(manifest.sites[voter.site].public_keys) == 1
+        for voter in manifest.genesis.child_acceptors
+    )
     has_joined = site.replica.is_caught_up and anchor.slot > 0
-    return site.context.manifest.serial if has_joined else anchor.manifest_serial
+    return manifest.serial if has_joined or reaches_genesis_key else anchor.manifest_serial
 
 
 def _close_host(host: AsyncioHost) -> None:
