@@ -247,3 +247,23 @@ def test_retraction_by_another_server_asks(tmp_path, entry, option, expected_not
     assert "another server" in (prepare_resources(tmp_path, wrap_entries(entry))["error"] or "")
     assert prepare_resources(tmp_path, wrap_entries(entry), options=[option])["error"] is None
     assert read_all_notes(tmp_path) == expected_notes
+
+
+def test_deletion_in_a_transaction_of_another_server_asks(tmp_path):
+    prepare_hosted_document(tmp_path, "a.example", "1")
+    for host, expected_notes in (("b.example", ["text 1"]), ("a.example", ["b"])):
+        entry = {
+            "fullUrl": f"https://{host}/DocumentReference/2",
+            "resource": build_note("b", id="2"),
+            "request": {"method": "PUT", "url": "DocumentReference/2"},
+        }
+        report = prepare_resources(tmp_path, wrap_entries(entry, DELETION, type="transaction"))
+        assert ("another server" in (report["error"] or "")) == (host == "b.example")
+        assert read_all_notes(tmp_path) == expected_notes
+
+
+@pytest.mark.xfail(strict=True, reason="a deletion by the document's own server is the same")
+def test_deletion_of_a_document_without_a_stored_server_asks(tmp_path):
+    prepare_resources(tmp_path, build_note("a", id="1"))
+    deletion = DELETION | {"fullUrl": "https://b.example/DocumentReference/1"}
+    assert prepare_resources(tmp_path, wrap_entries(deletion))["error"]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.notes.note_files import read_all_notes
+from tests.notes.note_files import read_all_notes, run_remove
 from tests.notes.test_nightly_exports import prepare_rows
 
 RETRACTED = "entered-in-error"
@@ -19,9 +19,9 @@ COARSE_TIMES = [
 ]
 
 
-def prepare_note(tmp_path, version, status, *options, text="a", note_id=1):
+def prepare_note(tmp_path, version, status, *options, text="a", note_id=1, patient_id=1):
     """Return the error, or an empty string. The export has a second note, `z`."""
-    rows = [(1, note_id, text, status, version), (2, 2, "z", "final", "")]
+    rows = [(patient_id, note_id, text, status, version), (2, 2, "z", "final", "")]
     header = ("mrn", "note_id", "text", "state", "changed")
     options = ["--status-column=state", "--version-column=changed", *options]
     return prepare_rows(tmp_path, *rows, header=header, options=options)["error"] or ""
@@ -58,6 +58,37 @@ def test_amendment_with_a_coarser_time_asks(tmp_path):
     for option, expected in (("--skip-bad-rows", "a"), ("--ignore-versions", "b")):
         assert not prepare_note(tmp_path, DATE, "final", option, text="b")
         assert read_all_notes(tmp_path) == [expected, "z"]
+
+
+def test_move_with_a_coarser_time_asks(tmp_path):
+    assert not prepare_note(tmp_path, TIME, "final")
+    assert not prepare_note(tmp_path, TIME, "final", text="b", note_id=3)
+    assert "--ignore-versions" in prepare_note(tmp_path, DATE, "final", patient_id=2)
+    assert not prepare_note(tmp_path, DATE, "final", "--ignore-versions", patient_id=2)
+    run_remove(tmp_path, "--patient=2")
+    assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.parametrize(("answer", "expected"), [("keep", ["b", "z"]), ("erase", ["z"])])
+def test_new_text_with_a_coarser_time_than_its_retraction_asks_once(tmp_path, answer, expected):
+    assert not prepare_note(tmp_path, TIME, RETRACTED)
+    assert "--deleted-notes" in prepare_note(tmp_path, DATE, "final", text="b")
+    for options in ([f"--deleted-notes={answer}"], []):
+        assert not prepare_note(tmp_path, DATE, "final", *options, text="b")
+        assert not prepare_note(tmp_path, TIME, RETRACTED)
+        assert read_all_notes(tmp_path) == expected
+    assert not prepare_note(tmp_path, f"{DATE} 11:00", RETRACTED)
+    assert not prepare_note(tmp_path, DATE, "final", text="b")
+    assert read_all_notes(tmp_path) == ["z"]
+
+
+def test_remedy_for_a_wrong_hour_format_corrects_stored_times(tmp_path):
+    assert not prepare_note(tmp_path, "5 12:30 AM", "final", "--version-format=%d %H:%M AM")
+    arguments = [tmp_path, "5 12:30 AM", "final", "--replace-answers"]
+    assert "--ignore-versions" in prepare_note(*arguments, "--version-format=%d %H:%M %p")
+    assert not prepare_note(*arguments, "--version-format=%d %I:%M %p", "--ignore-versions")
+    assert not prepare_note(tmp_path, "5 9:00 AM", RETRACTED)
+    assert read_all_notes(tmp_path) == ["z"]
 
 
 def test_ignored_version_number_is_not_compared_with_the_time_of_a_retraction(tmp_path):

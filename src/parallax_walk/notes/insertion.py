@@ -81,7 +81,7 @@ class NoteImporter:
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
-        self._precision = VersionPrecision(self._retractions, skips_bad_rows)
+        self._precision = VersionPrecision(self._retractions, skips_bad_rows, self._is_moved)
         self._replacements = Replacements(withdrawals, self._retractions, self._patients)
         self._unreadable_versions = UnreadableVersions(self._tables)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
@@ -209,6 +209,12 @@ class NoteImporter:
         if self._ignores_versions:
             return False
         return self._precision.precedes_note(record, text_digest, stored)
+
+    def _is_moved(self, record: NoteRecord, stored: StoredNote) -> bool:
+        """Whether `record` names another patient than the one who has `stored`."""
+        owner = self._tables.get_unit(stored.unit_id)
+        patient = self._patients.find_patient(record.patient_id)
+        return record.patient_id is not None and bool(owner.is_patient) and owner != patient
 
     def _is_unknown(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Most records match nothing, and one statement shows that faster than four."""
@@ -504,7 +510,9 @@ class NoteImporter:
         # With `restores_withdrawn`, the later row prevails.
         self._deletions.pending.pop(id_digest or b"", None)
         digests = self._retractions.list_digests(record, id_digest, text_digest)
-        if not self._restores_withdrawn and self._precision.precedes_retraction(record, digests[0]):
+        if not self._restores_withdrawn and self._precision.precedes_retraction(
+            record, digests[0], text_digest
+        ):
             return True
         if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
             return True
@@ -512,11 +520,8 @@ class NoteImporter:
             return True
         if record.version or stored is None or stored.version is None or self._ignores_versions:
             return False
-        if stored.text_digest == text_digest:
-            owner = self._tables.get_unit(stored.unit_id)
-            patient = self._patients.find_patient(record.patient_id)
-            if record.patient_id is None or not owner.is_patient or owner == patient:
-                return False
+        if stored.text_digest == text_digest and not self._is_moved(record, stored):
+            return False
         if self._skips_bad_rows or self._retractions.is_text_replaced(stored, text_digest):
             return True
         raise UncertainSourcesError(

@@ -35,6 +35,10 @@ _DIRECTIVE_RESOLUTIONS_S = {"H": 3600, "I": 3600, "M": 60, "R": 60, "f": 0.001}
 _DIRECTIVE_RESOLUTIONS_S |= dict.fromkeys("STXcr", 1)
 _MICROSECONDS = re.compile(r":\d\d[.,]\d{4}")
 _ISO_TIME = re.compile(r"[\dW-]+(?:.(?P<H>\d\d):?(?P<M>\d\d)?:?(?P<S>\d\d)?(?P<f>[.,]\d)?)?")
+_MISREAD_TIMES_REMEDY = (
+    "If notes were imported with this format, their stored times may be wrong, so import only each "
+    "note's latest row once with --replace-answers and --ignore-versions"
+)
 
 
 class HourFormatError(ValueError):
@@ -87,14 +91,14 @@ def _check_hour_format(text: str, time_format: str, time: datetime) -> None:
     if "%I" in time_format and "%p" not in time_format:
         raise HourFormatError(
             "--version-format has %I without %p; pass it with %H for a 24-hour clock, or export "
-            "AM and PM and add %p. Pass --replace-answers if the format is remembered"
+            f"AM and PM and add %p. {_MISREAD_TIMES_REMEDY}"
         )
     if "%H" in time_format and "%p" in time_format:
         twelve_hour_time = _parse_time(text, time_format.replace("%H", "%I"))
         if twelve_hour_time not in (None, time):
             raise HourFormatError(
-                "--version-format has %H, which ignores AM and PM; pass it with %I instead. Pass "
-                "--replace-answers if the format is remembered"
+                "--version-format has %H, which ignores AM and PM; pass it with %I instead. "
+                f"{_MISREAD_TIMES_REMEDY}"
             )
 
 

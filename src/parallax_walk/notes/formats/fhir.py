@@ -334,6 +334,12 @@ def _read_bundle(
     restrictions = msgspec.structs.replace(bundle, meta=None) if is_summary else bundle
     for number, version in versions.items():
         yield from _read_former_numbers(f"{position}, entry {number}", version, options)
+    # All requests of a Bundle go to one server.
+    request_servers = _list_servers(
+        entry.full_url
+        for entry in entries.values()
+        if _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
+    )
     # A history lists the newest change first.
     later_versions: dict[str, list[bytes | None]] = {}
     for number, entry in entries.items():
@@ -345,6 +351,8 @@ def _read_bundle(
         origin = page_origin or _build_origin([entry.full_url], options)
         later_origins = history.list_later_origins(*entry_time) if entry_time else []
         servers = page_servers | _list_servers([entry.full_url, entry.request.url])
+        if not servers and _DOCUMENT_REFERENCE.fullmatch(entry.request.url):
+            servers = request_servers
         is_recreation = False
         if entry.request.method == "DELETE":
             match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
