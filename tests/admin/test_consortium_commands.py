@@ -33,7 +33,8 @@ def authority(tmp_path):
 def enrolled_site(tmp_path):
     """The directory of site `a`, whose two neighbors are outbound-only and so never dialed."""
     for site_id in "abc":
-        run_command("site", "init", site_id, "--directory", site_id, "--listen", "127.0.0.1:0")
+        addresses = ("--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0")
+        run_command("site", "init", site_id, "--directory", site_id, *addresses)
     (tmp_path / "sites.csv").write_text("site_id,region,address\na,x,127.0.0.1:1\nb,y\nc,z\n")
     run_command(*INIT_COMMAND, "--set", "walk.publish_interval_s=5")
     shutil.copy("authority/certificates/a.crt", "a/site.crt")
