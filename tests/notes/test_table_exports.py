@@ -1,6 +1,8 @@
 """Nested and sparse JSON, and irregular CSV, are read correctly or refused with a remedy."""
 
+import contextlib
 import json
+import sqlite3
 
 import pytest
 
@@ -237,3 +239,151 @@ def test_complete_last_row_needs_no_line_break(tmp_path, row):
 @pytest.mark.xfail(strict=True, reason="a complete CSV file may lack its last line break too")
 def test_truncated_csv_file_stores_no_partial_new_note(tmp_path):
     assert run_unanswered(tmp_path, "a.csv", b"mrn,note_id,text\n1,1,No evi")["error"]
+
+
+def prepare_status_rows(tmp_path, *rows, options=()):
+    """Each row is (note_id, text, version). One with an empty note_id is a retraction."""
+    return prepare_rows(
+        tmp_path,
+        *((1, "" if row[0] else "Y", *row) for row in rows),
+        header=("mrn", "deleted", "note_id", "text", "changed"),
+        options=[*STATUS_OPTIONS, "--version-column=changed", *options],
+    )
+
+
+@pytest.mark.parametrize("retraction_count", [1, 2])
+@pytest.mark.parametrize("versions", [(1, 2), ("", "")])
+def test_repeated_text_retraction_erases_no_further_note(tmp_path, versions, retraction_count):
+    rows = [(number, "a", versions[0]) for number in (1, 2, 3)]
+    rows += [("", "a", versions[1])] * retraction_count
+    for _ in range(3):
+        assert prepare_status_rows(tmp_path, *rows)["error"] is None
+        assert read_all_notes(tmp_path) == ["a"] * (3 - retraction_count)
+
+
+def test_text_retraction_excludes_only_one_earlier_note(tmp_path):
+    for _ in range(2):
+        prepare_status_rows(tmp_path, ("", "a", 9))
+        prepare_status_rows(tmp_path, *((number, "a", number) for number in (1, 2, 3)))
+        assert read_all_notes(tmp_path) == ["a", "a"]
+
+
+def test_repeated_text_retraction_without_a_version_asks_about_another_note(tmp_path):
+    retraction = ("", "a", "")
+    prepare_status_rows(tmp_path, (1, "a", ""), retraction, (2, "a", ""))
+    assert "--deleted-notes" in (prepare_status_rows(tmp_path, retraction)["error"] or "")
+    for answer, expected in (("keep", ["a"]), ("erase", [])):
+        report = prepare_status_rows(tmp_path, retraction, options=[f"--deleted-notes={answer}"])
+        assert (report["error"], read_all_notes(tmp_path)) == (None, expected)
+
+
+def test_correction_follows_a_text_retraction(tmp_path):
+    for note_id, text in ((1, "wrong"), ("", "wrong"), (1, "right"), (1, "wrong")):
+        assert prepare_status_rows(tmp_path, (note_id, text, ""))["error"] is None
+    assert read_all_notes(tmp_path) == ["right"]
+
+
+@pytest.mark.parametrize("note_count", [1, 2])
+def test_export_without_its_status_field_asks_before_it_retracts(tmp_path, note_count):
+    options = ["--status-column=active", "--current-status=Y", "--retracted-status="]
+    records = [build_record(number, active="Y") for number in range(3)]
+    prepare_resources(tmp_path, *records, options=options)
+    assert prepare_resources(tmp_path, build_record(2), records[0])["retracted_count"] == 1
+    night = [build_record(number) for number in range(note_count)]
+    assert "--deleted-notes erase" in (prepare_resources(tmp_path, *night)["error"] or "")
+    report = prepare_resources(tmp_path, *night, options=["--deleted-notes=erase"])
+    assert report["retracted_count"] == note_count
+    report = prepare_resources(tmp_path, build_record(7), options=["--status-column="])
+    assert report["added_count"] == 1
+
+
+@pytest.mark.parametrize("status", [{"removed": "Y"}, {"deleted": {"flag": "Y"}}])
+def test_older_file_does_not_hide_a_renamed_status_field(tmp_path, status):
+    (tmp_path / "parts").mkdir()
+    for index, fields in enumerate([{"deleted": None}, status]):
+        records = [build_record(number, **fields) for number in (1, 2)]
+        (tmp_path / f"parts/{index}.jsonl").write_bytes(encode_json_lines(records))
+        error = run_prepare(tmp_path, "parts", None, *STATUS_OPTIONS)["error"]
+        assert ("--status-column" in (error or "")) == bool(index)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"mrn,deleted,text,note_id\n1,,New visit,12",
+        b"mrn,deleted,text,note_id\n1,Y,,12",
+        b'mrn,deleted,note_id,text\n1,,12,"Says "',
+    ],
+)
+def test_truncated_identifier_or_escaped_quote_changes_no_note(tmp_path, content):
+    prepare_rows(tmp_path, (1, 12, 'Says "no pain"'))
+    report = run_unanswered(tmp_path, "a.csv", content, *STATUS_OPTIONS)
+    assert "line break" in (report["error"] or "")
+    assert run_unanswered(tmp_path, "a.csv", content + b"\n", *STATUS_OPTIONS)["error"] is None
+
+
+@pytest.mark.parametrize(
+    "contents",
+    [
+        ("mrn,note_id,text\n1,1,Seen.", "mrn,note_id,text\n1,1,Seen. Addendum."),
+        ("note_id,text,mrn\n1,a,100\n2,b,100", "note_id,text,mrn\n1,a,987\n2,b,987"),
+    ],
+)
+def test_other_rows_confirm_an_unterminated_row(tmp_path, contents):
+    (tmp_path / "parts").mkdir()
+    for index, content in enumerate(contents):
+        (tmp_path / f"parts/{index}.csv").write_text(content)
+        for _ in range(2):
+            assert run_unanswered(tmp_path, "parts", None)["error"] is None
+
+
+def test_name_nan_is_an_answer_of_an_example(tmp_path):
+    assert prepare_rows(tmp_path, (1, "Carer?", "Nan"), header=EXAMPLE_HEADER)["error"] is None
+
+
+def test_remembered_trust_does_not_confirm_a_prefix_collision(tmp_path):
+    prepare_resources(tmp_path, {"note_id": "R17", "text": "a"})
+    options = ["--note-id-prefix=R", "--trust-note-ids"]
+    prepare_resources(tmp_path, {"note_id": 1, "text": "b"}, options=options)
+    report = prepare_resources(tmp_path, {"note_id": 17, "text": "c"}, options=options[:1])
+    assert "another --note-id-prefix" in (report["error"] or "")
+
+
+def test_draft_item_of_a_retracted_wrapper_is_refused(tmp_path):
+    options = ["--status-column=status", "--draft-status=draft"]
+    prepare_resources(tmp_path, build_record(1, status="final"), options=options)
+    for status in ("ok", "draft", "entered-in-error"):
+        export = {"status": status, "notes": [build_record(1, status="draft")]}
+        assert bool(prepare_resources(tmp_path, export)["error"]) == (status == "entered-in-error")
+
+
+def test_later_text_retraction_erases_a_further_note(tmp_path):
+    prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1))
+    for version, expected in ((2, ["a"]), (2, ["a"]), (3, [])):
+        assert prepare_status_rows(tmp_path, ("", "a", version))["error"] is None
+        assert read_all_notes(tmp_path) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="objects with a null status may have an optional field")
+def test_status_field_renamed_within_one_file_is_asked_about(tmp_path):
+    records = [build_record(1, deleted=None), build_record(2, removed="Y")]
+    assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
+
+
+def test_status_field_that_holds_an_object_is_not_null(tmp_path):
+    records = [build_record(1, deleted={"flag": "Y"}), build_record(2, deleted=None)]
+    report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)
+    assert "--status-column" in (report["error"] or "")
+    run_prepare(tmp_path, "a.jsonl", None, "--status-column=deleted.flag", *STATUS_OPTIONS[1:])
+    assert read_all_notes(tmp_path) == ["n2"]
+
+
+def test_text_retraction_of_format_version_3_erases_no_further_note(tmp_path):
+    rows = [(1, "a", 1), (2, "a", 1), ("", "a", 2)]
+    prepare_status_rows(tmp_path, *rows)
+    with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database, database:
+        database.execute("DELETE FROM retractions WHERE length(digest) != 32")
+        database.execute("UPDATE retractions SET version = 2.0")
+    for _ in range(2):
+        assert prepare_status_rows(tmp_path, *rows)["error"] is None
+        assert read_all_notes(tmp_path) == ["a"]

@@ -74,8 +74,8 @@ class Answers:
         self.earlier_tables: list[TableAnswer] = []
         # For each new set of JSON fields, the roles whose named field was taken as an omitted null.
         self.omitted_roles: dict[frozenset[str], set[str]] = {}
-        # The roles whose named field a JSON object of this run has.
-        self.observed_roles: set[str] = set()
+        # For each role, all fields of this run's JSON files in which an object has its named field.
+        self.observed_names: dict[str, set[str]] = {}
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)

@@ -64,7 +64,8 @@ def find_example_problem(row: SourceNote, allows_markup: bool) -> BadRow | None:
             return BadRow(row.position, reason, is_uncertain=True)
         texts = [part] if isinstance(part, str) else [message.content for message in part]
         for text in filter(None, map(str.strip, texts)):
-            if is_missing(text) and text.lower() in EXPORTER_MARKERS:
+            # Exporters write nan, NaN or NAN. Nan is a name.
+            if is_missing(text) and text.lower() in EXPORTER_MARKERS and text != "Nan":
                 return BadRow(row.position, "a part of the example is a marker of a missing value")
             # Tags such as `<answer>` and long codes are usual in an example.
             if not allows_markup and (markup := detect_markup(text)) in ("HTML", "RTF", "PDF"):

@@ -12,14 +12,11 @@ from parallax_walk.notes.identifier_systems import check_identifier_systems, con
 from parallax_walk.notes.note import (
     CURRENT_STATUSES,
     RETRACTED_STATUSES,
-    CellRole,
     NoteRecord,
     NoteStatus,
     PatientForms,
     PatientLink,
     SourceRecord,
-    decode_note,
-    get_note_text,
     is_example,
 )
 from parallax_walk.notes.note_prefixes import register_prefix
@@ -29,8 +26,9 @@ from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
+from parallax_walk.notes.truncated_rows import TruncatedRows
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
-from parallax_walk.notes.undated_deletions import UndatedDeletions
+from parallax_walk.notes.undated_deletions import UndatedDeletions, is_document_kept
 from parallax_walk.notes.unreadable_versions import UNREADABLE_REASON, UnreadableVersions
 from parallax_walk.notes.version_precision import VersionPrecision
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter, is_double_entry_kept
@@ -84,6 +82,7 @@ class NoteImporter:
         self._precision = VersionPrecision(self._retractions, skips_bad_rows, self._is_moved)
         self._replacements = Replacements(withdrawals, self._retractions, self._patients)
         self._unreadable_versions = UnreadableVersions(self._tables)
+        self._truncated_rows = TruncatedRows(self._tables)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
         self._earlier_subjects = EarlierSubjects(withdrawals, self._patients)
         # By identifier, the location of each superseded text that is not the stored one.
@@ -122,6 +121,7 @@ class NoteImporter:
             if confirm_link(self._withdrawals, link, self._answers):
                 self._patients.record_link(link)
         self._withdrawal_filter.apply_deferred_records()
+        self._truncated_rows.check_replaced_texts()
         self._deletions.check_answers()
         for id_digest, deletion in self._deletions.pending.items():
             stored = self._tables.find_note("id_digest = ?", id_digest)
@@ -160,7 +160,8 @@ class NoteImporter:
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
         check_identifier_systems(tables, record)
         if id_digest is not None:
-            register_prefix(self._retractions, record, id_digest)
+            is_confirmed = Question.TRUSTS_NOTE_IDS in self._answers.given
+            register_prefix(self._retractions, record, id_digest, is_confirmed)
         if record.joined_rows and id_digest:
             self._retractions.write_row_count(record, id_digest, text_digest)
         if record.status == NoteStatus.CURRENT and self._is_unknown(record, id_digest, text_digest):
@@ -194,6 +195,8 @@ class NoteImporter:
         elif record.status == NoteStatus.DELETED and id_digest:
             self._deletions.add_deletion(record, id_digest)
         elif record.status in RETRACTED_STATUSES:
+            if stored:
+                self._truncated_rows.check_retraction(record, stored)
             if id_digest is None or self._deletions.confirm_retraction(record, id_digest, stored):
                 stored = stored and self._withdrawal_filter.apply_preceding_moves(record, stored)
                 self._retract_note(record, stored, id_digest, text_digest)
@@ -272,8 +275,7 @@ class NoteImporter:
             self._add_note(record, patient, text_unit, holder, id_digest, text_hash, text_digest)
             return
         unit_id, is_amended = stored.unit_id, stored.text_digest != text_digest
-        if record.unterminated_cell:
-            self._check_truncation(record, stored, patient)
+        self._truncated_rows.review_row(record, stored, patient)
         if is_amended:
             self._check_amendment(record, stored)
         if patient is not None and patient.unit_id != unit_id:
@@ -372,27 +374,6 @@ class NoteImporter:
             patient.folded_digest,
         )
 
-    def _check_truncation(
-        self, record: NoteRecord, stored: StoredNote, patient: Unit | None
-    ) -> None:
-        """Raise UncertainSourcesError if truncation can explain how `record` changes `stored`."""
-        if record.unterminated_cell == CellRole.PATIENT:
-            owner = self._tables.get_unit(stored.unit_id)
-            may_be_truncated = bool(
-                patient and owner.is_patient and patient.unit_id != owner.unit_id
-            )
-        else:
-            text = get_note_text(decode_note(record.text))
-            stored_text = get_note_text(decode_note(self._tables.read_text(stored)))
-            may_be_truncated = text != stored_text and stored_text.startswith(text)
-        if may_be_truncated:
-            raise UncertainSourcesError(
-                record.format_location(),
-                "the file may be truncated, because it has no final line break and its last cell "
-                "shortens or moves a stored note; export it again, or append a line break if it "
-                "is complete",
-            )
-
     def _check_amendment(self, record: NoteRecord, stored: StoredNote) -> None:
         is_from_this_file = stored.note_id > self._last_note_id_before_file
         query = "SELECT 1 FROM repeated WHERE note_id = ? AND file_index = ?"
@@ -445,6 +426,7 @@ class NoteImporter:
         self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
     ) -> None:
         tables, patient = self._tables, self._patients.find_patient(record.patient_id)
+        is_repeated = id_digest is None and self._retractions.has_text_retraction(record, digest)
         is_new = self._record_retraction(record, stored, id_digest, digest)
         if stored is None and (patient or record.patient_id is None):
             text_unit = tables.find_unit("digest = ?", digest)
@@ -454,6 +436,8 @@ class NoteImporter:
                 "text_digest = ?1 AND unit_id = (SELECT unit_id FROM units WHERE digest = ?1)",
                 digest,
             )
+        if id_digest is None and self._retracts_other_note(record, stored, digest, is_repeated):
+            return
         if stored is None or (id_digest and not is_new and self._retractions.is_kept_copy(stored)):
             return
         if self._precedes_note(record, digest, stored):
@@ -472,6 +456,8 @@ class NoteImporter:
             self._retractions.add_identified_text(stored, owner)
         else:
             self._record_retraction(record, stored, stored.id_digest, digest)
+            if stored.id_digest is not None:
+                self._retractions.increment_match_count(record, digest)
         self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
@@ -480,13 +466,34 @@ class NoteImporter:
         if id_digest is None and (copy := tables.find_note(condition, digest, owner.unit_id)):
             self._retract_note(record, copy, None, digest)
 
+    def _retracts_other_note(
+        self, record: NoteRecord, stored: StoredNote | None, text_digest: bytes, is_repeated: bool
+    ) -> bool:
+        """Whether `stored` stays, because `record`, without an identifier, meant another note."""
+        occurrence_count, match_count = self._retractions.count_occurrence(record, text_digest)
+        if not is_repeated or stored is None or stored.id_digest is None:
+            return False
+        query = "SELECT 1 FROM repeated WHERE note_id = ?"
+        if (
+            (record.version is None or not match_count)
+            and compare_record(record, stored.version) >= 0
+            and occurrence_count <= max(match_count, 1)
+            and stored.note_id <= self._last_old_note_id
+            and not self._tables.writer.read_integer(query, stored.note_id)
+        ):
+            return is_document_kept(record, "a repeated retraction without an identifier")
+        return occurrence_count <= match_count
+
     def _record_retraction(
         self, record: NoteRecord, stored: StoredNote | None, id_digest: bytes | None, digest: bytes
     ) -> bool:
         """Return whether the retraction is new."""
         note_row, text_row, label_row = self._retractions.list_digests(record, id_digest, digest)
         row = label_row if record.status == NoteStatus.RESTRICTED else note_row
-        row = text_row if _retracts_text_only(record) else row
+        # Without versions, no correction could follow a retraction of every text of the note.
+        is_unordered = record.version is None and not (stored and stored.version)
+        names_text_only = record.note_id is None and record.status == NoteStatus.RETRACTED
+        row = text_row if _retracts_text_only(record) or (names_text_only and is_unordered) else row
         is_new = self._retractions.add_retraction(record, row, stored)
         self._precision.record_retraction(record, row, None if self._ignores_versions else stored)
         return is_new
@@ -504,7 +511,9 @@ class NoteImporter:
         if id_digest and not self._restores_withdrawn:
             if self._deletions.is_deleted(record, id_digest, stored):
                 return True
-            if stored is None and self._retractions.precedes_text_retraction(record, text_digest):
+            if stored is None and self._retractions.apply_text_retraction(
+                record, id_digest, text_digest
+            ):
                 return True
             self._deletions.review_retraction(record, id_digest)
         # With `restores_withdrawn`, the later row prevails.

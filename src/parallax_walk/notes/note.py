@@ -63,7 +63,9 @@ RETRACTED_STATUSES = (
 
 class CellRole(Enum):
     CONTENT = auto()
+    QUOTED_CONTENT = auto()
     PATIENT = auto()
+    NOTE_ID = auto()
 
 
 class ReplacedDocument(msgspec.Struct, gc=False):
@@ -107,7 +109,7 @@ class NoteRecord(msgspec.Struct, gc=False):
     replaced_document: ReplacedDocument | None = None
     # The hosts and base paths under which a FHIR export names the server of `note_id`.
     note_servers: frozenset[str] = frozenset()
-    # Set if a delimited file ends in this unquoted cell, without a line break.
+    # Set if a delimited file ends in this cell, without a line break.
     unterminated_cell: CellRole | None = None
 
     def format_location(self) -> str:

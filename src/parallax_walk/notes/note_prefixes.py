@@ -9,8 +9,13 @@ from parallax_walk.notes.retractions import Retractions
 _ROW_TAG = b"prefix"
 
 
-def register_prefix(retractions: Retractions, record: NoteRecord, id_digest: bytes) -> None:
-    """Raise UncertainSourcesError if an import had `record.note_id` under another prefix."""
+def register_prefix(
+    retractions: Retractions, record: NoteRecord, id_digest: bytes, is_confirmed: bool
+) -> None:
+    """Raise UncertainSourcesError if an import had `record.note_id` under another prefix.
+
+    `is_confirmed` is this run's `--trust-note-ids`. A remembered one answered another question.
+    """
     # No identifier with a prefix has only digits.
     if record.note_id is None or record.note_id.isdigit():
         return
@@ -18,7 +23,7 @@ def register_prefix(retractions: Retractions, record: NoteRecord, id_digest: byt
     stored_prefixes = retractions.read_versions(digest)
     if stored_prefixes == [prefix]:
         return
-    if stored_prefixes and not record.answers.trusts_note_ids:
+    if stored_prefixes and not is_confirmed:
         raise UncertainSourcesError(
             record.format_location(),
             "an export with another --note-id-prefix had the same identifier, prefix included; "

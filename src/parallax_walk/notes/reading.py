@@ -35,7 +35,8 @@ from parallax_walk.notes.note import (
     encode_note,
     get_note_text,
 )
-from parallax_walk.notes.source_answers import Question, SourceAnswers
+from parallax_walk.notes.omitted_statuses import OMITTED_STATUS_REASON, OmittedStatuses
+from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers
 from parallax_walk.notes.sources import (
     find_source_files,
     get_source_format,
@@ -101,6 +102,7 @@ class SourceReader:
         self._history_links: list[tuple[tuple[str, tuple[int, int]], PatientLink]] = []
         # Files with one note each count as one export.
         self._single_note_sources: set[SourceAnswers] = set()
+        self._single_note_statuses = OmittedStatuses()
 
     def count_unread_rows(self) -> int:
         """Count the bad rows so far that may stand for a note, unlike a total or a header."""
@@ -120,6 +122,7 @@ class SourceReader:
                 yield from self._read_file(path, fragments, read_bytes, total_bytes)
                 read_bytes += size
             self._check_inherited_answers()
+            self._check_omitted_statuses(self._single_note_statuses)
             yield from self._list_current_links()
             for path, row in fragments.join_notes():
                 if record := self._convert_row(path, row):
@@ -179,6 +182,14 @@ class SourceReader:
                 )
                 self._record_problem(*self._first_locations[source], reason, is_fatal=True)
 
+    def _check_omitted_statuses(self, statuses: OmittedStatuses) -> None:
+        options = self._options
+        is_confirmed = options.answers.given.get(Question.DELETED_NOTES) == DeletedNotes.ERASE
+        if statuses.location and not (
+            statuses.has_status_field or is_confirmed or options.is_removal
+        ):
+            self._record_problem(*statuses.location, OMITTED_STATUS_REASON, is_fatal=True)
+
     def _collect_fhir_patients(self) -> None:
         """Fill `fhir_patients`, because a bulk export may list a Patient after their documents."""
         answers = self._options.answers
@@ -207,6 +218,7 @@ class SourceReader:
     ) -> Iterator[SourceRecord]:
         position, note_count = None, 0
         sources: set[SourceAnswers] = set()
+        statuses, last_note = OmittedStatuses(), None
         try:
             with open_source_file(path) as file:
                 for row_index, row in enumerate(read_source(path, file, self._options)):
@@ -233,6 +245,7 @@ class SourceReader:
                     if isinstance(row, SourceNote):
                         note_count += 1
                         sources.add(row.answers)
+                        statuses.add_row(path, last_note := row)
                         self._first_locations.setdefault(row.answers, (path, position))
                     if isinstance(row, SourceNote) and row.line_number is not None:
                         self.report.joined_row_count += 1
@@ -245,9 +258,11 @@ class SourceReader:
             self.report.failed_file_count += 1
             position = error.position or (f"after {position}" if position else "file")
             self._record_problem(path, position, str(error), is_fatal=True)
-        if note_count == 1:
+        if last_note and note_count == 1:
             self._single_note_sources |= sources
+            self._single_note_statuses.add_row(path, last_note)
         else:
+            self._check_omitted_statuses(statuses)
             self._options.answers.confirm_inheritance(sources)
 
     def _convert_row(self, path: Path, row: SourceNote | BadRow) -> NoteRecord | None:

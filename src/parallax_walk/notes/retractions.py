@@ -1,5 +1,6 @@
 """Remembers retracted and replaced notes, so that an older export does not bring them back."""
 
+from collections import Counter
 from typing import cast
 
 from parallax_walk.notes.answers import UncertainSourcesError
@@ -24,6 +25,9 @@ _KEPT_INFIX = b"kept"
 # This follows the digests of a joined note and of its text. Instead of a version, the row has the
 # line count of each joined row, if one has several lines or the first is blank.
 _ROW_COUNT_SUFFIX = b"row lines"
+# This is between the digest and the version of a retraction without an identifier. Instead of a
+# version, the row has the number of notes with an identifier that the retraction has matched.
+_MATCH_COUNT_INFIX = b"matches"
 
 
 class Retractions:
@@ -33,6 +37,8 @@ class Retractions:
         self._tables = tables
         # The rows that this run has retracted, with the index of the last file that did.
         self._file_indices: dict[bytes, int] = {}
+        # The number of equal retractions without an identifier, by file index and match count key.
+        self._occurrence_counts: Counter[tuple[int, bytes]] = Counter()
 
     def list_digests(
         self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
@@ -105,6 +111,49 @@ class Retractions:
             return False
         digest, *_ = self.list_digests(record, None, text_digest)
         return any(compare_record(record, version) < 0 for version in self.read_versions(digest))
+
+    def apply_text_retraction(
+        self, record: NoteRecord, id_digest: bytes, text_digest: bytes
+    ) -> bool:
+        """Return whether `record` is the first match of a later retraction of its text."""
+        if not self.precedes_text_retraction(record, text_digest):
+            return False
+        digest, *_ = self.list_digests(record, None, text_digest)
+        [version] = self.read_versions(digest)
+        key = _encode_match_key(digest, version)
+        if self._read_match_count(key) or any(
+            compare_record(record, other) <= 0 for other in self.read_versions(id_digest)
+        ):
+            return False
+        self.write_version(key, b"1")
+        self.write_version(id_digest, version)
+        return True
+
+    def has_text_retraction(self, record: NoteRecord, text_digest: bytes) -> bool:
+        """Whether `record`, a retraction without an identifier, is no later than a stored one."""
+        digest, *_ = self.list_digests(record, None, text_digest)
+        return any(compare_record(record, version) <= 0 for version in self.read_versions(digest))
+
+    def count_occurrence(self, record: NoteRecord, text_digest: bytes) -> tuple[int, int]:
+        """Return how often its file has had the retraction `record`, and its stored match count."""
+        key = self._get_match_key(record, text_digest)
+        self._occurrence_counts[record.file_index, key] += 1
+        return self._occurrence_counts[record.file_index, key], self._read_match_count(key)
+
+    def increment_match_count(self, record: NoteRecord, text_digest: bytes) -> None:
+        key = self._get_match_key(record, text_digest)
+        self.write_version(key, b"%d" % (self._read_match_count(key) + 1))
+
+    def _get_match_key(self, record: NoteRecord, text_digest: bytes) -> bytes:
+        digest, *_ = self.list_digests(record, None, text_digest)
+        for version in self.read_versions(digest):
+            # Format version 3 stored the same version as a float.
+            if isinstance(version, float) and compare_record(record, version) == 0:
+                return _encode_match_key(digest, version)
+        return _encode_match_key(digest, record.version)
+
+    def _read_match_count(self, key: bytes) -> int:
+        return sum(map(int, cast(list[bytes], self.read_versions(key))))
 
     def is_reinstated(self, note: StoredNote) -> bool:
         return bool(self.read_versions((note.id_digest or b"") + _REINSTATED_SUFFIX))
@@ -190,6 +239,10 @@ class Retractions:
     def read_versions(self, digest: bytes) -> list[Version | None]:
         query = "SELECT version FROM retractions WHERE digest = ?"
         return [version for (version,) in self._tables.execute(query, (digest,))]
+
+
+def _encode_match_key(digest: bytes, version: Version | None) -> bytes:
+    return digest + _MATCH_COUNT_INFIX + (version if isinstance(version, bytes) else b"")
 
 
 def _encode_line_counts(rows: tuple[bytes, ...]) -> bytes:

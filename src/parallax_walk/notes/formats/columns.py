@@ -158,17 +158,18 @@ def list_null_names(names: Sequence[str], options: ReadOptions) -> list[str]:
     """
     answers, prefix, name_set = options.answers, options.note_id_prefix, fold_names(names)
     given = {role: getattr(options, f"{role}_column") for role in _NULLABLE_ROLE_OPTIONS}
-    answers.observed_roles.update(role for role in given if _match_name(names, given[role] or ""))
     if options.is_removal or not has_note_column(names, options):
         return []
     table = answers.find_table(names, prefix)
     remembered = table.columns if table else {}
     is_known = table is not None and name_set <= fold_names(table.names)
+    # A field that holds an object is not null.
+    present = name_set | {name.rpartition(".")[0] for name in name_set}
     null_names = {}
     for role, given_name in given.items():
         name = remembered.get(role) if given_name is None and is_known else given_name
         is_nullable = role != "status" or answers.has_answer(Question.STATUS)
-        if name and is_nullable and not name_set & fold_names([name, remembered.get(role, "")]):
+        if name and is_nullable and not present & fold_names([name, remembered.get(role, "")]):
             null_names[role] = name
     name_set |= fold_names(null_names.values())
     if not any(
@@ -179,16 +180,35 @@ def list_null_names(names: Sequence[str], options: ReadOptions) -> list[str]:
     return list(null_names.values())
 
 
+def list_observed_roles(names: Sequence[str], options: ReadOptions) -> list[str]:
+    """Return the nullable roles for which an option names one of `names`."""
+    return [
+        role
+        for role in _NULLABLE_ROLE_OPTIONS
+        if _match_name(names, getattr(options, f"{role}_column") or "")
+    ]
+
+
 def describe_unobserved_field(names: frozenset[str], options: ReadOptions) -> str | None:
-    """Return the error if objects with `names` omit a field that no object of the run has."""
+    """Return the error if a field that objects with `names` omit may be misspelled or renamed.
+
+    It is neither if the run's files with that field also have each of `names` without a role.
+    """
     answers = options.answers
-    if not (roles := answers.omitted_roles.get(names, set()) - answers.observed_roles):
-        return None
-    name, option = getattr(options, f"{min(roles)}_column"), _format_option(min(roles))
-    return (
-        f"no column is named {name!r}; check {option}. If the field is null in every object, add "
-        "it to one of them, or add an export that has it to this run"
-    )
+    for role in sorted(answers.omitted_roles.get(names, ())):
+        columns = _get_named_columns(sorted(names), options)
+        if role in answers.observed_names and all(
+            any(_match_role([name], other, columns.get(other)) for other in _ROLES)
+            for name in names - answers.observed_names[role]
+        ):
+            continue
+        name, option = getattr(options, f"{role}_column"), _format_option(role)
+        return (
+            f"no column is named {name!r}; check {option}, and import a file that renames it in a "
+            "separate run. If the field is null in every object, add it to this one, or add an "
+            "export that has it and this object's other fields to this run"
+        )
+    return None
 
 
 def list_omitted_names(

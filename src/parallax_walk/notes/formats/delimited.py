@@ -69,7 +69,6 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
     note_column_name = next(header.names[index] for index in layout if index is not None)
     # A separator in any column but the last one shifts the following cells.
     ends_with_text = len(header.names) - 1 in (layout.text, layout.completion)
-    ends_with_patient = len(header.names) - 1 == layout.patient
     may_be_shifted = not ends_with_text and options.quoting != Quoting.STANDARD
     field_count_positions: list[dict[int, str]] = [{}]
     for position, fields, record_lines in _read_records(
@@ -93,18 +92,27 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                 may_be_shifted = not _has_quoted_note(fields, record_lines, layout)
             values = [*fields, *partitions.values()]
             row = problem or read_values(position, values, layout, options, answers)
-            is_terminated = record_lines[-1].endswith(("\n", '"')) or field_count > len(fields)
-            if (
-                isinstance(row, SourceNote)
-                and not is_terminated
-                and (ends_with_text or ends_with_patient)
-            ):
-                row.unterminated_cell = CellRole.CONTENT if ends_with_text else CellRole.PATIENT
+            is_terminated = record_lines[-1].endswith("\n") or field_count > len(fields)
+            if isinstance(row, SourceNote) and not is_terminated:
+                row.unterminated_cell = _get_last_cell_role(fields, record_lines, layout)
             yield row
     header_lines = [first_lines[header.line_number - 1]]
     for _, cells in split_records(header_lines, header.separator, keeps_empty_cells=True):
         for positions in field_count_positions if may_be_shifted else ():
             _check_field_counts(positions, len(cells))
+
+
+def _get_last_cell_role(fields: list[str], lines: list[str], layout: Layout) -> CellRole | None:
+    """Return None if the last of `fields` is complete, or is neither content nor an identifier."""
+    index, is_quoted = len(fields) - 1, "".join(lines).endswith(_quote_field(fields[-1]))
+    if index in (layout.text, layout.completion):
+        return CellRole.QUOTED_CONTENT if is_quoted else CellRole.CONTENT
+    roles = {layout.note_id: CellRole.NOTE_ID, layout.patient: CellRole.PATIENT}
+    return None if is_quoted else roles.get(index)
+
+
+def _quote_field(field: str) -> str:
+    return '"' + field.replace('"', '""') + '"'
 
 
 def _has_row_identifiers(cells: Sequence[str], layout: Layout) -> bool:
@@ -235,7 +243,7 @@ def _check_field_counts(positions: dict[int, str], header_field_count: int) -> N
 def _has_quoted_note(fields: list[str], lines: list[str], layout: Layout) -> bool:
     indices = (layout.text, layout.prompt, layout.completion, layout.messages)
     return any(
-        field and '"{}"'.format(field.replace('"', '""')) in "".join(lines)
+        field and _quote_field(field) in "".join(lines)
         for index, field in enumerate(fields)
         if index in indices
     )

@@ -16,6 +16,7 @@ from parallax_walk.notes.formats.columns import (
     has_note_column,
     list_identifying_tables,
     list_null_names,
+    list_observed_roles,
     list_omitted_names,
     open_table_source,
 )
@@ -74,9 +75,9 @@ class RecordParser:
     def __init__(self, options: ReadOptions) -> None:
         self._options = options
         self._get_layout = functools.lru_cache(maxsize=256)(self._find_layout)
-        self._list_null_names = functools.lru_cache(maxsize=256)(
-            functools.partial(list_null_names, options=options)
-        )
+        self._list_null_names = functools.lru_cache(maxsize=256)(self._register_names)
+        self._file_names: set[str] = set()
+        self._observed_roles: set[str] = set()
         # Whether the file's first note, and its first example without an identifier, has a patient.
         self._has_patient_field: dict[bool, bool] = {}
 
@@ -92,7 +93,8 @@ class RecordParser:
             fields = _flatten_objects(record)
             if self._options.partition_values:
                 fields = fields | find_partition_columns(list(fields), self._options)
-            if null_names := self._list_null_names(tuple(fields)):
+            names = tuple(fields)
+            if null_names := self._list_null_names(names):
                 fields = fields | dict.fromkeys(null_names)
             try:
                 row = self._read_fields(position, fields, wrappers)
@@ -100,7 +102,18 @@ class RecordParser:
                 row = self._read_incomplete_fields(position, fields, wrappers)
                 if not isinstance(row, SourceNote) or row.status == NoteStatus.CURRENT:
                     raise
+            if isinstance(row, SourceNote) and (null_names or row.status != NoteStatus.CURRENT):
+                status_name = row.answers.stored.key.status_column
+                row.is_status_omitted = status_name not in (None, *fold_names(names))
             yield from [row] if row else self._parse_wrapper(position, fields, wrappers)
+
+    def _register_names(self, names: tuple[str, ...]) -> list[str]:
+        """Add `names` to `observed_names`, and return the fields that they omit as null."""
+        self._file_names |= fold_names(names)
+        self._observed_roles.update(list_observed_roles(names, self._options))
+        for role in self._observed_roles:
+            self._options.answers.observed_names.setdefault(role, set()).update(self._file_names)
+        return list_null_names(names, self._options)
 
     def _read_fields(
         self, position: str, fields: dict[str, Any], wrappers: Sequence[dict[str, Any]]

@@ -80,6 +80,8 @@ class SourceNote(msgspec.Struct, gc=False):
     replaced_document: ReplacedDocument | None = None
     note_servers: frozenset[str] = frozenset()
     unterminated_cell: CellRole | None = None
+    # Whether a JSON object lacks the status field, which was read as null.
+    is_status_omitted: bool = False
 
 
 class BadRow(NamedTuple):

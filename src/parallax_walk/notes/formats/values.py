@@ -90,7 +90,11 @@ def check_wrapper_values(row: SourceNote, values: Sequence[Any], layout: Layout)
     if len(patient_ids) > 1:
         raise SourceFileError(_WRAPPER_REASON.format(role="patient"), row.position)
     status = None if layout.status is None else values[layout.status]
-    if row.status == NoteStatus.CURRENT and is_excluding_status(status, row.answers):
+    is_contradicted = row.status == NoteStatus.CURRENT and is_excluding_status(status, row.answers)
+    if row.status == NoteStatus.DRAFT and status is not None:
+        meanings = _list_status_meanings(status, row.answers)
+        is_contradicted = NoteStatus.RETRACTED.name in (meanings or ())
+    if is_contradicted:
         raise SourceFileError(_WRAPPER_REASON.format(role="status"), row.position)
 
 

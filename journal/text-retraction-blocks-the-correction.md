@@ -1,0 +1,8 @@
+# A retraction without an identifier blocked the correction
+
+- Found by: An independent test of the import fixes.
+- Symptom: Without versions, the corrected text of the erased note was skipped.
+- Cause: An earlier fix recorded the retraction for every text of the erased identifier.
+- Fix: Without versions, it is recorded for that identifier and text only.
+- Cost: An export with a still older text stores that text, as the last imported row.
+- Test: `test_correction_follows_a_text_retraction` in `tests/notes/test_table_exports.py`.
