@@ -253,10 +253,17 @@ def test_weaker_privacy_gives_a_warning(authority):
     def get_warnings(assignment):
         return run_command("consortium", "set", f"training.privacy.{assignment}")["warnings"]
 
-    assert get_warnings("epsilon=4") == []
+    [warning] = get_warnings("epsilon=4")
+    assert "weakens" not in warning
     assert "epsilon from 4 to 9" in get_warnings("epsilon=9")[0]
     assert "privacy off" in get_warnings("enabled=false")[0]
     assert get_warnings("enabled=true") == []
+
+
+@pytest.mark.parametrize(("name", "value"), [("epsilon", 6.5), ("delta", 1e-8)])
+def test_lower_privacy_limit_warns_that_training_can_stop(authority, name, value):
+    [warning] = run_command("consortium", "set", f"training.privacy.{name}={value}")["warnings"]
+    assert f"lowers training.privacy.{name}" in warning and "stops training" in warning
 
 
 def test_change_that_disconnects_a_site_is_refused(authority):

@@ -1,5 +1,5 @@
 import functools
-from itertools import permutations
+from itertools import combinations, permutations, starmap
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +15,7 @@ from parallax_walk.admin.recovery import (
     check_majority_reachable,
     sign_request,
 )
+from parallax_walk.config.manifest import Link
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.status import RecoveryPlan
@@ -133,3 +134,19 @@ def test_push_counts_sites_with_replaced_keys_as_disconnected(tmp_path):
     exposed_keys = [site.public_keys[-1] for site in current.sites[:3]]
     revoking = changes.revoke_certificates(manifest, (), exposed_keys)
     check_push_safety(current, revoking, status, sites)
+
+
+@pytest.mark.parametrize("is_removal", [False, True])
+def test_push_counts_a_site_that_loses_every_live_neighbor_against_the_quorum(
+    authority, is_removal
+):
+    pairs = [(a, b) for a, b in combinations(range(12), 2) if a or b in (1, 2, 3, 11)]
+    current = manifest = replace(authority.load_manifest(), links=tuple(starmap(Link, pairs)))
+    for index in (1, 2, 3):
+        if is_removal:
+            manifest = changes.remove_site(manifest, f"s{index}")
+        else:
+            manifest = changes.append_public_key(manifest, f"s{index}", bytes([index]) * 32)
+    check_push_safety(current, manifest, RUNNING, list_sites())
+    with pytest.raises(ConfigurationError, match=r"also disconnects s0, .* can lose only 3"):
+        check_push_safety(current, manifest, RUNNING, list_sites("s11"))

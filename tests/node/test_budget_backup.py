@@ -805,3 +805,18 @@ def test_moved_site_with_intact_files_stores_its_spending_under_the_new_index(co
     consortium.start_node(12)
     assert consortium.release_result(STEP)
     consortium.check_recorded_spending()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="release 0.4.0 keeps no record of a restore"
+)
+def test_site_that_was_restored_and_recovered_under_0_4_0_needs_a_declaration(tmp_path):
+    budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
+    budget.charge_release(STEP, settings)
+    backup = budget.path.read_bytes()
+    budget.charge_release(LARGE_STEP, settings)
+    budget.path.write_bytes(backup)
+    # The node rejoined under release 0.4.0, so its state directory shows no restore.
+    exchange = BudgetExchange(PrivacyBudget(budget.path), Continuity.CONTINUOUS, None)
+    request = ExchangeRequest(Spending(), settings, b"a", 1, *[True] * 4, is_legacy_generation=True)
+    assert exchange.exchange_spending(request, False).needs_declaration

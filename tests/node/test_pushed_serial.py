@@ -1,4 +1,4 @@
-"""Which manifest a node with a new key may offer before the first commit."""
+"""Which manifest a node with a new key may offer before it has caught up."""
 
 from types import SimpleNamespace
 
@@ -9,17 +9,32 @@ from parallax_walk.node.main import _get_pushed_serial
 from tests.admin.consortia import create_consortium
 
 
+def create_site(manifest, anchor, reachable):
+    return SimpleNamespace(
+        context=SimpleNamespace(
+            manifest=manifest,
+            topology=SimpleNamespace(get_view=lambda: SimpleNamespace(reachable=reachable)),
+        ),
+        replica=SimpleNamespace(anchor=anchor, is_caught_up=False),
+    )
+
+
 @pytest.mark.parametrize(("reachable", "expected_serial"), [({1}, 0), ({1, 2}, 0), ({0, 1}, 2)])
 def test_link_to_an_original_key_shows_the_push(tmp_path, reachable, expected_serial):
     authority = create_consortium(tmp_path, site_count=5)
     manifest = authority.load_manifest()
     for index in (1, 2):
         manifest = append_public_key(manifest, f"s{index}", bytes([index]) * 32)
-    site = SimpleNamespace(
-        context=SimpleNamespace(
-            manifest=authority.sign_successor(manifest),
-            topology=SimpleNamespace(get_view=lambda: SimpleNamespace(reachable=reachable)),
-        ),
-        replica=SimpleNamespace(anchor=manifest.genesis, is_caught_up=False),
-    )
+    site = create_site(authority.sign_successor(manifest), manifest.genesis, reachable)
     assert _get_pushed_serial(site) == expected_serial
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no running site has evidence of the push"
+)
+def test_new_key_delivers_a_pushed_manifest_while_every_updated_site_is_down(tmp_path):
+    authority = create_consortium(tmp_path, site_count=7)
+    current = authority.load_manifest()
+    manifest = authority.sign_successor(append_public_key(current, "s3", bytes(32)))
+    anchor = current.genesis.replace_fields(slot=49, manifest_serial=current.serial)
+    assert _get_pushed_serial(create_site(manifest, anchor, {3})) == manifest.serial

@@ -69,7 +69,19 @@ def check_manifest(
         report = check_topology(changed.sites, changed.links)
         report.raise_for_errors()
         warnings += report.warnings
+    warnings += _describe_lowered_privacy_limits(current, changed)
     return warnings + _check_revoked_sites(current, changed)
+
+
+def _describe_lowered_privacy_limits(current: Manifest, changed: Manifest) -> list[str]:
+    before, after = current.training.privacy, changed.training.privacy
+    return [
+        f"this lowers training.privacy.{name} from {getattr(before, name):g} to "
+        f"{getattr(after, name):g}; past private releases count again under the new limit, so even "
+        "a small change can multiply a site's spent share, and a site above 100% stops training"
+        for name in ("epsilon", "delta")
+        if getattr(after, name) < getattr(before, name)
+    ]
 
 
 def _check_revoked_sites(current: Manifest, changed: Manifest) -> list[str]:

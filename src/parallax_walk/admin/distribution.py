@@ -216,9 +216,12 @@ def check_push_safety(
         msgspec.structs.replace(site, removed=site.removed or site.site_id not in linked_ids)
         for site in manifest.sites
     ]
-    remaining_count = len(linked_ids - removed_ids)
+    disconnected_ids: set[str] = set()
     if manifest.links != current.links or removed_ids or rekeyed_ids:
-        remaining_count -= len(list_disconnected_sites(running, manifest.links))
+        indexes = list_disconnected_sites(running, manifest.links)
+        disconnected_ids = {running[index].site_id for index in indexes}
+    lost_ids = rekeyed_ids | removed_ids | disconnected_ids
+    remaining_count = len(reachable_ids - lost_ids)
     if 2 * len(reachable_ids) > member_count and 2 * remaining_count <= new_member_count:
         action = "start each added site with the file that was last pushed"
         if rekeyed_ids:
@@ -230,13 +233,22 @@ def check_push_safety(
             "the sites that are down. After --force, the walk pauses until more sites connect"
         )
     # One key must be replaceable even if no acceptor can be spared, as with 3 or 4 sites.
-    if live_acceptor_count >= quorum_size and len(rekeyed_ids | removed_ids) > max(1, spare_count):
+    max_lost_count = max(1, spare_count)
+    if live_acceptor_count >= quorum_size and len(rekeyed_ids | removed_ids) > max_lost_count:
         raise ConfigurationError(
             f"manifest {manifest.serial} replaces the keys of {', '.join(sorted(rekeyed_ids))}, "
             f"but the acceptors can lose only {spare_count} and keep their quorum; push the files "
             "in the authority's manifests directory one at a time, and restart each site with its "
             "new key and the file that was last pushed. After --force, the walk may pause until "
             "they have restarted"
+        )
+    if live_acceptor_count >= quorum_size and len(lost_ids) > max_lost_count:
+        raise ConfigurationError(
+            f"manifest {manifest.serial} also disconnects {', '.join(sorted(disconnected_ids))}, "
+            f"so {len(lost_ids)} running sites become unreachable, but the acceptors can lose only "
+            f"{spare_count} and keep their quorum; give the named sites another running neighbor "
+            "with `parallax consortium link`, or start the sites that are down. After --force, "
+            "the walk may pause until they reconnect"
         )
 
 
