@@ -83,5 +83,5 @@ def create_child(
         elections = ((parent.election_slot, parent.election_id), *parent.earlier_elections)
         fields["earlier_elections"] = elections[:MAX_EARLIER_ELECTION_COUNT]
     if kind is Kind.RECOVER:
-        fields["removed_site_count"] = None
+        fields.setdefault("removed_site_count", None)
     return Entry(parent.replace_fields(**fields), walk_state)

@@ -149,7 +149,7 @@ class Header(Extensible, frozen=True):
     election_id: int = 0
     # The same for the elections before that one, newest first.
     earlier_elections: tuple[tuple[int, int], ...] = ()
-    # The removed sites in manifest `manifest_serial`. None in a root, and before release 0.5.0.
+    # The removed sites in manifest `manifest_serial`. None in genesis, and before release 0.5.0.
     removed_site_count: int | None = None
 
     def get_identity(self) -> Hashable:

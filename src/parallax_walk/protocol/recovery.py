@@ -70,6 +70,7 @@ def create_recovery_entry(
     dropped_order_serial: int = 0,
     choices: RecoveryDetails = NO_CHOICES,
     previous_lossy_generation: int = 0,
+    removed_site_count: int = 0,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -115,6 +116,7 @@ def create_recovery_entry(
         next_holder=None,
         weights_hash=weights.weights_hash,
         manifest_serial=manifest_serial,
+        removed_site_count=removed_site_count,
         staged=version if step > published.step and not is_postponed else published,
         published=published,
         review=review,

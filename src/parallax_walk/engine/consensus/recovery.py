@@ -19,7 +19,7 @@ from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
 from parallax_walk.engine.versions.archive import Archive
-from parallax_walk.engine.visits.record_builder import create_committee
+from parallax_walk.engine.visits.record_builder import count_removed_sites, create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
 from parallax_walk.protocol.forks import Fork, is_same_history, list_kept_elections
@@ -285,6 +285,7 @@ class RecoveryPlanner:
             dropped_serial,
             choices,
             get_lossy_generation(manifest),
+            count_removed_sites(context),
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:

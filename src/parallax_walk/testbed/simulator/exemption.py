@@ -42,9 +42,7 @@ def observe_resumption(simulation: "Simulation", site: int) -> Resumption | None
         is_possible = len(reachable) >= quorum_size and bool(damaged)
     else:
         is_complete = view.reachable == view.members and len(reachable) == len(committee)
-        is_complete &= (
-            anchor.kind is Kind.RECOVER or list_members(simulation, anchor) <= view.members
-        )
+        is_complete &= list_members(simulation, anchor) <= view.members
         is_possible = is_complete and len(damaged) >= quorum_size
     is_evident = any(
         machines[voter.site].has_evident_damage or _is_vote_missing(simulation, voter, engines)
