@@ -2,17 +2,13 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from parallax_walk.config.privacy import PrivacySettings
-from parallax_walk.errors import StorageError
 from parallax_walk.training.privacy.budget import Mechanism, PrivacyBudget
 
 # Four calls of fsync at 2 s each.
 WRITE_DURATION_S = 8.0
 
 
-@pytest.mark.xfail(strict=True, raises=StorageError, reason="every fsync runs under the lock")
 def test_charge_succeeds_during_a_slow_write_of_the_node(tmp_path):
     budget, mechanism = PrivacyBudget(tmp_path / "budget"), Mechanism("training", 2.0, 0.25)
     with ThreadPoolExecutor() as executor, budget.files.edit_history():

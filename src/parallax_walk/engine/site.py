@@ -56,7 +56,7 @@ class SiteEngine:
         self._host = host
         self._is_poll_requested = False
         self._tick_at = float("inf")
-        self._polled_at = self._save_started_at = host.clock.get_time()
+        self._polled_at, self._save_started_at = host.clock.get_time(), float("-inf")
         self._save_hashes: set[bytes] = set()
         self.context = context = Context(host, site_ids.index(site_id), manifest, self.request_poll)
         self.weights = weights = WeightStore(context)
@@ -263,8 +263,8 @@ class SiteEngine:
             and not self.context.visit_backoff.is_suspended
             and not self._regenerator.has_undelivered_update
         )
-        # Each token brings weights to store, so a slow disk first gets time for those of the last.
-        is_saving = self._update_save_age_s() < MAX_EXCLUSION_S and has_slow_disk and is_ready
+        has_recent_save = self._update_save_age_s() < MAX_EXCLUSION_S
+        is_saving = has_recent_save and has_slow_disk and is_ready and self._should_defer_turn()
         self._link_state.advertise(
             is_trainable=is_ready and not is_saving,
             is_saving=is_saving,
@@ -277,13 +277,27 @@ class SiteEngine:
             manifest_serial=self.manifests.get_stored_serial(),
         )
 
+    def _should_defer_turn(self) -> bool:
+        """Return whether this site, whose disk is slow, stays off the route after its last token.
+
+        Each token brings weights to store. A private visit also writes its charge while it holds
+        the token, which delays every trainable site with a faster disk.
+        """
+        if self.replica.state.pending_saves:
+            return True
+        context, topology = self.context, self.context.topology
+        return context.manifest.training.privacy.enabled and any(
+            site != context.site and not topology.advertisements[site].has_slow_disk
+            for site in topology.get_view().trainable
+        )
+
     def _update_save_age_s(self) -> float:
-        """Return the time since the last save began, or infinity if none is pending."""
+        """Return the time since the last save began, or infinity before the first."""
         now, hashes = self.context.get_time(), set(self.replica.state.pending_saves)
         if not hashes <= self._save_hashes:
             self._save_started_at = now
         self._save_hashes = hashes
-        return now - self._save_started_at if hashes else float("inf")
+        return now - self._save_started_at
 
     def _update_visit_backoff(self) -> None:
         context = self.context

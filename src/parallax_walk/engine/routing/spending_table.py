@@ -105,7 +105,11 @@ class SpendingTable:
 
     def _start_write(self) -> None:
         """The author and its neighbors store a change at once, and all other sites lazily."""
-        self._writer.call_when_stored(lambda: None)
+        self._writer.call_when_stored(_ignore_completion)
+
+
+def _ignore_completion() -> None:
+    """The writer keeps each distinct callback while its disk fails, so all changes share this."""
 
 
 def _has_more_than_position(spending: Spending) -> bool:

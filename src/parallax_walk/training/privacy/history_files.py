@@ -30,7 +30,8 @@ _MIGRATION_STATEMENTS = (
 )
 # A copy is this prefix, a checksum and the history.
 _COPY_PREFIX, _CHECKSUM_SIZE = b"parallax-budget-3\n", 8
-_LOCK_TIMEOUT_S = 5.0
+# The holder of the lock makes about ten calls of fsync, each of which can take seconds.
+_LOCK_TIMEOUT_S = 30.0
 _DECODE_ERRORS = (CorruptDataError, msgspec.MsgspecError, LookupError, TypeError, ValueError)
 
 

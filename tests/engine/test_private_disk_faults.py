@@ -1,0 +1,45 @@
+"""Slow and failed disks in a walk with privacy."""
+
+from msgspec.structs import replace
+
+from parallax_walk.protocol.spending import Account, Spending
+from tests.engine.test_disk_faults import count_events, delay_writes
+from tests.simulator.scripted import ScriptedSimulation
+
+
+def create_private_simulation():
+    simulation = ScriptedSimulation(5)
+    manifest = simulation.manifest
+    training = replace(manifest.training, privacy=replace(manifest.training.privacy, enabled=True))
+    simulation.sign_manifest(replace(manifest, training=training, serial=manifest.serial + 1))
+    simulation.install_newest_manifest(0)
+    simulation.wait_for_saves(5)
+    return simulation
+
+
+def test_slow_disk_has_one_private_visit_per_exclusion():
+    simulation = create_private_simulation()
+    delay_writes(simulation, 1, 2.5)
+    simulation.loop.run_for(30)
+    visit_count = count_events(simulation, 1, "visit_started")
+    simulation.loop.run_for(130)
+    assert count_events(simulation, 1, "visit_started") == visit_count + 1
+
+
+def test_private_walk_advances_if_every_disk_is_slow():
+    simulation = create_private_simulation()
+    for site in simulation.sites:
+        delay_writes(simulation, site, 2.5)
+    simulation.wait_for_saves(8, timeout_s=110)
+
+
+def test_costs_share_one_callback_while_the_disk_has_failed():
+    simulation = ScriptedSimulation(5)
+    engine = simulation.hosts[1].engine
+    simulation.machines[1].disk.is_full = True
+    writer = engine.replica.writer
+    assert simulation.loop.run_until(lambda: writer.storage_error, 10)
+    callback_count = len(writer._callbacks)
+    for cost in range(1, 50):
+        engine.spendings.announce_spending(Spending(1, {(1, Account(4, "training")): float(cost)}))
+    assert len(writer._callbacks) == callback_count + 1
