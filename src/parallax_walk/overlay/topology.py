@@ -6,6 +6,7 @@ import msgspec
 from blake3 import blake3
 
 from parallax_walk.protocol.records import Holder, Voter
+from parallax_walk.walk.link_rates import SiteEdges, find_links_with_slow_detours
 from parallax_walk.walk.view import UNSTABLE_DELAY_S, NetworkView
 
 
@@ -133,7 +134,6 @@ class Topology:
                     self._edges[site] = tuple(
                         edge._replace(delay_s=UNSTABLE_DELAY_S)
                         if known[edge.neighbor].is_unstable
-                        or self._is_congested(site, edge.neighbor)
                         else edge
                         for edge in static.edges[site]
                         if edge.neighbor in neighbors
@@ -142,7 +142,7 @@ class Topology:
                     )
             self._extend_connected_sites()
             self._stale_sites.clear()
-            edges, reachable = tuple(self._edges), static.members & self._connected
+            edges, reachable = self._penalize_congested_edges(), static.members & self._connected
         return NetworkView(
             regions=static.regions,
             uplink_bytes_per_s=static.uplink_bytes_per_s,
@@ -153,10 +153,29 @@ class Topology:
             durable=reachable & self._durable,
         )
 
-    def _is_congested(self, site: int, neighbor: int) -> bool:
-        """Return whether both ends advertise that their link is congested."""
-        first, second = self.advertisements[site], self.advertisements[neighbor]
-        return neighbor in first.congested_neighbors and site in second.congested_neighbors
+    def _penalize_congested_edges(self) -> SiteEdges:
+        """Return the live edges, with a delay on links that both ends advertise as congested.
+
+        The advertisement outlasts the congestion, so it must not move paths to a backup link.
+        """
+        advertised = {
+            (site, neighbor)
+            for site, advertisement in self.advertisements.items()
+            for neighbor in advertisement.congested_neighbors
+        }
+        links = {
+            (site, neighbor) for site, neighbor in advertised if (neighbor, site) in advertised
+        }
+        if not links:
+            return tuple(self._edges)
+        links -= find_links_with_slow_detours(self._edges, links)
+        return tuple(
+            tuple(
+                edge._replace(delay_s=UNSTABLE_DELAY_S) if (site, edge.neighbor) in links else edge
+                for edge in edges
+            )
+            for site, edges in enumerate(self._edges)
+        )
 
     def _extend_connected_sites(self) -> None:
         """Search from the sites that gained a link. `merge` starts over if one was lost."""

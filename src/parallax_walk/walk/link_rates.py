@@ -3,7 +3,7 @@
 import heapq
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.walk.view import Edge
@@ -50,6 +50,42 @@ def compute_bottleneck_rate(site_edges: SiteEdges) -> float:
     Such a link joins two groups of sites, so all transfers between them queue on it.
     """
     fastest_rates = [get_fastest_rate(edges) for edges in site_edges]
+    bottleneck_rate = math.inf
+    for (rate, site, neighbor), _, _ in _join_components(site_edges):
+        if BACKUP_RATE_RATIO * rate < min(fastest_rates[site], fastest_rates[neighbor]):
+            bottleneck_rate = rate
+    return bottleneck_rate
+
+
+def find_links_with_slow_detours(
+    site_edges: SiteEdges, links: set[tuple[int, int]]
+) -> set[tuple[int, int]]:
+    """Return those of `links` whose widest detour around all `links` has a backup link's rate.
+
+    Both sets hold each link in both directions. A link without a detour is not returned.
+    """
+    other_edges = [
+        [edge for edge in edges if (site, edge.neighbor) not in links]
+        for site, edges in enumerate(site_edges)
+    ]
+    return {
+        link
+        for (detour_rate, _, _), smaller, larger in _join_components(other_edges)
+        for site in smaller
+        for neighbor, _, rate in site_edges[site]
+        if neighbor in larger and BACKUP_RATE_RATIO * detour_rate < rate
+        for link in ((site, neighbor), (neighbor, site))
+    }
+
+
+def _join_components(
+    site_edges: SiteEdges,
+) -> Iterator[tuple[tuple[float, int, int], set[int], set[int]]]:
+    """Run Kruskal's algorithm, fastest link first.
+
+    Yield each joining `(rate, site, neighbor)` with its smaller and larger component, which are
+    valid until the next item.
+    """
     links = [
         (rate, site, neighbor)
         for site, edges in enumerate(site_edges)
@@ -57,16 +93,13 @@ def compute_bottleneck_rate(site_edges: SiteEdges) -> float:
         if site < neighbor
     ]
     components = [{site} for site in range(len(site_edges))]
-    bottleneck_rate = math.inf
     for rate, site, neighbor in sorted(links, reverse=True):
         if components[site] is not components[neighbor]:
             smaller, larger = sorted((components[site], components[neighbor]), key=len)
+            yield (rate, site, neighbor), smaller, larger
             larger |= smaller
             for member in smaller:
                 components[member] = larger
-            if BACKUP_RATE_RATIO * rate < min(fastest_rates[site], fastest_rates[neighbor]):
-                bottleneck_rate = rate
-    return bottleneck_rate
 
 
 def find_too_slow_sites(manifest: Manifest, site_edges: SiteEdges) -> frozenset[int]:
