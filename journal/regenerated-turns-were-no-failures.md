@@ -9,7 +9,7 @@ Only a later holder's resignation made a lost update a failed visit. The simulat
 **Fix.** A turn is a failed visit if an election takes the slot after its parent. It is not if the process was suspended, a site became unreachable,
 the quorum was lost, or the holder resigned for another cause.
 
-**Cost.** A healthy site whose heartbeats cross such a link can be blamed too, until [paths avoid it](congested-links-hid-the-token.md).
+**Cost.** The first rule also blamed healthy sites. A turn now counts only if [all links of its holder are congested](distant-congestion-excluded-healthy-sites.md).
 
-**Tests.** `test_site_whose_turns_are_regenerated_leaves_the_route` and `test_turn_that_an_outage_interrupts_is_no_failed_visit` in `tests/engine/test_congested_links.py`,
+**Tests.** `test_regenerated_turns_count_once_all_links_are_congested` and `test_turn_that_an_outage_interrupts_is_no_failed_visit` in `tests/engine/test_congested_links.py`,
 whose links deliver all frames in order.

@@ -1,10 +1,13 @@
 """Links that are slower than declared, and so deliver control messages in order with weights."""
 
+from itertools import combinations
+
 import pytest
 
 from parallax_walk.config.manifest import WalkSettings
 from parallax_walk.engine.routing.congestion import AVOIDANCE_S, CongestionMonitor
 from parallax_walk.overlay.router import TOKEN_PRIORITY
+from parallax_walk.testbed.scenario import Scenario, ScenarioLink, ScenarioSite
 from tests.simulator.scripted import ScriptedSimulation
 
 # 45 s hold 112 visits.
@@ -16,6 +19,18 @@ def create_simulation():
     simulation = ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings())
     site = simulation.list_acceptors()[0]
     return simulation, site, list(simulation.links.endpoints[site].values())
+
+
+def create_two_groups(joining_links):
+    """Join sites 0 to 4 and sites 5 to 7 by `joining_links`, each `(site, site, mbit_s)`."""
+    sites = tuple(ScenarioSite(f"s{index:03}", "r0", note_count=1000) for index in range(8))
+    group_links = [(a, b, 1000) for a, b in combinations(range(8), 2) if (a < 5) == (b < 5)]
+    links = tuple(
+        ScenarioLink(sites[a].id, sites[b].id, mbit_s=mbit_s, rtt_ms=10)
+        for a, b, mbit_s in group_links + joining_links
+    )
+    scenario = Scenario(duration_s=1.0, adapter_mb=1.0, train_ms=400.0, sites=sites, links=links)
+    return ScriptedSimulation(8, parameter_count=60_000, walk=WalkSettings(), scenario=scenario)
 
 
 def throttle_endpoints(simulation, endpoints):
@@ -38,11 +53,26 @@ def wait_for_update(simulation, site, timeout_s):
     )
 
 
+@pytest.mark.xfail(strict=True, reason="turns count only after a late round trip on every link")
 def test_site_whose_turns_are_regenerated_leaves_the_route():
     simulation, site, uploads = create_simulation()
     throttle_endpoints(simulation, uploads)
     simulation.loop.run_for(OBSERVATION_S)
     assert simulation.hosts[site].engine.context.event_counts["visit_failed"] >= 2
+    simulation.wait_for_saves(70, OBSERVATION_S)
+    for other in simulation.list_others([site]):
+        assert simulation.hosts[other].engine.context.event_counts["visit_failed"] == 0
+
+
+def test_regenerated_turns_count_once_all_links_are_congested():
+    simulation, site, uploads = create_simulation()
+    throttle_endpoints(simulation, uploads)
+    context = simulation.hosts[site].engine.context
+    assert simulation.loop.run_until(
+        lambda: context.congestion.are_all_links_congested, OBSERVATION_S
+    )
+    simulation.loop.run_for(OBSERVATION_S)
+    assert context.event_counts["visit_failed"] >= 2
     simulation.wait_for_saves(70, OBSERVATION_S)
     for other in simulation.list_others([site]):
         assert simulation.hosts[other].engine.context.event_counts["visit_failed"] == 0
@@ -67,6 +97,31 @@ def test_paths_avoid_one_congested_link():
     simulation.loop.run_for(OBSERVATION_S)
     simulation.wait_for_saves(105, OBSERVATION_S)
     wait_for_update(simulation, site, 10)
+
+
+def test_brief_congestion_moves_no_path_to_a_backup_link():
+    simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)])
+    endpoint = simulation.links.endpoints[5][0]
+    declared_rate, network = endpoint.bytes_per_s, simulation.hosts[5].engine.context.network
+    advertisements = network.topology.advertisements
+    throttle_endpoints(simulation, [endpoint, endpoint.peer])
+    assert simulation.loop.run_until(
+        lambda: advertisements[0].congested_neighbors and advertisements[5].congested_neighbors,
+        OBSERVATION_S,
+    )
+    endpoint.bytes_per_s = endpoint.peer.bytes_per_s = declared_rate
+    simulation.loop.run_for(20)
+    assert network.get_path(0, 12_000) == (0,)
+
+
+def test_turn_that_a_distant_link_delays_is_no_failed_visit():
+    simulation = create_two_groups([(0, 5, 1000)])
+    epoch = simulation.checker.chosen[-1].epoch
+    throttle_endpoints(simulation, [simulation.links.endpoints[5][0]])
+    simulation.loop.run_for(OBSERVATION_S)
+    assert simulation.checker.chosen[-1].epoch > epoch
+    for site in (6, 7):
+        assert simulation.hosts[site].engine.context.event_counts["visit_failed"] == 0
 
 
 @pytest.mark.parametrize("fault", ["suspension", "partition", "quorum_restart"])

@@ -30,6 +30,8 @@ class CongestionMonitor:
         self._late_at: dict[int, float] = {}
         # Whether the last round trip on every link was too long for a turn to succeed.
         self.is_saturated = False
+        # Whether every link had a round trip that long in the last AVOIDANCE_S.
+        self.are_all_links_congested = False
 
     def get_echo_time(self, neighbor: int, now: float) -> float | None:
         """Return the send time of the last status of `neighbor`, plus its hold time here."""
@@ -60,13 +62,14 @@ class CongestionMonitor:
         self._unrecorded_neighbors.clear()
 
     def update_links(self, neighbors: list[int], now: float) -> tuple[int, ...]:
-        """Set `is_saturated`, and return those of the live `neighbors` that paths should avoid."""
+        """Set both flags, and return those of the live `neighbors` that paths should avoid."""
         late_at = self._late_at
         late_at |= dict.fromkeys(self._unrecorded_neighbors, now)
         self._unrecorded_neighbors.clear()
         congested = [site for site in neighbors if now - late_at.get(site, -math.inf) < AVOIDANCE_S]
         self.is_saturated = False
-        if congested and congested == neighbors:
+        self.are_all_links_congested = bool(congested) and congested == neighbors
+        if self.are_all_links_congested:
             if drained := [site for site in neighbors if site not in self._late_neighbors]:
                 # If all links were avoided alike, the token could take the longest queue.
                 congested.remove(min(drained, key=late_at.__getitem__))

@@ -17,6 +17,7 @@ class LostTurnMonitor:
     """Links that are slower than declared queue a holder's heartbeats behind its diff.
 
     A turn does not count if a suspension of the holder, or an outage of any site, explains it.
+    A distant link delays heartbeats too, so a turn counts only if all own links are congested.
     """
 
     def __init__(self, context: Context) -> None:
@@ -44,6 +45,8 @@ class LostTurnMonitor:
             self._turn = None
         elif has_election_in_slot(chain.tail, slot, turn.parent):
             self._turn = None
+            if not context.congestion.are_all_links_congested:
+                return
             context.log_event(events.VisitFailed(slot, LOST_TURN_MESSAGE))
             context.visit_backoff.record_failure(context.get_time() - turn.received_at)
             context.request_poll()
