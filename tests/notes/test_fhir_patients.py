@@ -287,6 +287,61 @@ def test_former_number_without_notes_or_of_another_patient_asks_nothing(tmp_path
     assert not prepare_files(tmp_path, build_patient("p", 3, "300"), build_patient("q", 3, "200"))
 
 
+def build_renumbered_history(*numbers, host=None):
+    versions = [build_patient("p", day, number) for day, number in enumerate(numbers, 1)]
+    return build_page(build_note("b", id="b"), *reversed(versions), host=host)
+
+
+def confirm_one_move(tmp_path, *resources):
+    assert "applies to 1 move" in prepare_files(tmp_path, *resources)
+    assert not prepare_files(tmp_path, *resources, options=["--moved-notes=same-patient"])
+
+
+@pytest.mark.parametrize("is_one_run", [False, True])
+def test_answer_about_a_removed_number_keeps_another_servers_patient(tmp_path, is_one_run):
+    pages = [
+        build_numbered_export(1, "a.test", "history"),
+        build_renumbered_history("200", "300", host="b.test"),
+    ]
+    assert not prepare_files(tmp_path, pages[0])
+    run_remove(tmp_path, "--patient=200")
+    confirm_one_move(tmp_path, *(pages if is_one_run else pages[1:]))
+    assert read_all_notes(tmp_path) == ["100"]
+    answer_once(tmp_path, "other-patient", *pages)
+    assert read_all_notes(tmp_path) == ["100"]
+
+
+def test_answer_about_a_removed_number_keeps_the_holder_of_a_mistyped_one(tmp_path):
+    store_note(tmp_path, "a", "100")
+    run_remove(tmp_path, "--patient=200")
+    history = build_renumbered_history("100", "200", "300")
+    confirm_one_move(tmp_path, history, build_patient("q", 1, "100"))
+    assert read_all_notes(tmp_path) == ["a"]
+
+
+@pytest.mark.xfail(strict=True, reason="one answer decides every pair of numbers of a Patient")
+def test_changed_number_can_be_confirmed_beside_an_unnamed_server(tmp_path):
+    assert not prepare_files(tmp_path, build_numbered_export(1, None, "history"))
+    store_note(tmp_path, "a", "200")
+    answer_once(tmp_path, "same-patient", build_renumbered_history("200", "300"))
+    assert list_units(tmp_path) == [["100"], ["a", "b"]]
+
+
+@pytest.mark.xfail(strict=True, reason="a former number without notes is not stored")
+def test_removal_of_a_former_number_without_notes_finds_the_patient(tmp_path):
+    assert not prepare_files(tmp_path, build_renumbered_history("100", "200"))
+    run_remove(tmp_path, "--patient=100", "--moved-notes=same-patient")
+    assert read_all_notes(tmp_path) == []
+
+
+@pytest.mark.xfail(strict=True, reason="two exports of one server that undid a merge are the same")
+def test_merged_patient_without_a_number_takes_none_of_another_server(tmp_path):
+    first = [build_patient("p", 1, replaced_by="q"), build_patient("q", 1, "100", replaces="p")]
+    second = [build_note("b"), build_patient("p", 2, "200")]
+    error = prepare_files(tmp_path, build_note("a", "q"), *first, *second)
+    assert error or list_units(tmp_path) == [["a"], ["b"]]
+
+
 def prepare_undated_exports(tmp_path):
     return [
         prepare_files(tmp_path, build_note(number), build_patient("p", 1, number) | {"meta": {}})

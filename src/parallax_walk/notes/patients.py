@@ -247,6 +247,21 @@ class PatientTracker:
         if former_digest and former_digest != digest:
             self._doubtful_links.setdefault((former_digest, digest, link.evidence), link)
 
+    def _discard_unlisted_links(self, current_digests: set[bytes]) -> None:
+        """Call it before `--moved-notes` withdraws a number.
+
+        The question omits a SAME_RESOURCE link without a withdrawn number, so the answer must not
+        apply to it if its former number may be another server's, or is in `current_digests`.
+        """
+        is_withdrawn = self._withdrawals.is_withdrawn
+        for (former_digest, digest, evidence), link in list(self._doubtful_links.items()):
+            if (
+                evidence == LinkEvidence.SAME_RESOURCE
+                and (link.resource_server or former_digest in current_digests)
+                and not any(is_withdrawn((Kind.PATIENT, item)) for item in (former_digest, digest))
+            ):
+                del self._doubtful_links[former_digest, digest, evidence]
+
     def _resolve_doubtful_link(
         self, former_digest: bytes, digest: bytes, link: PatientLink
     ) -> bool:
@@ -442,6 +457,8 @@ class PatientTracker:
         """Merge units and select the splits of new ones. Return the number of merges."""
         links = self._tables.execute("SELECT DISTINCT * FROM links")
         merged_count = sum(self._merge_units(*link) for link in links)
+        current_digests = set(self._resource_numbers.values())
+        self._discard_unlisted_links(current_digests)
         # The notes of such a subject have moved, which must not count as evidence of a merge.
         merged_count += self._resolve_ambiguous_subjects()
         for row in self._list_evidence("restoration"):
@@ -455,7 +472,6 @@ class PatientTracker:
             self._resolve_shared_notes(*row)
         for resource_link in self._merged_resources:
             self._record_resource(resource_link)
-        current_digests = set(self._resource_numbers.values())
         # A merge may withdraw a number of a link that was already considered.
         while link_count := sum(
             self._resolve_doubtful_link(former_digest, digest, link)
