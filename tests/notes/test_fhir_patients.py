@@ -1,5 +1,8 @@
 """With `--patient-system`, a removal finds the notes under every number of a FHIR Patient."""
 
+import contextlib
+import sqlite3
+
 import pytest
 
 from tests.notes.note_files import (
@@ -285,6 +288,22 @@ def test_former_number_without_notes_or_of_another_patient_asks_nothing(tmp_path
     for day in (1, 2):
         assert not prepare_files(tmp_path, build_patient("p", day, f"{day}00"))
     assert not prepare_files(tmp_path, build_patient("p", 3, "300"), build_patient("q", 3, "200"))
+
+
+def test_document_takes_the_latest_number_of_its_server_without_a_merge(tmp_path):
+    resources = [build_note("a", id="a"), *(build_patient("p", day, f"{day}00") for day in (1, 2))]
+    pages = build_pages(True, *resources, host="a.test", bundle_type="searchset")
+    assert not prepare_files(tmp_path, *pages)
+    for number, removed_count in (("100", 0), ("200", 1)):
+        assert run_remove(tmp_path, f"--patient={number}")["removed_count"] == removed_count
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored no record number for a Patient id")
+def test_number_that_changes_in_the_first_export_after_the_upgrade_asks(tmp_path):
+    prepare_files(tmp_path, build_numbered_export(1, "a.test"))
+    with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database, database:
+        database.execute("DELETE FROM identifier_systems")
+    assert prepare_files(tmp_path, build_numbered_export(2, "a.test"))
 
 
 def build_renumbered_history(*numbers, host=None):

@@ -267,3 +267,14 @@ def test_deletion_of_a_document_without_a_stored_server_asks(tmp_path):
     prepare_resources(tmp_path, build_note("a", id="1"))
     deletion = DELETION | {"fullUrl": "https://b.example/DocumentReference/1"}
     assert prepare_resources(tmp_path, wrap_entries(deletion))["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="a Patient's fullUrl need not name the documents' server")
+def test_deletion_beside_only_a_patient_of_another_server_asks(tmp_path):
+    prepare_hosted_document(tmp_path, "a.example", "1")
+    entry = {
+        "fullUrl": "https://b.example/Patient/z",
+        "resource": {"resourceType": "Patient", "id": "z"},
+        "request": {"method": "PUT", "url": "Patient/z"},
+    }
+    assert prepare_resources(tmp_path, wrap_entries(entry, DELETION, type="transaction"))["error"]

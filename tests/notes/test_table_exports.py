@@ -279,6 +279,8 @@ def test_repeated_text_retraction_without_a_version_asks_about_another_note(tmp_
 
 def test_correction_follows_a_text_retraction(tmp_path):
     for note_id, text in ((1, "wrong"), ("", "wrong"), (1, "right"), (1, "wrong")):
+        if text == "right":
+            answer_deletion_once(tmp_path, "keep", [(note_id, text, "")])
         assert prepare_status_rows(tmp_path, (note_id, text, ""))["error"] is None
     assert read_all_notes(tmp_path) == ["right"]
 
@@ -387,3 +389,105 @@ def test_text_retraction_of_format_version_3_erases_no_further_note(tmp_path):
     for _ in range(2):
         assert prepare_status_rows(tmp_path, *rows)["error"] is None
         assert read_all_notes(tmp_path) == ["a"]
+
+
+def prepare_status_files(tmp_path, *files, options=()):
+    """Import one directory. Each file is a list of rows, as in `prepare_status_rows`."""
+    (tmp_path / "parts").mkdir(exist_ok=True)
+    for index, rows in enumerate(files):
+        lines = [f"1,{'' if row[0] else 'Y'},{','.join(map(str, row))}\n" for row in rows]
+        content = "mrn,deleted,note_id,text,changed\n" + "".join(lines)
+        (tmp_path / f"parts/{index}.csv").write_text(content)
+    options = [*STATUS_OPTIONS, "--version-column=changed", *options]
+    return run_unanswered(tmp_path, "parts", None, *options)["error"] or ""
+
+
+def answer_deletion_once(tmp_path, answer, *files):
+    assert "--deleted-notes" in prepare_status_files(tmp_path, *files)
+    assert not prepare_status_files(tmp_path, *files, options=[f"--deleted-notes={answer}"])
+    assert not prepare_status_files(tmp_path, *files)
+
+
+def test_repeated_directory_restores_no_earlier_text_of_a_retracted_note(tmp_path):
+    files = [[(1, "original", "")], [(1, "amended", "")], [("", "amended", "")]]
+    assert not prepare_status_files(tmp_path, *files)
+    answer_deletion_once(tmp_path, "erase", *files)
+    assert read_all_notes(tmp_path) == []
+    answer_deletion_once(tmp_path, "keep", *files, [(1, "corrected", "")])
+    assert read_all_notes(tmp_path) == ["corrected"]
+
+
+@pytest.mark.parametrize(("answer", "expected"), [("keep", ["a"]), ("erase", [])])
+@pytest.mark.parametrize(
+    ("stored_rows", "files"),
+    [
+        ([(1, "a", ""), ("", "a", "")], [[(2, "a", ""), ("", "a", "")]]),
+        ([(1, "a", ""), ("", "a", ""), (2, "a", "")], [[(2, "a", ""), ("", "a", "")]]),
+        ([(1, "a", 1), (2, "a", 2)], [[("", "a", 5)], [("", "a", 5)]]),
+    ],
+)
+def test_second_text_retraction_asks_once(tmp_path, stored_rows, files, answer, expected):
+    prepare_status_rows(tmp_path, *stored_rows)
+    answer_deletion_once(tmp_path, answer, *files)
+    assert read_all_notes(tmp_path) == expected
+
+
+@pytest.mark.parametrize(("answer", "expected"), [("keep", ["a"]), ("erase", [])])
+def test_second_text_retraction_in_descending_order_asks(tmp_path, answer, expected):
+    rows = [("", "a", 4), (2, "a", 3), ("", "a", 2), (1, "a", 1)]
+    assert "--deleted-notes" in prepare_status_files(tmp_path, rows)
+    assert not prepare_status_files(tmp_path, rows, options=[f"--deleted-notes={answer}"])
+    assert read_all_notes(tmp_path) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the retraction is stored for an arbitrary match")
+def test_replaced_directory_keeps_either_note_after_a_text_retraction(tmp_path):
+    for note_id in (1, 2):
+        (site := tmp_path / str(note_id)).mkdir()
+        prepare_status_rows(site, ("", "a", 2), (1, "a", 1), (2, "a", 1))
+        (site / "out").rename(site / "old")
+        error = prepare_status_rows(site, (note_id, "a", 1), (3, "b", 1))["error"]
+        assert error or read_all_notes(site) == ["a", "b"]
+
+
+def test_text_retraction_under_a_changed_number_erases_no_further_note(tmp_path):
+    rows = [("", 1, "a", 1), ("", 2, "a", 1), ("", 3, "b", 1), ("Y", "", "a", 2)]
+    for number in (1, 7, 7):
+        report = prepare_rows(
+            tmp_path,
+            *((number, *row) for row in rows),
+            header=("mrn", "deleted", "note_id", "text", "changed"),
+            options=[*STATUS_OPTIONS, "--version-column=changed"],
+        )
+        assert (report["error"], sorted(read_all_notes(tmp_path))) == (None, ["a", "b"])
+
+
+def test_older_single_note_file_does_not_hide_a_lost_status_field(tmp_path):
+    (tmp_path / "parts").mkdir()
+    options = ["--status-column=active", "--current-status=Y", "--retracted-status="]
+    for index, fields in enumerate([{"active": "Y"}, {}]):
+        (tmp_path / f"parts/{index}.json").write_text(json.dumps(build_record(1, **fields)))
+        error = run_unanswered(tmp_path, "parts", None, *options)["error"]
+        assert ("--deleted-notes erase" in (error or "")) == bool(index)
+    assert read_all_notes(tmp_path) == ["n1"]
+
+
+@pytest.mark.xfail(strict=True, reason="a repetition of the first retraction is the same")
+def test_equal_text_retraction_of_a_later_run_erases_the_second_note(tmp_path):
+    prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1), ("", "a", 5))
+    assert prepare_status_rows(tmp_path, ("", "a", 5))["error"] or not read_all_notes(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="a new retraction of the kept note is the same")
+def test_answer_about_a_text_retraction_without_a_version_is_remembered(tmp_path):
+    prepare_status_rows(tmp_path, (1, "a", ""), ("", "a", ""), (2, "a", ""))
+    answer_deletion_once(tmp_path, "keep", [("", "a", ""), (2, "a", "")])
+
+
+@pytest.mark.xfail(strict=True, reason="the other field may be the renamed status")
+def test_sparse_json_is_accepted_beside_a_file_of_deletions(tmp_path):
+    (tmp_path / "parts").mkdir()
+    records = [build_record(1, ward="a"), build_record(2, ward="a")]
+    (tmp_path / "parts/1.jsonl").write_bytes(encode_json_lines(records))
+    (tmp_path / "parts/2.jsonl").write_text(json.dumps({"mrn": 1, "note_id": 1, "deleted": "Y"}))
+    assert run_prepare(tmp_path, "parts", None, *STATUS_OPTIONS)["error"] is None

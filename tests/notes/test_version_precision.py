@@ -82,6 +82,24 @@ def test_new_text_with_a_coarser_time_than_its_retraction_asks_once(tmp_path, an
     assert read_all_notes(tmp_path) == ["z"]
 
 
+def test_coarse_correction_with_another_patients_retracted_text_asks(tmp_path):
+    assert not prepare_note(tmp_path, "2027-01-01", "final")
+    for version, status in (("2027-01-01", "final"), ("2027-01-02", RETRACTED)):
+        assert not prepare_note(tmp_path, version, status, text="b", note_id=3, patient_id=3)
+    assert not prepare_note(tmp_path, TIME, RETRACTED)
+    assert "--deleted-notes" in prepare_note(tmp_path, DATE, "final", text="b")
+    assert not prepare_note(tmp_path, DATE, "final", "--deleted-notes=keep", text="b")
+    assert read_all_notes(tmp_path) == ["b", "z"]
+
+
+@pytest.mark.xfail(strict=True, reason="--ignore-versions does not apply to stored retractions")
+def test_remedy_for_a_wrong_hour_format_corrects_a_retraction(tmp_path):
+    prepare_note(tmp_path, "5 12:30 AM", RETRACTED, "--version-format=%d %H:%M AM")
+    options = ["--version-format=%d %I:%M %p", "--replace-answers", "--ignore-versions"]
+    prepare_note(tmp_path, "5 9:00 AM", "final", *options, text="b")
+    assert read_all_notes(tmp_path) == ["b", "z"]
+
+
 def test_remedy_for_a_wrong_hour_format_corrects_stored_times(tmp_path):
     assert not prepare_note(tmp_path, "5 12:30 AM", "final", "--version-format=%d %H:%M AM")
     arguments = [tmp_path, "5 12:30 AM", "final", "--replace-answers"]

@@ -28,7 +28,13 @@ from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.text_forms import select_text_form
 from parallax_walk.notes.truncated_rows import TruncatedRows
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
-from parallax_walk.notes.undated_deletions import UndatedDeletions, is_document_kept
+from parallax_walk.notes.undated_deletions import (
+    UndatedDeletions,
+    encode_text_retraction_key,
+    is_document_kept,
+    is_kept_after_text_retraction,
+    is_unordered_text_retraction,
+)
 from parallax_walk.notes.unreadable_versions import UNREADABLE_REASON, UnreadableVersions
 from parallax_walk.notes.version_precision import VersionPrecision
 from parallax_walk.notes.withdrawal_filter import WithdrawalFilter, is_double_entry_kept
@@ -38,7 +44,7 @@ _ANY_MATCH = """
 SELECT 1 FROM notes WHERE id_digest = ?1
 UNION ALL SELECT 1 FROM notes WHERE text_digest = ?2
 UNION ALL SELECT 1 FROM units WHERE digest = ?2
-UNION ALL SELECT 1 FROM retractions WHERE digest IN (?3, ?4, ?5) LIMIT 1"""
+UNION ALL SELECT 1 FROM retractions WHERE digest IN (?3, ?4, ?5, ?6) LIMIT 1"""
 
 
 @dataclass
@@ -79,7 +85,9 @@ class NoteImporter:
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
-        self._precision = VersionPrecision(self._retractions, skips_bad_rows, self._is_moved)
+        self._precision = VersionPrecision(
+            self._retractions, skips_bad_rows, self._is_moved, self._patients.find_patient
+        )
         self._replacements = Replacements(withdrawals, self._retractions, self._patients)
         self._unreadable_versions = UnreadableVersions(self._tables)
         self._truncated_rows = TruncatedRows(self._tables)
@@ -226,7 +234,8 @@ class NoteImporter:
         if self._retractions.precedes_text_retraction(record, text_digest):
             return False
         retractions = self._retractions.list_digests(record, id_digest, text_digest)
-        matches = self._tables.execute(_ANY_MATCH, (id_digest, text_digest, *retractions))
+        marker = encode_text_retraction_key(id_digest or b"")
+        matches = self._tables.execute(_ANY_MATCH, (id_digest, text_digest, *retractions, marker))
         return matches.fetchone() is None
 
     def _find_by_id(
@@ -427,6 +436,8 @@ class NoteImporter:
     ) -> None:
         tables, patient = self._tables, self._patients.find_patient(record.patient_id)
         is_repeated = id_digest is None and self._retractions.has_text_retraction(record, digest)
+        if id_digest is None:
+            self._retractions.mark_multiple_retractions(record, digest)
         is_new = self._record_retraction(record, stored, id_digest, digest)
         if stored is None and (patient or record.patient_id is None):
             text_unit = tables.find_unit("digest = ?", digest)
@@ -457,7 +468,8 @@ class NoteImporter:
         else:
             self._record_retraction(record, stored, stored.id_digest, digest)
             if stored.id_digest is not None:
-                self._retractions.increment_match_count(record, digest)
+                self._retractions.increment_match_count(record, stored)
+                self._deletions.record_text_retraction(record, stored)
         self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
@@ -471,17 +483,30 @@ class NoteImporter:
     ) -> bool:
         """Whether `stored` stays, because `record`, without an identifier, meant another note."""
         occurrence_count, match_count = self._retractions.count_occurrence(record, text_digest)
-        if not is_repeated or stored is None or stored.id_digest is None:
+        if stored is None or stored.id_digest is None:
             return False
+        # Unlike `match_count`, it does not depend on the record number.
+        other_match_count = self._retractions.count_other_matches(record, stored)
+        if not (is_repeated or other_match_count):
+            return False
+        match_count = max(match_count, other_match_count)
         query = "SELECT 1 FROM repeated WHERE note_id = ?"
-        if (
+        may_be_repetition = (
             (record.version is None or not match_count)
-            and compare_record(record, stored.version) >= 0
             and occurrence_count <= max(match_count, 1)
             and stored.note_id <= self._last_old_note_id
             and not self._tables.writer.read_integer(query, stored.note_id)
-        ):
-            return is_document_kept(record, "a repeated retraction without an identifier")
+        )
+        may_be_new_retraction = occurrence_count <= match_count and (
+            self._retractions.has_match_in_other_file(record, text_digest)
+            or (not other_match_count and compare_record(record, stored.version) == 0)
+        )
+        is_ambiguous = may_be_repetition or may_be_new_retraction
+        if is_ambiguous and compare_record(record, stored.version) >= 0:
+            is_kept = is_document_kept(record, "a repeated retraction without an identifier")
+            if is_kept:
+                self._retractions.write_other_matches(record, stored, max(match_count, 1))
+            return is_kept
         return occurrence_count <= match_count
 
     def _record_retraction(
@@ -491,9 +516,8 @@ class NoteImporter:
         note_row, text_row, label_row = self._retractions.list_digests(record, id_digest, digest)
         row = label_row if record.status == NoteStatus.RESTRICTED else note_row
         # Without versions, no correction could follow a retraction of every text of the note.
-        is_unordered = record.version is None and not (stored and stored.version)
-        names_text_only = record.note_id is None and record.status == NoteStatus.RETRACTED
-        row = text_row if _retracts_text_only(record) or (names_text_only and is_unordered) else row
+        if _retracts_text_only(record) or is_unordered_text_retraction(record, stored):
+            row = text_row
         is_new = self._retractions.add_retraction(record, row, stored)
         self._precision.record_retraction(record, row, None if self._ignores_versions else stored)
         return is_new
@@ -512,7 +536,7 @@ class NoteImporter:
             if self._deletions.is_deleted(record, id_digest, stored):
                 return True
             if stored is None and self._retractions.apply_text_retraction(
-                record, id_digest, text_digest
+                record, id_digest, text_digest, is_kept_after_text_retraction
             ):
                 return True
             self._deletions.review_retraction(record, id_digest)
@@ -524,6 +548,14 @@ class NoteImporter:
         ):
             return True
         if not self._retractions.lift_retractions(record, digests, self._restores_withdrawn):
+            return True
+        if (
+            id_digest
+            and stored is None
+            and self._deletions.precedes_retracted_text(
+                record, id_digest, digests[1], self._restores_withdrawn
+            )
+        ):
             return True
         if stored and self._retractions.is_truncated_by_draft(record, stored):
             return True

@@ -7,7 +7,7 @@ from parallax_walk.notes.formats.rows import SourceNote
 from parallax_walk.notes.note import NoteStatus
 
 OMITTED_STATUS_REASON = (
-    "no object of this export has the status field, and the empty status retracts a note; correct "
+    "no object of this file has the status field, and the empty status retracts a note; correct "
     "the export, or pass --deleted-notes erase if all its notes are retracted, or "
     "--status-column '' in a separate run if its source has no status"
 )
@@ -15,7 +15,7 @@ OMITTED_STATUS_REASON = (
 
 @dataclass
 class OmittedStatuses:
-    """Valid for one export. `location` is that of its first note that an omission retracts."""
+    """Valid for one file. `location` is that of its first note that an omission retracts."""
 
     has_status_field: bool = False
     location: tuple[Path, str] | None = None

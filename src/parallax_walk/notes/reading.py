@@ -102,7 +102,6 @@ class SourceReader:
         self._history_links: list[tuple[tuple[str, tuple[int, int]], PatientLink]] = []
         # Files with one note each count as one export.
         self._single_note_sources: set[SourceAnswers] = set()
-        self._single_note_statuses = OmittedStatuses()
 
     def count_unread_rows(self) -> int:
         """Count the bad rows so far that may stand for a note, unlike a total or a header."""
@@ -122,7 +121,6 @@ class SourceReader:
                 yield from self._read_file(path, fragments, read_bytes, total_bytes)
                 read_bytes += size
             self._check_inherited_answers()
-            self._check_omitted_statuses(self._single_note_statuses)
             yield from self._list_current_links()
             for path, row in fragments.join_notes():
                 if record := self._convert_row(path, row):
@@ -218,7 +216,7 @@ class SourceReader:
     ) -> Iterator[SourceRecord]:
         position, note_count = None, 0
         sources: set[SourceAnswers] = set()
-        statuses, last_note = OmittedStatuses(), None
+        statuses = OmittedStatuses()
         try:
             with open_source_file(path) as file:
                 for row_index, row in enumerate(read_source(path, file, self._options)):
@@ -245,7 +243,7 @@ class SourceReader:
                     if isinstance(row, SourceNote):
                         note_count += 1
                         sources.add(row.answers)
-                        statuses.add_row(path, last_note := row)
+                        statuses.add_row(path, row)
                         self._first_locations.setdefault(row.answers, (path, position))
                     if isinstance(row, SourceNote) and row.line_number is not None:
                         self.report.joined_row_count += 1
@@ -258,11 +256,10 @@ class SourceReader:
             self.report.failed_file_count += 1
             position = error.position or (f"after {position}" if position else "file")
             self._record_problem(path, position, str(error), is_fatal=True)
-        if last_note and note_count == 1:
+        self._check_omitted_statuses(statuses)
+        if note_count == 1:
             self._single_note_sources |= sources
-            self._single_note_statuses.add_row(path, last_note)
         else:
-            self._check_omitted_statuses(statuses)
             self._options.answers.confirm_inheritance(sources)
 
     def _convert_row(self, path: Path, row: SourceNote | BadRow) -> NoteRecord | None:

@@ -1,6 +1,7 @@
 """Remembers retracted and replaced notes, so that an older export does not bring them back."""
 
 from collections import Counter
+from collections.abc import Callable
 from typing import cast
 
 from parallax_walk.notes.answers import UncertainSourcesError
@@ -27,7 +28,10 @@ _KEPT_INFIX = b"kept"
 _ROW_COUNT_SUFFIX = b"row lines"
 # This is between the digest and the version of a retraction without an identifier. Instead of a
 # version, the row has the number of notes with an identifier that the retraction has matched.
+# Each note that remained beside a match has a copy under the digests of its identifier and text.
 _MATCH_COUNT_INFIX = b"matches"
+# This row marks a patient's text with several retractions that have a version and no identifier.
+_MULTIPLE_SUFFIX = b"multiple"
 
 
 class Retractions:
@@ -39,6 +43,8 @@ class Retractions:
         self._file_indices: dict[bytes, int] = {}
         # The number of equal retractions without an identifier, by file index and match count key.
         self._occurrence_counts: Counter[tuple[int, bytes]] = Counter()
+        # By match count key, the index of the first file of this run in which it matched a note.
+        self._match_file_indices: dict[bytes, int] = {}
 
     def list_digests(
         self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
@@ -113,21 +119,38 @@ class Retractions:
         return any(compare_record(record, version) < 0 for version in self.read_versions(digest))
 
     def apply_text_retraction(
-        self, record: NoteRecord, id_digest: bytes, text_digest: bytes
+        self,
+        record: NoteRecord,
+        id_digest: bytes,
+        text_digest: bytes,
+        is_kept: Callable[[NoteRecord], bool],
     ) -> bool:
-        """Return whether `record` is the first match of a later retraction of its text."""
+        """Return whether a later retraction of its text matches `record`.
+
+        After the first match, `is_kept` decides if the text has several retractions.
+        """
         if not self.precedes_text_retraction(record, text_digest):
             return False
         digest, *_ = self.list_digests(record, None, text_digest)
         [version] = self.read_versions(digest)
         key = _encode_match_key(digest, version)
-        if self._read_match_count(key) or any(
-            compare_record(record, other) <= 0 for other in self.read_versions(id_digest)
-        ):
+        if any(compare_record(record, other) <= 0 for other in self.read_versions(id_digest)):
             return False
-        self.write_version(key, b"1")
+        if not self._read_match_count(key):
+            self.write_version(key, b"1")
+        elif not self.read_versions(digest + _MULTIPLE_SUFFIX) or is_kept(record):
+            return False
         self.write_version(id_digest, version)
         return True
+
+    def mark_multiple_retractions(self, record: NoteRecord, text_digest: bytes) -> None:
+        """Call it before `add_retraction` for a `record` without an identifier."""
+        digest, *_ = self.list_digests(record, None, text_digest)
+        if record.version and any(
+            digest in self._file_indices or compare_record(record, version)
+            for version in self.read_versions(digest)
+        ):
+            self.write_version(digest + _MULTIPLE_SUFFIX, None)
 
     def has_text_retraction(self, record: NoteRecord, text_digest: bytes) -> bool:
         """Whether `record`, a retraction without an identifier, is no later than a stored one."""
@@ -140,9 +163,34 @@ class Retractions:
         self._occurrence_counts[record.file_index, key] += 1
         return self._occurrence_counts[record.file_index, key], self._read_match_count(key)
 
-    def increment_match_count(self, record: NoteRecord, text_digest: bytes) -> None:
+    def increment_match_count(self, record: NoteRecord, match: StoredNote) -> None:
+        key = self._get_match_key(record, match.text_digest)
+        self._match_file_indices.setdefault(key, record.file_index)
+        match_count = max(self._read_match_count(key), self.count_other_matches(record, match))
+        self.write_version(key, b"%d" % (match_count + 1))
+        self.write_other_matches(record, match, match_count + 1)
+        digest = (match.id_digest or b"") + match.text_digest
+        self.delete_row(_encode_match_key(digest, record.version))
+
+    def write_other_matches(self, record: NoteRecord, note: StoredNote, match_count: int) -> None:
+        """Store `match_count` for each identified note with the unit and the text of `note`."""
+        for (id_digest,) in self._tables.execute(
+            """SELECT id_digest FROM notes
+            WHERE text_digest = ? AND unit_id = ? AND +id_digest IS NOT NULL""",
+            (note.text_digest, note.unit_id),
+        ).fetchall():
+            note_key = _encode_match_key(id_digest + note.text_digest, record.version)
+            self.write_version(note_key, b"%d" % match_count)
+
+    def count_other_matches(self, record: NoteRecord, note: StoredNote) -> int:
+        """Return the match count of `record` at its last match while `note` was stored, or 0."""
+        digest = (note.id_digest or b"") + note.text_digest
+        return self._read_match_count(_encode_match_key(digest, record.version))
+
+    def has_match_in_other_file(self, record: NoteRecord, text_digest: bytes) -> bool:
+        """Whether a retraction equal to `record` erased a note in another file of this run."""
         key = self._get_match_key(record, text_digest)
-        self.write_version(key, b"%d" % (self._read_match_count(key) + 1))
+        return self._match_file_indices.get(key, record.file_index) != record.file_index
 
     def _get_match_key(self, record: NoteRecord, text_digest: bytes) -> bytes:
         digest, *_ = self.list_digests(record, None, text_digest)

@@ -4,7 +4,7 @@ import time
 
 from parallax_walk.notes.answers import require_answer
 from parallax_walk.notes.digests import hash_text
-from parallax_walk.notes.note import NoteRecord
+from parallax_walk.notes.note import NoteRecord, NoteStatus
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import DeletedNotes, Question
 from parallax_walk.notes.tables import StoredNote
@@ -16,6 +16,8 @@ _IMPORT_TIME_SUFFIX, _RECREATED_SUFFIX = b"deleted", b"recreated"
 _PRECEDING_VERSION_SUFFIX = b"preceding"
 # This row has the latest version that a history lists below a deletion without a time.
 _DELETED_VERSION_SUFFIX = b"deleted version"
+# This row marks a note that a retraction with neither an identifier nor a version has erased.
+_TEXT_RETRACTION_SUFFIX = b"text retraction"
 
 
 class UndatedDeletions:
@@ -139,10 +141,42 @@ class UndatedDeletions:
         else:
             retractions.write_version(digest, record.version)
 
+    def record_text_retraction(self, record: NoteRecord, stored: StoredNote) -> None:
+        """Call it when `record`, without an identifier, retracts `stored`."""
+        if stored.id_digest and is_unordered_text_retraction(record, stored):
+            self._retractions.write_version(encode_text_retraction_key(stored.id_digest), None)
+
+    def precedes_retracted_text(
+        self, record: NoteRecord, id_digest: bytes, text_row: bytes, is_forced: bool
+    ) -> bool:
+        """Ask whether the current `record` corrects a note that was retracted by another text."""
+        retractions, digest = self._retractions, encode_text_retraction_key(id_digest)
+        if not retractions.read_versions(digest):
+            return False
+        if is_forced or is_kept_after_text_retraction(record):
+            retractions.delete_row(digest)
+            return False
+        retractions.write_version(text_row, None)
+        return True
+
     def check_answers(self) -> None:
         """Call it after the last row. Require an answer for a row that no retraction followed."""
         for record in self._unordered_records.values():
             is_document_kept(record)
+
+
+def encode_text_retraction_key(id_digest: bytes) -> bytes:
+    return id_digest + _TEXT_RETRACTION_SUFFIX
+
+
+def is_unordered_text_retraction(record: NoteRecord, stored: StoredNote | None) -> bool:
+    """Whether `record` is a retraction without an identifier, and both lack a version."""
+    is_unordered = record.version is None and not (stored and stored.version)
+    return is_unordered and record.note_id is None and record.status == NoteStatus.RETRACTED
+
+
+def is_kept_after_text_retraction(record: NoteRecord) -> bool:
+    return is_document_kept(record, "a retraction without an identifier")
 
 
 def is_document_kept(

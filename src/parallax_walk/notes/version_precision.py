@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.note import NoteRecord, NoteStatus
 from parallax_walk.notes.retractions import Retractions, compare_record
-from parallax_walk.notes.tables import StoredNote
+from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.undated_deletions import is_document_kept
 from parallax_walk.notes.versions import TimeVersion, Version
 
@@ -27,8 +27,9 @@ class VersionPrecision:
         retractions: Retractions,
         skips_bad_rows: bool,
         is_moved: Callable[[NoteRecord, StoredNote], bool],
+        find_patient: Callable[[str | None], Unit | None],
     ) -> None:
-        self._is_moved = is_moved
+        self._is_moved, self._find_patient = is_moved, find_patient
         self._retractions, self._skips_bad_rows = retractions, skips_bad_rows
 
     def precedes_note(self, record: NoteRecord, text_digest: bytes, stored: StoredNote) -> bool:
@@ -84,7 +85,8 @@ class VersionPrecision:
     ) -> bool:
         """Return whether `record` follows the retraction at `version`, and if so, lift that."""
         retractions, erased_digest = self._retractions, digest + _ERASED_INFIX + text_digest
-        is_retracted_text = retractions.list_identified_texts(text_digest, None)
+        patient = self._find_patient(record.patient_id)
+        is_retracted_text = retractions.list_identified_texts(text_digest, patient)
         later_versions = retractions.read_versions(erased_digest)
         if is_retracted_text or any(compare_record(record, item) < 0 for item in later_versions):
             return False
