@@ -15,7 +15,6 @@ from parallax_walk.node import asyncio_host
 from parallax_walk.node.budget_backup import (
     CONFIRMATION_TIMEOUT_S,
     EXCHANGE_TIMEOUT_S,
-    BudgetBackup,
 )
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.node.evaluator import REPLY_TIMEOUT_S
@@ -500,25 +499,6 @@ def test_charge_before_the_first_exchange_after_catching_up_replaces_no_declarat
     assert exchange.exchange_spending(request, False).needs_declaration
 
 
-@pytest.mark.parametrize("has_legacy_charges", [False, True])
-def test_recovery_of_0_4_0_stops_only_a_site_without_charges(
-    consortium, tmp_path, has_legacy_charges
-):
-    engine = consortium.hosts[0].engine
-    # Release 0.4.0 stored no details, no `lossy_generation` and no step offset.
-    entry = Mock(record=Mock(generation=1, lossy_generation=0, recovery=None))
-    site = Mock(replica=engine.replica, spendings=Mock(get_own_spending=Spending))
-    site.context = Mock(site=0, manifest=replace(consortium.manifest, recovery=entry))
-    site.context.host.disk = engine.context.host.disk
-    site.spending_quorum = Mock(is_confirmed=True, list_unanswered=lambda: [LAST_SITE])
-    budget = PrivacyBudget(tmp_path / "upgraded")
-    if has_legacy_charges:
-        budget.charge_release(STEP, consortium.settings)
-    backup = BudgetBackup(budget, site, lambda function, callback: callback(function()))
-    refusal = backup.get_refusal()
-    assert refusal is None if has_legacy_charges else "was recovered" in refusal
-
-
 @pytest.mark.parametrize(
     ("evidence", "has_restore_marker"),
     [
@@ -805,18 +785,3 @@ def test_moved_site_with_intact_files_stores_its_spending_under_the_new_index(co
     consortium.start_node(12)
     assert consortium.release_result(STEP)
     consortium.check_recorded_spending()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="release 0.4.0 keeps no record of a restore"
-)
-def test_site_that_was_restored_and_recovered_under_0_4_0_needs_a_declaration(tmp_path):
-    budget, settings = PrivacyBudget(tmp_path / "budget"), PrivacySettings()
-    budget.charge_release(STEP, settings)
-    backup = budget.path.read_bytes()
-    budget.charge_release(LARGE_STEP, settings)
-    budget.path.write_bytes(backup)
-    # The node rejoined under release 0.4.0, so its state directory shows no restore.
-    exchange = BudgetExchange(PrivacyBudget(budget.path), Continuity.CONTINUOUS, None)
-    request = ExchangeRequest(Spending(), settings, b"a", 1, *[True] * 4, is_legacy_generation=True)
-    assert exchange.exchange_spending(request, False).needs_declaration

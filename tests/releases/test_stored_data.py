@@ -129,6 +129,10 @@ def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
         cluster = StoredCluster(tmp_path)
         try:
             await cluster.start_nodes()
+            # Every fixture contains a recovery, so the upgrade steps require a declaration.
+            for site_id in cluster.site_ids:
+                options = ("--training-percent", 0, "--held-out-percent", 0)
+                run_command("site", "declare-budget", cluster.get_config_path(site_id), *options)
             for site_id in cluster.site_ids:
                 await cluster.wait_for_update(site_id)
             await cluster.apply_change("set", "walk.publish_interval_s=2")

@@ -27,6 +27,15 @@ def get_lossy_generation(manifest: Manifest) -> int:
     return max(generations, default=0)
 
 
+def get_legacy_generation(manifest: Manifest) -> int:
+    """Return the generation of the newest recovery by a release before 0.5.0, or 0."""
+    records = (history.entry.record for history in manifest.recovery_histories)
+    return max(
+        (item.recovery.legacy_generation if item.recovery else item.generation for item in records),
+        default=0,
+    )
+
+
 def list_possible_histories(
     manifest: Manifest, record: Record, recovery_id: RecoveryId | None = None
 ) -> list[RecoveryHistory]:

@@ -10,7 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from parallax_walk.config.manifest import Manifest
-from parallax_walk.config.recovery_histories import get_lossy_generation
+from parallax_walk.config.recovery_histories import get_legacy_generation, get_lossy_generation
 from parallax_walk.engine.site import SiteEngine
 from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
@@ -107,6 +107,8 @@ class BudgetBackup:
         if self.storage_error is not None or (result := self._result) is None:
             return self.storage_error
         if result.needs_declaration:
+            if result.is_restore_assumed:
+                return result.status.error
             cause = "the consortium was recovered since"
             if self._context.manifest.sites[self._context.site].move_count:
                 cause = f"`reconcile` gave this site a new index or {cause}"
@@ -219,7 +221,7 @@ class BudgetBackup:
             is_confirmed=self._quorum.is_confirmed,
             has_all_replies=not self._quorum.list_unanswered(),
             has_lost_state=self._has_lost_state,
-            is_legacy_generation=not (step_offset or site.move_count),
+            legacy_generation=get_legacy_generation(self._context.manifest),
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

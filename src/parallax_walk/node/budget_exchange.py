@@ -33,8 +33,8 @@ class ExchangeRequest(NamedTuple):
     has_all_replies: bool
     # Whether the replica has lacked its own state, which a certificate can reveal after the start.
     has_lost_state: bool = False
-    # Whether `generation` is that of a recovery before release 0.5.0.
-    is_legacy_generation: bool = False
+    # The generation of the newest recovery by a release before 0.5.0, or 0.
+    legacy_generation: int = 0
 
 
 class ExchangeResult(NamedTuple):
@@ -44,6 +44,8 @@ class ExchangeResult(NamedTuple):
     has_restored_costs: bool
     has_missing_steps: bool
     needs_declaration: bool
+    # If this is set, `status.error` has the cause and the remedy.
+    is_restore_assumed: bool
     needs_all_replies: bool
     has_combinable_runs: bool
     # If this is set, the other fields describe a history that could not be stored.
@@ -93,6 +95,7 @@ class BudgetExchange:
             has_restored_costs,
             history.missing_step_count > 0,
             _needs_declaration(history, request) and not history.has_rejected_declaration,
+            history.is_restore_assumed,
             history.needs_all_replies and not history.has_rejected_declaration,
             bool(find_combinable_runs(history, request.known)),
             write_error,
@@ -127,14 +130,19 @@ def _verify_history(history: History, request: ExchangeRequest) -> None:
     # Files that `site init` has just created look like those of a site that never released.
     # A charge can precede this exchange. Only those of run 0, before release 0.5.0, are evidence.
     is_unused = not history.verified_run_id and all(run_id for run_id, _ in history.charges)
+    # Releases before 0.5.0 kept no record of a restore, so no files can show that there was none.
+    if _get_generation(history, request) < min(request.legacy_generation, request.generation):
+        if history.run_id == history.verified_run_id:
+            history.start_run()
+        history.legacy_recovery_run_id = history.run_id
+    elif is_unused and _has_new_recovery(history, request):
+        history.restored_run_id = history.run_id
     # The copy in memory is outdated if a backup had it, or if the site ran on another machine.
     has_lost_state = history.lost_state_run_id > history.verified_run_id
-    if (is_unused or has_lost_state) and _has_new_recovery(history, request):
+    if has_lost_state and _has_new_recovery(history, request):
         history.restored_run_id = history.run_id
     # A reboot can hide a disk image, whose releases no quorum need know after a recovery.
-    # Releases before 0.5.0 recorded no generation, so an upgrade makes their recoveries look new.
-    is_unverified = not (history.is_verified or request.is_legacy_generation)
-    if is_unverified and _has_new_recovery(history, request):
+    if not history.is_verified and _has_new_recovery(history, request):
         history.recovered_run_id = history.run_id
     # Until a site has rejoined, a recovery may still follow.
     is_complete = request.has_rejoined and request.is_confirmed

@@ -120,6 +120,8 @@ class RecoveryDetails(Extensible, frozen=True):
     reconciled_generation: int = 0
     # The serial of the rollback or import order that this recovery dropped, or 0.
     dropped_order_serial: int = 0
+    # The generation of the newest earlier recovery by a release before 0.5.0, or 0.
+    legacy_generation: int = 0
 
 
 class Header(Extensible, frozen=True):

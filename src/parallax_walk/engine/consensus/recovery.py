@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.adapter.linear_hash import is_linear_hash
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.recovery_histories import (
+    get_legacy_generation,
     get_lossy_generation,
     is_history_ambiguous,
     list_recovery_ids,
@@ -316,6 +317,7 @@ def _create_choices(
 ) -> RecoveryDetails:
     """Return details that keep the history of `manifest.recovery` and of `records`."""
     choices = (manifest.recovery.record.recovery if manifest.recovery else None) or NO_CHOICES
+    choices = replace(choices, legacy_generation=get_legacy_generation(manifest))
     if histories := manifest.recovery_histories:
         choices = replace(choices, earlier_recovery_ids=list_recovery_ids(histories[0]))
     if manifest.conflicting_recoveries:

@@ -246,6 +246,13 @@ class PrivacyBudget:
                 "predates a restore or the current limit, so the site neither trains nor reports; "
                 "run `parallax site declare-budget` again"
             )
+        if history.is_restore_assumed:
+            return (
+                "the spent privacy budget is unknown: a release before 0.5.0 recovered the "
+                f"consortium and did not record whether {self.path} was restored, so the site "
+                "neither trains nor reports; run `parallax site declare-budget` once, with 0 if "
+                "this site has never lost or restored its budget files"
+            )
         if history.needs_all_replies:
             cause = "reboot and a recovery"
             if history.is_restored:

@@ -98,6 +98,8 @@ class History(msgspec.Struct):
     # `Spending.generation` by genesis hash, because the files outlive a consortium.
     generations: dict[bytes, int] = {}
     example_share: ExampleShare = ExampleShare()
+    # The last run in which no declaration covered a recovery by a release before 0.5.0.
+    legacy_recovery_run_id: int = 0
 
     @property
     def data_position(self) -> int:
@@ -137,13 +139,19 @@ class History(msgspec.Struct):
 
     @property
     def is_restored(self) -> bool:
-        """Whether the files have gone back, and nothing bounds what they lost."""
-        return self.restored_run_id > self.verified_run_id and not self.is_declared
+        """Whether a restore is detected or assumed, and nothing bounds what the files lost."""
+        run_id = max(self.restored_run_id, self.legacy_recovery_run_id)
+        return run_id > self.verified_run_id and not self.is_declared
+
+    @property
+    def is_restore_assumed(self) -> bool:
+        """Whether `is_restored` holds only because of a recovery by a release before 0.5.0."""
+        return self.is_restored and self.restored_run_id <= self.verified_run_id
 
     @property
     def needs_all_replies(self) -> bool:
         """Whether a single member may know of a release that the files and a quorum lack."""
-        run_id = max(self.restored_run_id, self.recovered_run_id)
+        run_id = max(self.restored_run_id, self.legacy_recovery_run_id, self.recovered_run_id)
         return run_id > self.verified_run_id and not self.is_declared
 
     @property
