@@ -13,4 +13,5 @@ trainable site has a faster disk. The same 180 s run went from 84 saves to 156, 
 
 **What remains.** Only the state directory's disk is measured. A slow budget file or copy on another disk delays every round.
 
-**Tests.** `tests/training/test_slow_budget_disk.py` and `tests/engine/test_private_disk_faults.py`.
+**Tests.** `tests/training/test_slow_budget_disk.py` and `tests/engine/test_private_disk_faults.py`, whose expected failure
+shows what remains.

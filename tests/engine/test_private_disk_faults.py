@@ -1,7 +1,11 @@
 """Slow and failed disks in a walk with privacy."""
 
+from functools import partial
+
+import pytest
 from msgspec.structs import replace
 
+from parallax_walk.engine import timeouts
 from parallax_walk.protocol.spending import Account, Spending
 from tests.engine.test_disk_faults import count_events, delay_writes
 from tests.simulator.scripted import ScriptedSimulation
@@ -43,3 +47,25 @@ def test_costs_share_one_callback_while_the_disk_has_failed():
     for cost in range(1, 50):
         engine.spendings.announce_spending(Spending(1, {(1, Account(4, "training")): float(cost)}))
     assert len(writer._callbacks) == callback_count + 1
+
+
+def test_hung_disk_ends_a_visit_that_waits_for_its_charge():
+    simulation = create_private_simulation()
+    simulation.hosts[1].trainer.start_visit = lambda *_: None
+    visit_count = count_events(simulation, 1, "visit_started")
+    simulation.machines[1].disk_slowdown = 1e9
+    simulation.loop.run_for(5)
+    assert count_events(simulation, 1, "visit_started") == visit_count + 1
+    simulation.wait_for_saves(3, timeout_s=timeouts.WRITE_TIMEOUT_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the state disk is measured")
+def test_slow_budget_disk_alone_takes_less_than_a_third_of_the_walk_time():
+    simulation, charge_s, duration_s = create_private_simulation(), 10.0, 60.0
+    host = simulation.hosts[1]
+    host.trainer.start_visit = partial(
+        simulation.loop.call_later, charge_s, host, host.trainer.start_visit
+    )
+    visit_count = count_events(simulation, 1, "visit_started")
+    simulation.loop.run_for(duration_s)
+    assert (count_events(simulation, 1, "visit_started") - visit_count) * charge_s < duration_s / 3

@@ -127,7 +127,9 @@ class Turn:
                 self._replace_weights(weights, base, Outcome(Kind.MEMBERSHIP))
             elif self._builder.has_pending_change(chain):
                 self._outcome = Outcome(Kind.MEMBERSHIP)
-        elif not context.host.trainer.is_ready() and not self._lookahead.has_result:
+        elif context.disk.is_hung or not (
+            context.host.trainer.is_ready() or self._lookahead.has_result
+        ):
             self._outcome = Outcome(Kind.SKIP)
         elif self._get_depth():
             self._poll_early_visit(chain)
@@ -135,8 +137,13 @@ class Turn:
             self._start_visit(base)
 
     def enforce_deadline(self) -> None:
-        """Fail a visit whose trainer neither finishes it nor reports its deadline."""
-        if self._job is not None and self._is_overdue(self._job_started_at):
+        """Fail a visit whose trainer neither finishes it nor reports its deadline.
+
+        A hung disk ends the visit at once, because a private result waits for the budget files.
+        """
+        if self._job is not None and self._context.disk.is_hung:
+            self.skip_visit()
+        elif self._job is not None and self._is_overdue(self._job_started_at):
             self._cancel_job()
             self._fail_visit(WorkerError(OVERDUE_MESSAGE))
 
