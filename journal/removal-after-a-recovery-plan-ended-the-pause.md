@@ -7,7 +7,7 @@ member then resumed the walk, although that member may hold a newer save.
 The simulator's checker had the same exception.
 
 **Fix.** The plan counts the removed sites of the manifest that its record names. The checker's exception is gone.
-A record of an earlier release has no count and is judged as before, until a newer record follows it.
+A record of an earlier release has no count; see [the upgrade's rule](removal-after-an-upgrade-ended-the-pause.md).
 
 **Cost.** This case needs a second `recover`.
 

@@ -46,7 +46,7 @@ class Site:
         self.cluster, self.index, self.state = cluster, index, state
         self.disk = self.empty_disk = self.backup = Disk(state, (), frozenset())
         self.site_keys = cluster.site_keys
-        self.manifest_serial = 0
+        self.manifest_serial = self.upgrade_removed_count = 0
         self.is_connected = self.can_write = self.has_lease = True
         self.has_lapsed_lease = False
         # While False, durable outputs wait, and a restart loses the changes.

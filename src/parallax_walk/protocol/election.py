@@ -46,7 +46,13 @@ def open_resumption(ready: Ready, environment: Environment, survey_id: int) -> N
         return
     members, writable_sites = membership.members, membership.durable
     removed_site_count = len(environment.site_keys) - len(members)
-    decision = judge_reports(committed, reports, members, writable_sites, removed_site_count)
+    is_manifest_committed = committed.anchor.manifest_serial == environment.manifest_serial
+    legacy_count = (
+        removed_site_count if is_manifest_committed else environment.upgrade_removed_count
+    )
+    decision = judge_reports(
+        committed, reports, members, writable_sites, removed_site_count, legacy_count
+    )
     ready.immediate_outputs.append(ReportSurvey(decision))
     if decision.rule is None or decision.missing_sites:
         return

@@ -36,6 +36,10 @@ class Environment(Protocol):
         """The public keys in the manifest, by site index."""
 
     @property
+    def upgrade_removed_count(self) -> int:
+        """The removed sites in the last manifest that a release before 0.5.0 stored here."""
+
+    @property
     def stored_generation(self) -> int:
         """The generation of the newest manifest that this process has written to its disk."""
 

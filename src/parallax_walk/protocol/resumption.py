@@ -77,8 +77,12 @@ def judge_reports(
     members: Set[int],
     writable_sites: Set[int],
     removed_site_count: int = 0,
+    legacy_removed_count: int = 0,
 ) -> ResumptionDecision:
-    """Decide whether the term after `committed`, the newest certificate reported, may be closed."""
+    """Decide whether the term after `committed`, the newest certificate reported, may be closed.
+
+    `legacy_removed_count` replaces the `removed_site_count` that an anchor before 0.5.0 lacks.
+    """
     committee = committed.anchor.child_acceptors
     acceptors, witness_count = {voter.site for voter in committee}, get_witness_count(committee)
     groups = classify_acceptors(committed, committee, reports)
@@ -97,7 +101,9 @@ def judge_reports(
         return ResumptionDecision(Rule.FIRST_START)
     needed = acceptors.union(holder.site for holder in receivers)
     # A member that was removed since the anchor cannot answer, and may hold a newer save.
-    has_same_members = committed.anchor.removed_site_count in (None, removed_site_count)
+    anchor_count = committed.anchor.removed_site_count
+    expected_count = legacy_removed_count if anchor_count is None else anchor_count
+    has_same_members = is_first_term or removed_site_count == expected_count
     if not restored and needed <= members and has_same_members:
         # These cannot promise now, and could still vote in an earlier ballot later.
         unfenced = (acceptors - writable_sites) - {

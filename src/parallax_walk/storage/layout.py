@@ -21,6 +21,8 @@ ELECTIONS_KEY = "elections"
 VERSIONS_KEY = "versions"
 INVENTORY_KEY = "weight_inventory"
 MANIFEST_KEY = "manifest"
+# The removed sites in the last manifest that a release before 0.5.0 stored, or 0 without one.
+UPGRADE_REMOVED_COUNT_KEY = "upgrade_removed_count"
 # A RestoreEvidence, or no bytes once the privacy budget files have recorded it.
 PENDING_RESTORE_KEY = "pending_restore"
 CONFLICTING_MANIFESTS_KEY = "rival_manifests"

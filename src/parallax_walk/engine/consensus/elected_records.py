@@ -67,9 +67,8 @@ def plan_repaired_committee(context: Context, parent: Record) -> Committee | Non
     if successors and count_usable_voters(successors) > count_usable_voters(parent.child_acceptors):
         return successors
     # No blackout can be resumed until a record has counted each removed site.
-    if parent.removed_site_count is not None and parent.removed_site_count < count_removed_sites(
-        context
-    ):
+    has_new_removal = (parent.removed_site_count or 0) < count_removed_sites(context)
+    if has_new_removal and parent.kind is not Kind.GENESIS:
         return successors or parent.child_acceptors
     return None
 
