@@ -150,3 +150,12 @@ def test_push_counts_a_site_that_loses_every_live_neighbor_against_the_quorum(
     check_push_safety(current, manifest, RUNNING, list_sites())
     with pytest.raises(ConfigurationError, match=r"also disconnects s0, .* can lose only 3"):
         check_push_safety(current, manifest, RUNNING, list_sites("s11"))
+
+
+def test_push_refuses_to_disconnect_one_site_without_a_spare_acceptor(authority):
+    pairs = list(combinations(range(12), 2))
+    current = replace(authority.load_manifest(), links=tuple(starmap(Link, pairs)))
+    manifest = replace(current, links=tuple(Link(a, b) for a, b in pairs if a or b == 1))
+    check_push_safety(current, manifest, RUNNING, list_sites("s1", "s2"))
+    with pytest.raises(ConfigurationError, match=r"disconnects s0, .* can lose only 0"):
+        check_push_safety(current, manifest, RUNNING, list_sites("s1", "s2", "s3"))

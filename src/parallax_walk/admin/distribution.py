@@ -242,7 +242,7 @@ def check_push_safety(
             "new key and the file that was last pushed. After --force, the walk may pause until "
             "they have restarted"
         )
-    if live_acceptor_count >= quorum_size and len(lost_ids) > max_lost_count:
+    if live_acceptor_count >= quorum_size and disconnected_ids and len(lost_ids) > spare_count:
         raise ConfigurationError(
             f"manifest {manifest.serial} also disconnects {', '.join(sorted(disconnected_ids))}, "
             f"so {len(lost_ids)} running sites become unreachable, but the acceptors can lose only "
