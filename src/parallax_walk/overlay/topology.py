@@ -151,6 +151,7 @@ class Topology:
             reachable=reachable,
             trainable=reachable & self._trainable & static.trainable,
             durable=reachable & self._durable,
+            snapshot_size=static.snapshot_size,
         )
 
     def _penalize_congested_edges(self) -> SiteEdges:
@@ -168,7 +169,7 @@ class Topology:
         }
         if not links:
             return tuple(self._edges)
-        links -= find_links_with_slow_detours(self._edges, links)
+        links -= find_links_with_slow_detours(self._edges, links, self.static_view.snapshot_size)
         return tuple(
             tuple(
                 edge._replace(delay_s=UNSTABLE_DELAY_S) if (site, edge.neighbor) in links else edge

@@ -14,6 +14,8 @@ OUTLIER_RATE_RATIO = 10
 MAX_TRANSFER_DEADLINE_COUNT = 10
 # A backup link is this many times slower than the fastest link at each of its ends.
 BACKUP_RATE_RATIO = 4
+# Sixteen transfers of this duration can queue on a detour within the 4 s silence timeout.
+MAX_DETOUR_TRANSFER_S = 0.25
 
 SiteEdges = Sequence[Sequence[Edge]]
 
@@ -58,11 +60,12 @@ def compute_bottleneck_rate(site_edges: SiteEdges) -> float:
 
 
 def find_links_with_slow_detours(
-    site_edges: SiteEdges, links: set[tuple[int, int]]
+    site_edges: SiteEdges, links: set[tuple[int, int]], snapshot_size: int
 ) -> set[tuple[int, int]]:
     """Return those of `links` whose widest detour around all `links` has a backup link's rate.
 
-    Both sets hold each link in both directions. A link without a detour is not returned.
+    Both sets hold each link in both directions. A link without a detour is not returned, nor is
+    one whose detour carries `snapshot_size` bytes within MAX_DETOUR_TRANSFER_S.
     """
     other_edges = [
         [edge for edge in edges if (site, edge.neighbor) not in links]
@@ -71,6 +74,7 @@ def find_links_with_slow_detours(
     return {
         link
         for (detour_rate, _, _), smaller, larger in _join_components(other_edges)
+        if detour_rate * MAX_DETOUR_TRANSFER_S < snapshot_size
         for site in smaller
         for neighbor, _, rate in site_edges[site]
         if neighbor in larger and BACKUP_RATE_RATIO * detour_rate < rate

@@ -31,4 +31,5 @@ def create_static_view(manifest: Manifest) -> NetworkView:
         reachable=members,
         trainable=fast_members,
         durable=members,
+        snapshot_size=manifest.model.parameter_count,
     )

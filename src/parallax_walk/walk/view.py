@@ -32,6 +32,8 @@ class NetworkView:
     reachable: frozenset[int]
     trainable: frozenset[int]
     durable: frozenset[int]
+    # An estimate of the encoded size of complete weights, in bytes.
+    snapshot_size: int = 0
 
     @property
     def majority_size(self) -> int:
