@@ -67,6 +67,15 @@ def test_upgraded_site_needs_no_declaration_without_a_legacy_recovery(budget, ge
     assert run_exchange(budget, generation=generation, legacy_generation=0).status.error is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an intact site has the same files")
+def test_site_that_0_4_0_resumed_from_an_enrolment_backup_needs_a_declaration(budget):
+    for path in budget.path.parent.glob("budget*"):
+        path.unlink()
+    restored = PrivacyBudget(budget.path)
+    restored.charge_release(STEP, SETTINGS)
+    assert run_exchange(restored, generation=0, legacy_generation=0).needs_declaration
+
+
 def test_legacy_recovery_that_a_verified_run_learns_of_needs_a_declaration(budget):
     exchange = BudgetExchange(budget, Continuity.CONTINUOUS, None)
     exchange.exchange_spending(REQUEST._replace(generation=0, legacy_generation=0), False)
