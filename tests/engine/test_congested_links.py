@@ -124,6 +124,15 @@ def test_congested_link_is_avoided_if_a_slower_detour_is_fast_enough():
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the detour counts as a backup link")
+def test_lasting_congestion_moves_the_path_to_a_slow_detour():
+    simulation = create_two_groups([(0, 5, 1000), (1, 6, 0.5)])
+    endpoint = simulation.links.endpoints[5][0]
+    network = simulation.hosts[5].engine.context.network
+    throttle_endpoints(simulation, [endpoint, endpoint.peer])
+    assert simulation.loop.run_until(lambda: network.get_path(0, 12_000) == (6, 1, 0), 300)
+
+
 def test_turn_that_a_distant_link_delays_is_no_failed_visit():
     simulation = create_two_groups([(0, 5, 1000)])
     epoch = simulation.checker.chosen[-1].epoch
