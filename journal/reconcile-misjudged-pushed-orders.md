@@ -10,7 +10,7 @@ And an order of the other copy was replaced without a warning that names it.
 its target since the common ancestor. A replaced order gets a warning.
 
 **Cost.** `reconcile --url` takes 5 s longer if the manifest has an order. The delay is no proof: a manifest that takes longer to cross a
-partition that has just healed is still missed.
+partition that has just healed is still missed. A [later fix](reconcile-repeated-an-order-of-both-copies.md) makes that harmless.
 
 **Tests.** `test_order_is_withdrawn_if_the_first_answer_hides_its_push`, `test_renumbered_order_is_not_adopted_*` and
 `test_own_order_is_kept_only_if_no_member_has_seen_it` in `tests/admin/test_reconciliation.py`.

@@ -3,6 +3,7 @@
 import random
 import shutil
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +13,9 @@ from parallax_walk.admin.authority import Authority
 from parallax_walk.admin.change_validation import check_manifest
 from parallax_walk.admin.reconciliation import sign_reconciliation
 from parallax_walk.admin.topology import check_topology
-from parallax_walk.config.manifest import Link, Site
+from parallax_walk.config.manifest import Link, Rollback, Site
 from parallax_walk.config.manifest_lineage import check_successor
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.protocol.versions import Version
 from parallax_walk.serving.client import Client
@@ -91,8 +92,48 @@ def test_member_keeps_the_link_that_replaced_its_removed_neighbor(authorities):
 
 def create_status(site_id, reachable_count):
     return SimpleNamespace(
-        site_id=site_id, is_caught_up=True, member_count=8, reachable_count=reachable_count
+        site_id=site_id, is_caught_up=True, member_count=8, reachable_count=reachable_count, slot=40
     )
+
+
+def create_ledger(authority, *orders):
+    """Return 40 records that end under the newest manifest, with `orders` in slots 10, 20, ..."""
+    manifest = authority.load_manifest()
+    records = [manifest.genesis.replace_fields(manifest_serial=manifest.serial)]
+    orders_by_slot = {10 * index: order for index, order in enumerate(orders, 1)}
+    for slot in range(1, 41):
+        record = records[-1].replace_fields(slot=slot, kind=Kind.SKIP, weights_hash=b"w" * 32)
+        if order := orders_by_slot.get(slot):
+            record = record.replace_fields(
+                kind=Kind.ROLLBACK,
+                rollback_serial=order.serial,
+                weights_hash=order.version.weights_hash,
+            )
+        records.append(record)
+    return records[1:]
+
+
+def create_newest_record(authority):
+    """Return a record after which an order with serial 2 needs a new serial."""
+    return create_ledger(authority, Rollback(2, SECOND_VERSION))[-1]
+
+
+def patch_node(monkeypatch, copy, records, reachable_count=8):
+    """Answer as a node that has the newest manifest of `copy` and the ledger `records`."""
+
+    def read_ledger(client, first_slot, limit):
+        return [record for record in records if record.slot >= first_slot][:limit]
+
+    monkeypatch.setattr(Client, "read_ledger", read_ledger)
+    monkeypatch.setattr(Client, "list_signed_manifests", lambda _: [copy.read_signed_manifest()])
+    monkeypatch.setattr(Client, "get_status", lambda _: create_status("s0", reachable_count))
+    monkeypatch.setattr(Client, "list_versions", lambda _: [])
+    monkeypatch.setattr("time.sleep", lambda duration_s: None)
+
+
+def reconcile_order(authority):
+    run_command("consortium", "reconcile", "--authority", authority.directory)
+    return authority.load_manifest().rollback
 
 
 @pytest.mark.parametrize("has_incoming_order", [False, True])
@@ -103,20 +144,17 @@ def test_own_order_is_kept_only_if_no_member_has_seen_it(
     authority, copy = authorities
     sign_edit(authority, changes.order_rollback, FIRST_VERSION)
     sign_setting(copy, "walk.publish_interval_s=5")
+    orders = []
     if has_incoming_order:
-        sign_edit(copy, changes.order_rollback, SECOND_VERSION)
-    monkeypatch.setattr(
-        Client, "list_signed_manifests", lambda _: [copy.manifest_file.read_bytes()]
-    )
-    monkeypatch.setattr(Client, "get_status", lambda _: create_status("s0", reachable_count))
-    monkeypatch.setattr(Client, "list_versions", lambda _: [])
-    monkeypatch.setattr("time.sleep", lambda duration_s: None)
+        orders.append(sign_edit(copy, changes.order_rollback, SECOND_VERSION).rollback)
+    patch_node(monkeypatch, copy, create_ledger(copy, *orders), reachable_count)
     result = run_command("consortium", "reconcile", "--authority", authority.directory)
     merged, outcome = authority.load_manifest(), "kept" if reachable_count == 8 else "withdrawn"
     assert any(f"step 3 is {outcome}" in warning for warning in result["warnings"])
     assert any("step 7 is withdrawn" in item for item in result["warnings"]) == has_incoming_order
     if outcome == "kept":
-        assert (merged.rollback.version, merged.rollback.serial) == (FIRST_VERSION, merged.serial)
+        # The order gets a new serial only once the ledger has passed its first one.
+        assert merged.rollback == Rollback(merged.serial if orders else 2, FIRST_VERSION)
         shown = run_command("consortium", "show", "--authority", authority.directory)
         assert shown["order"] == "a rollback to step 3"
     else:
@@ -133,7 +171,7 @@ def test_own_order_is_withdrawn_if_it_was_pushed_or_a_recovery_hides_that(
     if is_recovered:
         sign_recoveries([copy], (1,))
     others = [copy.load_manifest()] if is_recovered else [copy.load_manifest(), own]
-    merged, warnings = sign_reconciliation(authority, others, covers_all_sites=True)
+    merged, warnings = sign_reconciliation(authority, others, create_newest_record(copy))
     assert merged.rollback is None
     assert any("step 3 is withdrawn" in warning for warning in warnings)
 
@@ -156,7 +194,7 @@ def test_inherited_order_gets_no_new_serial_after_its_cancellation(authorities):
     sign_setting(authority, "walk.publish_interval_s=5")
     for version in (FIRST_VERSION, None):
         incoming = sign_edit(copy, changes.order_rollback, version)
-        merged, _ = sign_reconciliation(authority, [incoming], covers_all_sites=True)
+        merged, _ = sign_reconciliation(authority, [incoming], create_newest_record(copy))
         assert merged.rollback == incoming.rollback
 
 
@@ -167,7 +205,7 @@ def test_order_in_a_manifest_of_the_node_gets_no_new_serial(authorities, tmp_pat
     for interval_s in (5, 6):
         sign_setting(copy, f"walk.publish_interval_s={interval_s}")
     others = [ordered, copy.load_manifest()]
-    merged, warnings = sign_reconciliation(backup, others, covers_all_sites=True)
+    merged, warnings = sign_reconciliation(backup, others, create_newest_record(copy))
     assert merged.rollback is None
     assert any("step 3 is withdrawn" in warning for warning in warnings)
 
@@ -179,11 +217,11 @@ def test_renumbered_order_is_kept_only_while_its_original_is_unpushed(
     authority, copy = authorities
     ordered = sign_edit(authority, changes.order_rollback, FIRST_VERSION)
     sign_setting(copy, "walk.publish_interval_s=5")
-    sign_reconciliation(authority, [copy.load_manifest()], covers_all_sites=True)
+    sign_reconciliation(authority, [copy.load_manifest()], create_newest_record(copy))
     if is_original_pushed:
         assert sign_reconciliation(copy, [ordered])[0].rollback == ordered.rollback
     sign_setting(copy, "walk.publish_interval_s=6")
-    merged, _ = sign_reconciliation(authority, [copy.load_manifest()], covers_all_sites=True)
+    merged, _ = sign_reconciliation(authority, [copy.load_manifest()], create_newest_record(copy))
     assert (merged.rollback is None) == is_original_pushed
 
 
@@ -203,9 +241,9 @@ def test_order_is_withdrawn_if_the_first_answer_hides_its_push(authorities, monk
         if event == "manifest_arrival":
             signed_manifests.append(authority.read_signed_manifest())
 
+    patch_node(monkeypatch, copy, create_ledger(copy))
     monkeypatch.setattr(Client, "list_signed_manifests", list_signed_manifests)
     monkeypatch.setattr(Client, "get_status", lambda _: statuses[-1])
-    monkeypatch.setattr(Client, "list_versions", lambda _: [])
     monkeypatch.setattr("time.sleep", advance_time)
     run_command("consortium", "reconcile", "--authority", authority.directory)
     assert authority.load_manifest().rollback is None
@@ -218,7 +256,7 @@ def test_renumbered_order_is_not_adopted_by_a_copy_that_had_its_original(authori
     assert sign_reconciliation(authority, [ordered])[0].rollback == ordered.rollback
     sign_edit(authority, changes.order_rollback, None)
     sign_setting(copy, "walk.publish_interval_s=6")
-    renumbered, _ = sign_reconciliation(copy, [earlier], covers_all_sites=True)
+    renumbered, _ = sign_reconciliation(copy, [earlier], create_newest_record(authority))
     assert renumbered.rollback.serial == renumbered.serial
     merged, warnings = sign_reconciliation(authority, [renumbered])
     assert merged.rollback is None
@@ -230,43 +268,46 @@ def test_rollback_that_both_copies_ordered_gets_no_new_serial(authorities):
     sign_edit(authority, changes.order_rollback, FIRST_VERSION)
     sign_setting(copy, "walk.publish_interval_s=5")
     incoming = sign_edit(copy, changes.order_rollback, FIRST_VERSION)
-    merged, warnings = sign_reconciliation(authority, [incoming], covers_all_sites=True)
+    merged, warnings = sign_reconciliation(authority, [incoming], create_newest_record(copy))
     assert merged.rollback is None
     assert any("step 3 is withdrawn" in warning for warning in warnings)
 
 
-@pytest.mark.parametrize(
-    "is_version_listed",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="neither a manifest nor a version of the node shows the finished rollback",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("target_index", [0, 1, 2, None])
+@pytest.mark.parametrize("missing_slots", [range(0), range(15), range(10, 11), range(15, 25)])
 def test_finished_rollback_that_no_manifest_shows_is_not_repeated(
-    authorities, monkeypatch, is_version_listed
+    authorities, monkeypatch, target_index, missing_slots
 ):
     authority, copy = authorities
     sign_edit(authority, changes.order_rollback, FIRST_VERSION)
     sign_setting(copy, "walk.publish_interval_s=5")
-    for version in (FIRST_VERSION, None):
-        sign_edit(copy, changes.order_rollback, version)
-    versions = [
-        SimpleNamespace(step=step, weights_hash=FIRST_VERSION.weights_hash.hex())
-        for step in ((3, 64) if is_version_listed else (3,))
-    ]
-    monkeypatch.setattr(Client, "list_versions", lambda _: versions)
-    monkeypatch.setattr(Client, "list_signed_manifests", lambda _: [copy.read_signed_manifest()])
-    monkeypatch.setattr(Client, "get_status", lambda _: create_status("s0", 8))
-    monkeypatch.setattr("time.sleep", lambda duration_s: None)
-    run_command("consortium", "reconcile", "--authority", authority.directory)
-    assert authority.load_manifest().rollback is None
+    versions = [FIRST_VERSION if index == target_index else SECOND_VERSION for index in range(3)]
+    orders = [sign_edit(copy, changes.order_rollback, version).rollback for version in versions]
+    sign_edit(copy, changes.order_rollback, None)
+    records = [item for item in create_ledger(copy, *orders) if item.slot not in missing_slots]
+    patch_node(monkeypatch, copy, records)
+    is_kept = target_index is None and not missing_slots
+    assert reconcile_order(authority) == (Rollback(7, FIRST_VERSION) if is_kept else None)
+
+
+@pytest.mark.parametrize("is_canceled", [False, True])
+def test_own_order_is_withdrawn_while_another_can_commit(authorities, monkeypatch, is_canceled):
+    authority, copy = authorities
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_edit(copy, changes.order_rollback, SECOND_VERSION)
+    patch_node(monkeypatch, copy, create_ledger(copy))
+    if is_canceled:
+        sign_edit(copy, changes.order_rollback, None)
+    assert reconcile_order(authority) is None
+
+
+def test_own_order_is_withdrawn_if_the_ledger_is_unreadable(authorities, monkeypatch):
+    authority, copy = authorities
+    sign_edit(authority, changes.order_rollback, FIRST_VERSION)
+    sign_setting(copy, "walk.publish_interval_s=5")
+    patch_node(monkeypatch, copy, create_ledger(copy))
+    monkeypatch.setattr(Client, "read_ledger", Mock(side_effect=ParallaxError("damaged row")))
+    assert reconcile_order(authority) is None
 
 
 def test_canceled_order_is_not_revived(authorities):

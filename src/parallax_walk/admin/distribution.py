@@ -1,6 +1,8 @@
 """Hands a signed manifest to one node, and follows its spread through that node's API."""
 
 import time
+from bisect import bisect_left
+from contextlib import suppress
 
 import msgspec
 
@@ -9,9 +11,9 @@ from parallax_walk.config.manifest import Manifest, Rollback
 from parallax_walk.config.manifest_lineage import check_successor
 from parallax_walk.config.recovery_histories import get_active_order
 from parallax_walk.config.signed_manifest import decode_unverified_manifest
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.forks import has_same_election
-from parallax_walk.protocol.records import Record, get_quorum_size
+from parallax_walk.protocol.records import Kind, Record, get_quorum_size
 from parallax_walk.serving.client import Client
 from parallax_walk.status import NodeStatus, RecoveryPlan, SiteStatus, VersionStatus
 from parallax_walk.waiting import poll_condition
@@ -35,8 +37,12 @@ def fetch_manifest(client: Client) -> Manifest:
     return decode_unverified_manifest(client.get_signed_manifest())
 
 
-def collect_manifests(client: Client) -> tuple[list[bytes], bool]:
-    """Return the node's signed manifests, and whether every member's has had time to arrive."""
+def collect_manifests(client: Client, order: Rollback) -> tuple[list[bytes], Record | None]:
+    """Return the node's signed manifests and its newest record.
+
+    The record is None if a member's manifest may not have arrived, or if the ledger up to that
+    record may have restored the target of `order`.
+    """
     first = client.get_status()
     time.sleep(MANIFEST_PROPAGATION_S)
     signed_manifests, last = client.list_signed_manifests(), client.get_status()
@@ -44,16 +50,32 @@ def collect_manifests(client: Client) -> tuple[list[bytes], bool]:
         status.is_caught_up and status.reachable_count == status.member_count
         for status in (first, last)
     )
-    return signed_manifests, covers_all_sites
+    if covers_all_sites:
+        # An unreadable row counts as missing, and that of `last.slot` may not be stored yet.
+        with suppress(ParallaxError):
+            records = client.read_ledger(first.slot, last.slot - first.slot + 1)
+            if records and not _may_have_restored_target(client, order, records[-1]):
+                return signed_manifests, records[-1]
+    return signed_manifests, None
 
 
-def has_restored_version(client: Client, order: Rollback) -> bool:
-    """Return whether the node lists the target of `order` under a later step."""
-    target = order.version
-    return any(
-        version.step > target.step and version.weights_hash == target.weights_hash.hex()
-        for version in client.list_versions()
-    )
+def _may_have_restored_target(client: Client, order: Rollback, newest: Record) -> bool:
+    """Return False only if the node stores every rollback up to `newest`, with other weights."""
+
+    def read_rollback_serial(slot: int) -> int:
+        return (client.read_ledger(slot, 1) or [newest])[0].rollback_serial
+
+    record = newest
+    while record.rollback_serial:
+        # `rollback_serial` never decreases along the ledger.
+        slot = bisect_left(range(record.slot), record.rollback_serial, 1, key=read_rollback_serial)
+        records = client.read_ledger(slot - 1, 2)
+        if [item.slot for item in records] != [slot - 1, slot]:
+            return True
+        record, rollback = records
+        if rollback.kind != Kind.ROLLBACK or rollback.weights_hash == order.version.weights_hash:
+            return True
+    return False
 
 
 def is_recovery_pending(manifest: Manifest) -> bool:

@@ -18,14 +18,16 @@ from parallax_walk.config.manifest import Manifest, RecoveryHistory, Rollback
 from parallax_walk.config.manifest_lineage import is_descendant
 from parallax_walk.config.recovery_histories import set_histories
 from parallax_walk.errors import ConfigurationError
+from parallax_walk.protocol.records import Record
 
 
 def sign_reconciliation(
-    authority: Authority, others: Sequence[Manifest], covers_all_sites: bool = False
+    authority: Authority, others: Sequence[Manifest], newest_record: Record | None = None
 ) -> tuple[Manifest, list[str]]:
     """Sign a descendant of `others`. Return it, and a warning for each change that it undoes.
 
-    `covers_all_sites` means that `others` are all manifests of a node that reaches every member.
+    Pass `newest_record` only if `others` are all manifests of a node that reaches every member,
+    and its ledger up to that record never restored the target of this directory's order.
     """
     merged = authority.load_manifest()
     conflicting = [
@@ -38,9 +40,9 @@ def sign_reconciliation(
             f"manifest {merged.serial} already replaces these; push it, or pass the file of a "
             "manifest that no node has accepted"
         )
-    is_unpushed = covers_all_sites and len(conflicting) == len(others)
-    own_order = _find_unpushed_order(authority, others) if is_unpushed else None
-    new_serial = max(merged.serial, conflicting[-1].serial) + 1 if own_order else None
+    new_serial = None
+    if newest_record is not None and len(conflicting) == len(others):
+        new_serial = _choose_order_serial(authority, others, newest_record)
     warnings: list[str] = []
     for incoming in conflicting:
         kept, base = merged, authority.find_ancestor(incoming)
@@ -63,7 +65,7 @@ def sign_reconciliation(
                 # Any order that `merged` has from now on is one of `others`.
                 new_serial = None
             merged = replace(merged, rollback=order)
-            warnings += _describe_order(kept, merged)
+            warnings += _describe_order(kept, merged, is_unpushed=new_serial is not None)
             if incoming.rollback != (base and base.rollback):
                 warnings += _describe_order(incoming, merged)
             if merged.conflicting_recoveries:
@@ -117,6 +119,23 @@ def _find_unpushed_order(authority: Authority, others: Sequence[Manifest]) -> Ro
     return order
 
 
+def _choose_order_serial(
+    authority: Authority, others: Sequence[Manifest], newest_record: Record
+) -> int | None:
+    """Return a serial under which the current order is carried out exactly once, if any."""
+    other_serial = max(other.serial for other in others)
+    order = _find_unpushed_order(authority, others)
+    # Until `other_serial` is committed, an order that it canceled or replaced can still commit.
+    if order is None or newest_record.manifest_serial < other_serial:
+        return None
+    if order.serial <= newest_record.rollback_serial:
+        # No site can carry it out under `order.serial` any more.
+        return max(authority.load_manifest().serial, other_serial) + 1
+    # A site whose manifest has not arrived can, so a second serial could repeat it.
+    may_be_skipped = any(item.rollback and item.rollback.serial >= order.serial for item in others)
+    return None if may_be_skipped else order.serial
+
+
 def _has_ordered_target(authority: Authority, order: Rollback, base: Manifest | None) -> bool:
     """Return whether `order` may renumber one in this directory's manifests from `base` on."""
     serials = range(base.serial if base else 1, authority.load_manifest().serial + 1)
@@ -133,8 +152,8 @@ def _merge_orders(
 ) -> Rollback | None:
     """Return an order only if the ledger is certain to carry it out exactly once.
 
-    The ledger treats each order up to the serial of its last rollback as carried out. A new serial
-    could repeat an order, so `new_serial` is None unless no member has seen that of `kept`.
+    The ledger treats each order up to the serial of its last rollback as carried out. An order that
+    only `kept` has gets `new_serial`, or is withdrawn if that is None.
     """
     order = incoming.rollback
     if order == kept.rollback:
@@ -154,8 +173,8 @@ def _merge_orders(
     return None if may_be_skipped or may_be_repeated else order
 
 
-def _describe_order(parent: Manifest, merged: Manifest) -> Iterator[str]:
-    if (order := parent.rollback) is None or order == merged.rollback:
+def _describe_order(parent: Manifest, merged: Manifest, is_unpushed: bool = False) -> Iterator[str]:
+    if (order := parent.rollback) is None or (order == merged.rollback and not is_unpushed):
         return
     if merged.rollback is not None and merged.rollback.version == order.version:
         yield f"the order for {order.describe_order()} is kept; `rollback --cancel` withdraws it"

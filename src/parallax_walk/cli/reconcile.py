@@ -32,23 +32,21 @@ def reconcile_manifests(
     as_json: JsonOption = False,
 ) -> None:
     """Merge manifests that another copy of the authority signed. This copy's settings win."""
-    from parallax_walk.admin.distribution import collect_manifests, has_restored_version
+    from parallax_walk.admin.distribution import collect_manifests
     from parallax_walk.admin.reconciliation import sign_reconciliation
 
     authority = open_authority(authority_directory)
-    covers_all_sites = False
+    newest_record = None
     if manifest_files:
         signed_manifests = [path.read_bytes() for path in manifest_files]
     else:
         with create_client(urls, api_key, ca_file) as client:
-            if (order := authority.load_manifest().rollback) is None or has_restored_version(
-                client, order
-            ):
+            if (order := authority.load_manifest().rollback) is None:
                 signed_manifests = client.list_signed_manifests()
             else:
-                signed_manifests, covers_all_sites = collect_manifests(client)
+                signed_manifests, newest_record = collect_manifests(client, order)
     others = [authority.verify_manifest(signed) for signed in signed_manifests]
-    manifest, warnings = sign_reconciliation(authority, others, covers_all_sites)
+    manifest, warnings = sign_reconciliation(authority, others, newest_record)
     print_result(
         as_json,
         {"serial": manifest.serial, "warnings": warnings},
