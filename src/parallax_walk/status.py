@@ -47,6 +47,9 @@ class SiteStatus(msgspec.Struct, frozen=True):
     is_trainable: bool
     manifest_serial: int
     live_neighbors: list[str]
+    # False also while its disk takes no writes, or the committee names it under a former voter id.
+    # A site that only has to catch up counts as able to vote.
+    can_vote: bool = True
 
 
 class VersionStatus(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ from parallax_walk.admin.recovery import (
 from parallax_walk.config.manifest import Link
 from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.records import Entry, Kind
-from parallax_walk.status import RecoveryPlan
+from parallax_walk.status import RecoveryPlan, SiteStatus
 from tests.admin.consortia import create_consortium
 
 RUNNING = SimpleNamespace(pause_reason=None, acceptors=[f"s{index}" for index in range(7)])
@@ -31,7 +31,7 @@ def authority(tmp_path):
 
 def list_sites(*unreachable_ids):
     site_ids = [f"s{index}" for index in range(12)]
-    return [SimpleNamespace(site_id=i, is_reachable=i not in unreachable_ids) for i in site_ids]
+    return [SiteStatus(i, "r0", i not in unreachable_ids, True, 1, []) for i in site_ids]
 
 
 def test_push_refuses_removals_that_can_break_the_quorum(authority):

@@ -211,9 +211,26 @@ def check_push_safety(
             "whether the walk needs them; push at another node, or start the sites that are down. "
             "After --force, the walk may need `parallax recover`"
         )
-    spare_count = max(0, live_acceptor_count - quorum_size)
+    voting_ids = reachable_ids
+    # A recovery replaces the committee, whatever its voter ids are.
+    if manifest.generation <= current.started_generation:
+        voting_ids = reachable_ids & {site.site_id for site in sites if site.can_vote}
+    voting_acceptor_count = len(voting_ids.intersection(status.acceptors))
+    voting_advice = ""
+    if nonvoting_ids := (reachable_ids - voting_ids).intersection(status.acceptors):
+        voting_advice = (
+            f". The acceptors {', '.join(sorted(nonvoting_ids))} are reachable but cannot vote, as "
+            "after a reboot; push again once their /readyz returns 200"
+        )
+    if all_removed_ids and voting_acceptor_count < quorum_size:
+        raise ConfigurationError(
+            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but only "
+            f"{voting_acceptor_count} acceptors can vote, and a quorum is {quorum_size}. After "
+            f"--force, the walk may need `parallax recover`{voting_advice}"
+        )
+    spare_count = max(0, voting_acceptor_count - quorum_size)
     # Acceptors rotate, so any removed site may be one by the time that the manifest arrives.
-    if len(removed_ids) > spare_count:
+    if len(removed_ids - nonvoting_ids) > spare_count:
         remedy = (
             "push the files in the authority's manifests directory one at a time"
             if spare_count
@@ -222,7 +239,7 @@ def check_push_safety(
         raise ConfigurationError(
             f"manifest {manifest.serial} removes {', '.join(sorted(removed_ids))}, but the "
             f"acceptors can lose only {spare_count} and keep their quorum; {remedy}. After "
-            "--force, the walk may need `parallax recover`"
+            f"--force, the walk may need `parallax recover`{voting_advice}"
         )
     new_member_count = sum(not site.removed for site in manifest.sites)
     # A running node loses its links with its old key. A revocation is pushed even at that cost.
@@ -254,23 +271,27 @@ def check_push_safety(
             f"authority's manifests directory one at a time and {action}, or start "
             "the sites that are down. After --force, the walk pauses until more sites connect"
         )
+
+    def is_quorum_lost(site_ids: set[str]) -> bool:
+        remaining_acceptor_count = voting_acceptor_count - len(site_ids - nonvoting_ids)
+        return remaining_acceptor_count < quorum_size <= live_acceptor_count
+
     # One key must be replaceable even if no acceptor can be spared, as with 3 or 4 sites.
-    max_lost_count = max(1, spare_count)
-    if live_acceptor_count >= quorum_size and len(rekeyed_ids | removed_ids) > max_lost_count:
+    if len(rekeyed_ids | removed_ids) > 1 and is_quorum_lost(rekeyed_ids | removed_ids):
         raise ConfigurationError(
             f"manifest {manifest.serial} replaces the keys of {', '.join(sorted(rekeyed_ids))}, "
             f"but the acceptors can lose only {spare_count} and keep their quorum; push the files "
             "in the authority's manifests directory one at a time, and restart each site with its "
             "new key and the file that was last pushed. After --force, the walk may pause until "
-            "they have restarted"
+            f"they have restarted{voting_advice}"
         )
-    if live_acceptor_count >= quorum_size and disconnected_ids and len(lost_ids) > spare_count:
+    if disconnected_ids and is_quorum_lost(lost_ids):
         raise ConfigurationError(
             f"manifest {manifest.serial} also disconnects {', '.join(sorted(disconnected_ids))}, "
             f"so {len(lost_ids)} running sites become unreachable, but the acceptors can lose only "
             f"{spare_count} and keep their quorum; give the named sites another running neighbor "
             "with `parallax consortium link`, or start the sites that are down. After --force, "
-            "the walk may pause until they reconnect"
+            f"the walk may pause until they reconnect{voting_advice}"
         )
 
 

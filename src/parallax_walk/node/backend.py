@@ -72,7 +72,18 @@ class SiteBackend:
         return replica.anchor, self._site.context.get_time() - replica.committed_at
 
     def list_sites(self) -> list[SiteStatus]:
-        return reporting.list_site_statuses(self._site)
+        context, committee = self._site.context, self._site.replica.anchor.child_acceptors
+        topology, view = context.topology, context.topology.get_view()
+        absent_sites = {voter.site for voter in committee if not topology.is_present(voter)}
+        voting_ids = {
+            context.get_site_id(site)
+            for site in view.reachable.intersection(topology.advertisements) - absent_sites
+            if site in view.durable or topology.advertisements[site].is_catching_up
+        }
+        return [
+            msgspec.structs.replace(status, can_vote=status.site_id in voting_ids)
+            for status in reporting.list_site_statuses(self._site)
+        ]
 
     def list_versions(self) -> list[VersionStatus]:
         return reporting.list_version_statuses(self._site)
