@@ -368,6 +368,57 @@ def test_version_ids_reveal_an_ascending_page(tmp_path, version_ids, expected_no
     assert read_all_notes(tmp_path) == expected_notes
 
 
+@pytest.mark.parametrize(
+    "deletion",
+    [
+        DELETION | {"response": {"etag": 'W/"5"'}},
+        {"request": {"method": "DELETE", "url": "DocumentReference/1/_history/5"}},
+    ],
+)
+@pytest.mark.parametrize(("version_id", "expected_notes"), [("4", []), ("6", ["a"])])
+def test_version_id_of_a_deletion_reveals_an_ascending_page(
+    tmp_path, deletion, version_id, expected_notes
+):
+    meta = {"lastUpdated": "2026-01-01", "versionId": version_id}
+    entry = {"resource": build_version("a", 1, meta=meta)}
+    entries = [deletion, entry] if expected_notes else [entry, deletion]
+    assert "oldest entry first" in (prepare_pages(tmp_path, entries) or "")
+    assert prepare_pages(tmp_path, entries[::-1]) is None
+    assert read_all_notes(tmp_path) == expected_notes
+
+
+def prepare_sorted_pages(tmp_path, sort_key, *pages):
+    link = [{"relation": "self", "url": f"https://a.test/_history?_sort={sort_key}&_count=2"}]
+    bundles = [
+        wrap_entries(*page, type="history", link=link, timestamp="2026-01-05") for page in pages
+    ]
+    return prepare_resources(tmp_path, *bundles)["error"] or ""
+
+
+@pytest.mark.parametrize(
+    "pages",
+    [
+        [[build_timed_entry("a", "09:00:00"), DELETION]],
+        [[DELETION], [build_timed_entry("a", "09:00:00")]],
+    ],
+)
+def test_sort_parameter_reveals_an_ascending_history(tmp_path, pages):
+    assert "oldest entry first" in prepare_sorted_pages(tmp_path, "_lastUpdated", *pages)
+    assert not prepare_sorted_pages(tmp_path, "-_lastUpdated", *pages)
+
+
+@pytest.mark.parametrize(
+    "entries",
+    [
+        [DELETION, build_timed_entry("b", "10:00:00"), build_timed_entry("a", "09:00:00")],
+        [build_timed_entry("a", "09:00:00"), build_timed_deletion("10:00:00")],
+    ],
+)
+def test_times_prevail_over_the_sort_parameter(tmp_path, entries):
+    assert not prepare_sorted_pages(tmp_path, "_lastUpdated", entries)
+    assert read_all_notes(tmp_path) == []
+
+
 @pytest.mark.xfail(strict=True, reason="a newest-first history of a recreation is the same")
 def test_ascending_page_with_one_time_applies_its_last_deletion(tmp_path):
     error = prepare_pages(tmp_path, [build_timed_entry("a", "09:00:00"), DELETION])
@@ -466,6 +517,26 @@ def test_patient_of_another_server_outdates_no_link(tmp_path, is_one_server):
     for resources in [histories] if is_one_server else [histories[:1], histories[1:]]:
         assert prepare_resources(tmp_path, *resources, options=options)["error"] is None
     assert len(list_units(tmp_path)) == (2 if is_one_server else 1)
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_one_server"),
+    [
+        ({"identifier": [{"system": "own", "value": "200"}]}, False),
+        ({"identifier": [{"system": "own", "value": "100"}]}, True),
+        ({"meta": {"lastUpdated": "2026-01-03", "versionId": "1"}}, False),
+        ({"meta": {"lastUpdated": "2026-01-03", "versionId": "3"}}, True),
+    ],
+)
+def test_patient_outdates_a_link_only_if_it_may_be_a_later_version(tmp_path, fields, is_one_server):
+    documents = [build_version("a", 1), build_version("b", 1, id="2", **OTHER_SUBJECT)]
+    prepare_resources(tmp_path, *documents, options=NO_HELD_OUT)
+    merged = build_numbered_patient(2, "100") | LINK
+    merged["meta"]["versionId"] = "2"
+    histories = [build_history(merged), build_history(build_patient(3, **fields))]
+    error = prepare_resources(tmp_path, *histories)["error"]
+    assert error is None if is_one_server else "its own run" in (error or "")
+    assert len(list_units(tmp_path)) == 2
 
 
 @pytest.mark.xfail(strict=True, reason="without fullUrl, two histories of one server are the same")

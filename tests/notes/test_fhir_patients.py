@@ -338,12 +338,35 @@ def test_answer_about_a_removed_number_keeps_the_holder_of_a_mistyped_one(tmp_pa
     assert read_all_notes(tmp_path) == ["a"]
 
 
-@pytest.mark.xfail(strict=True, reason="one answer decides every pair of numbers of a Patient")
-def test_changed_number_can_be_confirmed_beside_an_unnamed_server(tmp_path):
+def prepare_competing_numbers(tmp_path):
+    """Return a history whose former number and the stored one of its id both have notes."""
     assert not prepare_files(tmp_path, build_numbered_export(1, None, "history"))
     store_note(tmp_path, "a", "200")
-    answer_once(tmp_path, "same-patient", build_renumbered_history("200", "300"))
+    history = build_renumbered_history("200", "300")
+    for options in ([], ["--moved-notes=same-patient"], ["--moved-notes=other-patient"]):
+        assert "cannot decide both" in prepare_files(tmp_path, history, options=options)
+    return history
+
+
+def test_changed_number_can_be_confirmed_beside_an_unnamed_server(tmp_path):
+    options = ["--note-id-prefix=b", "--moved-notes=same-patient"]
+    assert not prepare_files(tmp_path, prepare_competing_numbers(tmp_path), options=options)
     assert list_units(tmp_path) == [["100"], ["a", "b"]]
+
+
+@ANSWERS
+def test_earlier_version_alone_decides_one_of_two_former_numbers(tmp_path, answer):
+    history = prepare_competing_numbers(tmp_path)
+    answer_once(tmp_path, answer, build_patient("p", 1, "200"))
+    answer_once(tmp_path, "same-patient", history)
+    expected_units = [["100", "a", "b"]] if answer == "same-patient" else [["100"], ["a", "b"]]
+    assert list_units(tmp_path) == expected_units
+
+
+def test_one_answer_decides_all_former_numbers_of_one_history(tmp_path):
+    prepare_competing_numbers(tmp_path)
+    answer_once(tmp_path, "same-patient", build_renumbered_history("100", "200", "300"))
+    assert list_units(tmp_path) == [["100", "a", "b"]]
 
 
 @pytest.mark.xfail(strict=True, reason="a former number without notes is not stored")
@@ -353,12 +376,38 @@ def test_removal_of_a_former_number_without_notes_finds_the_patient(tmp_path):
     assert read_all_notes(tmp_path) == []
 
 
-@pytest.mark.xfail(strict=True, reason="two exports of one server that undid a merge are the same")
-def test_merged_patient_without_a_number_takes_none_of_another_server(tmp_path):
-    first = [build_patient("p", 1, replaced_by="q"), build_patient("q", 1, "100", replaces="p")]
-    second = [build_note("b"), build_patient("p", 2, "200")]
-    error = prepare_files(tmp_path, build_note("a", "q"), *first, *second)
-    assert error or list_units(tmp_path) == [["a"], ["b"]]
+def build_merged_export():
+    patients = [build_patient("p", 2, replaced_by="q"), build_patient("q", 2, "100", replaces="p")]
+    return [build_note("a", "q"), *patients]
+
+
+@pytest.mark.parametrize("day", [1, 3])
+def test_merged_patient_without_a_number_takes_none_of_another_server(tmp_path, day):
+    second = [build_note("b"), build_patient("p", day, "200")]
+    assert "its own directory" in prepare_files(tmp_path, *build_merged_export(), *second)
+
+
+@ANSWERS
+def test_link_that_may_mean_a_merged_patient_without_a_number_asks(tmp_path, answer):
+    store_note(tmp_path, "b", "200")
+    answer_once(tmp_path, answer, *build_merged_export(), build_patient("p", 3, "200"))
+    assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
+
+
+def test_patient_with_one_number_before_and_after_a_merge_names_its_documents(tmp_path):
+    versions = [build_patient("p", day, "200") for day in (1, 3)]
+    answer_once(tmp_path, "other-patient", *build_merged_export(), build_note("b"), *versions)
+    assert list_units(tmp_path) == [["a"], ["b"]]
+
+
+@ANSWERS
+def test_changed_number_of_an_undated_patient_with_a_url_asks_once(tmp_path, answer):
+    first, second = (build_numbered_export(day, "a.test") for day in (1, 2))
+    for page in (first, second):
+        del page["entry"][1]["resource"]["meta"]
+    assert not prepare_files(tmp_path, first)
+    answer_once(tmp_path, answer, second)
+    assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)
 
 
 def prepare_undated_exports(tmp_path):

@@ -159,10 +159,32 @@ def test_invalid_entry_hides_no_other_entry(tmp_path, entry):
     assert read_all_notes(tmp_path) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, reason="the target may as well precede the first export")
-def test_successor_with_an_id_asks_about_a_target_without_one(tmp_path):
-    prepare_resources(tmp_path, build_note("a"))
-    assert prepare_resources(tmp_path, build_successor(None, id="882"))["error"]
+@pytest.mark.parametrize("fields", [{}, {"masterIdentifier": {"system": "s", "value": "1"}}])
+def test_successor_with_an_id_asks_about_a_target_without_one(tmp_path, fields):
+    document, successor = build_note("a", **fields), build_successor(None, id="882")
+    assert "not stored" in (prepare_resources(tmp_path, successor, document)["error"] or "")
+    prepare_resources(tmp_path, document)
+    assert "not stored" in (prepare_resources(tmp_path, successor)["error"] or "")
+    for options in (["--skip-bad-rows"], []):
+        assert prepare_resources(tmp_path, successor, options=options)["error"] is None
+
+
+def test_unknown_target_that_no_stored_note_can_be_asks_nothing(tmp_path):
+    run_unanswered(tmp_path, "a.csv", b"mrn,text\np,table\n")
+    documents = [
+        build_note("with id", id="1"),
+        build_note("other patient", "q"),
+        build_note("other value", masterIdentifier={"system": "s", "value": "2"}),
+        build_successor({"system": "s", "value": "3"}, id="882"),
+    ]
+    assert prepare_resources(tmp_path, *documents)["error"] is None
+    assert len(read_all_notes(tmp_path)) == 5
+
+
+def test_target_below_its_successor_asks_nothing(tmp_path):
+    documents = [build_successor(None, id="882"), build_note("a", id="881"), build_note("other")]
+    assert prepare_resources(tmp_path, *documents)["error"] is None
+    assert read_all_notes(tmp_path) == ["b", "other"]
 
 
 def test_link_of_a_removed_patient_to_an_unknown_identifier_asks(tmp_path):
@@ -269,12 +291,51 @@ def test_deletion_of_a_document_without_a_stored_server_asks(tmp_path):
     assert prepare_resources(tmp_path, wrap_entries(deletion))["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="a Patient's fullUrl need not name the documents' server")
-def test_deletion_beside_only_a_patient_of_another_server_asks(tmp_path):
-    prepare_hosted_document(tmp_path, "a.example", "1")
-    entry = {
-        "fullUrl": "https://b.example/Patient/z",
-        "resource": {"resourceType": "Patient", "id": "z"},
-        "request": {"method": "PUT", "url": "Patient/z"},
-    }
-    assert prepare_resources(tmp_path, wrap_entries(entry, DELETION, type="transaction"))["error"]
+@pytest.mark.parametrize("resource_type", ["Patient", "Encounter"])
+def test_deletion_beside_only_other_resources_of_another_server_asks(tmp_path, resource_type):
+    prepare_hosted_document(tmp_path, "a.example/r4", "1")
+    for host, expected_notes in (("b.example", ["text 1"]), ("a.example", [])):
+        entry = {
+            "fullUrl": f"https://{host}/r4/{resource_type}/z",
+            "resource": {"resourceType": resource_type, "id": "z"},
+            "request": {"method": "PUT", "url": f"{resource_type}/z"},
+        }
+        report = prepare_resources(tmp_path, wrap_entries(entry, DELETION, type="transaction"))
+        assert ("another server" in (report["error"] or "")) == (host == "b.example")
+        assert read_all_notes(tmp_path) == expected_notes
+
+
+def wrap_hosted_entry(entry, host, document_id="1"):
+    url = host and f"https://{host}/DocumentReference/{document_id}"
+    return wrap_entries(entry | {"fullUrl": url})
+
+
+CHANGES = pytest.mark.parametrize("entry", [DELETION, {"resource": build_note("b", id="1")}])
+
+
+@CHANGES
+@pytest.mark.parametrize("hosts", [(None, "b.test"), ("a.test", None), (None, None)])
+@pytest.mark.parametrize(
+    "option", ["--server-alias=a.test=b.test", "--trust-note-ids", "--note-id-prefix=b"]
+)
+def test_change_without_both_servers_asks_if_the_source_has_two(tmp_path, entry, hosts, option):
+    prepare_resources(tmp_path, wrap_hosted_entry({"resource": build_note("a", id="1")}, hosts[0]))
+    prepare_hosted_document(tmp_path, "a.test", "2")
+    bundles = [
+        wrap_hosted_entry(entry, hosts[1]),
+        wrap_hosted_entry({"resource": build_note("c", "q", id="3")}, "b.test", "3"),
+    ]
+    assert "several FHIR" in (prepare_resources(tmp_path, *bundles)["error"] or "")
+    assert prepare_resources(tmp_path, *bundles, options=[option])["error"] is None
+    assert ("a" in read_all_notes(tmp_path)) == (option == "--note-id-prefix=b")
+
+
+@CHANGES
+@pytest.mark.parametrize("hosts", [(None, "a.test"), ("a.test", None)])
+def test_change_without_both_servers_applies_if_the_source_has_one(tmp_path, entry, hosts):
+    prepare_resources(tmp_path, wrap_hosted_entry({"resource": build_note("a", id="1")}, hosts[0]))
+    prepare_hosted_document(tmp_path, "a.test", "2")
+    other = wrap_hosted_entry({"resource": build_note("c", "q", id="3")}, "b.test", "3")
+    assert prepare_resources(tmp_path, other, options=["--note-id-prefix=b"])["error"] is None
+    assert prepare_resources(tmp_path, wrap_hosted_entry(entry, hosts[1]))["error"] is None
+    assert "a" not in read_all_notes(tmp_path)

@@ -49,6 +49,12 @@ def check_identifier_systems(tables: NoteTables, record: NoteRecord) -> None:
             )
 
 
+def read_servers(tables: NoteTables, digest: bytes) -> dict[bytes, bytes]:
+    """Return the rows that `_add_server` has stored for the id with `digest`."""
+    query = "SELECT * FROM identifier_systems WHERE digest > ? AND digest <= ?"
+    return dict(tables.execute(query, (digest, digest + b"\xff" * DIGEST_BYTES)))
+
+
 def _add_server(tables: NoteTables, record: NoteRecord, digest: bytes, names: Set[str]) -> bool:
     """Return whether the id with `digest` had only servers other than the one with `names`.
 
@@ -58,8 +64,7 @@ def _add_server(tables: NoteTables, record: NoteRecord, digest: bytes, names: Se
     def digest_name(name: str) -> bytes:
         return tables.key.digest_hash(name.encode(errors="surrogatepass"))
 
-    query = "SELECT * FROM identifier_systems WHERE digest > ? AND digest <= ?"
-    host_digests = dict(tables.execute(query, (digest, digest + b"\xff" * DIGEST_BYTES)))
+    host_digests = read_servers(tables, digest)
     is_known = any(
         any(digest + digest_name(name) in host_digests for name in bases)
         or any(digest_name(name) in host_digests.values() for name in other_hosts)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from parallax_walk.notes.answers import Answers, UncertainSourcesError
 from parallax_walk.notes.digests import hash_text
+from parallax_walk.notes.document_servers import DocumentServers
 from parallax_walk.notes.earlier_identifiers import IdentifierConverter
 from parallax_walk.notes.earlier_subjects import EarlierSubjects
 from parallax_walk.notes.former_notes import FormerNotes
@@ -89,6 +90,7 @@ class NoteImporter:
             self._retractions, skips_bad_rows, self._is_moved, self._patients.find_patient
         )
         self._replacements = Replacements(withdrawals, self._retractions, self._patients)
+        self._document_servers = DocumentServers(self._tables)
         self._unreadable_versions = UnreadableVersions(self._tables)
         self._truncated_rows = TruncatedRows(self._tables)
         self._converter = IdentifierConverter(withdrawals, self._patients.link_units)
@@ -125,6 +127,7 @@ class NoteImporter:
             if other := self._replacements.find_other_target(record, self._skips_bad_rows):
                 self._import_record(other)
             self._import_record(record)
+        self._document_servers.check_changes()
         for link in mixed_links:
             if confirm_link(self._withdrawals, link, self._answers):
                 self._patients.record_link(link)
@@ -149,6 +152,7 @@ class NoteImporter:
         for replacement, note in self._replacements.list_deferred(self._skips_bad_rows):
             self._retract_note(replacement, note, note.id_digest, b"")
         self._check_merged_identifiers()
+        self._replacements.check_unknown_targets()
         self._counts.withheld_count = self._tables.publish_changes()
         self._counts.removed_count = self._withdrawals.removed_count
         return self._counts
@@ -166,6 +170,9 @@ class NoteImporter:
         tables, counts, text_hash = self._tables, self._counts, hash_text(record.text)
         text_digest = tables.key.digest_hash(text_hash)
         id_digest = None if record.note_id is None else tables.key.digest_note_id(record.note_id)
+        if id_digest is not None:
+            self._document_servers.review_record(record, id_digest, text_digest)
+        self._replacements.track_document(record, id_digest, text_digest)
         check_identifier_systems(tables, record)
         if id_digest is not None:
             is_confirmed = Question.TRUSTS_NOTE_IDS in self._answers.given

@@ -74,8 +74,8 @@ class ReplacedDocument(msgspec.Struct, gc=False):
     # The value and the system of the target's identifier.
     note_id: str | None
     note_system: str | None
-    # Set if the successor has no id and `note_id` may not be how its source names documents.
     successor_patient_id: str | None
+    has_successor_id: bool
 
 
 class NoteRecord(msgspec.Struct, gc=False):
@@ -111,6 +111,8 @@ class NoteRecord(msgspec.Struct, gc=False):
     note_servers: frozenset[str] = frozenset()
     # Set if a delimited file ends in this cell, without a line break.
     unterminated_cell: CellRole | None = None
+    # Whether it is a FHIR document without an `id`.
+    lacks_resource_id: bool = False
 
     def format_location(self) -> str:
         return f"{self.file!r}, {self.position}"
@@ -147,6 +149,8 @@ class PatientLink(msgspec.Struct, gc=False):
     resource_version: tuple[str, tuple[int, int]] | None = None
     # With `resource_id`, it applies to the numbers that earlier imports saw for that id.
     evidence: LinkEvidence = LinkEvidence.STATED
+    # Whether versions of one Patient in one FHIR history, and so of one server, have both numbers.
+    is_in_one_history: bool = False
     position: str = ""
     file: str = ""
 

@@ -19,7 +19,7 @@ from parallax_walk.notes.unconfirmed_merges import (
     add_unconfirmed_merge,
     resolve_merge,
 )
-from parallax_walk.notes.withdrawals import Kind, Withdrawals
+from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 
 # With fewer, a held-out loss is mostly the variation between units.
 MIN_HELD_OUT_UNIT_COUNT = 32
@@ -110,6 +110,8 @@ class PatientTracker:
         self._merged_resources: list[PatientLink] = []
         # By the digests of the former and the current record number.
         self._doubtful_links: dict[tuple[bytes, bytes, LinkEvidence], PatientLink] = {}
+        # By the digest of a FHIR Patient's record number, those of its others in the same history.
+        self._history_numbers: dict[bytes, set[bytes]] = {}
         # By `resource_id`, the digest of each FHIR Patient's last record number in this import.
         self._resource_numbers: dict[str, bytes] = {}
         # By unit, the withdrawn patients who had each of its withdrawn texts.
@@ -203,9 +205,12 @@ class PatientTracker:
                 self._resource_numbers[link.resource_id] = digest
             return
         if link.evidence != LinkEvidence.STATED:
-            self._add_doubtful_link(
-                self._tables.key.digest_patient_id(link.former_patient_id), link
+            former_digest, digest = map(
+                self._tables.key.digest_patient_id, (link.former_patient_id, link.patient_id)
             )
+            self._add_doubtful_link(former_digest, link)
+            if link.is_in_one_history:
+                self._history_numbers.setdefault(digest, set()).add(former_digest)
             return
         if link.last_unit_id is not None:
             digest = self._tables.key.digest_patient_id(link.former_patient_id)
@@ -262,15 +267,47 @@ class PatientTracker:
             ):
                 del self._doubtful_links[former_digest, digest, evidence]
 
-    def _resolve_doubtful_link(
-        self, former_digest: bytes, digest: bytes, link: PatientLink
-    ) -> bool:
-        """Ask whether the two numbers are one patient, and return whether they were merged."""
+    def _check_competing_links(self, current_digests: set[bytes]) -> None:
+        """Raise if one answer would decide a history's former number and another export's."""
+        former_digests: dict[bytes, dict[bytes, PatientLink]] = {}
+        for former_digest, digest, link in self._list_doubtful_links(current_digests):
+            if digest in self._history_numbers and self._is_undecided(former_digest, digest, link):
+                former_digests.setdefault(digest, {})[former_digest] = link
+        for digest, links in former_digests.items():
+            own_digests, new_digests = set[bytes](), {digest}
+            while new_digests:
+                own_digests.add(item := new_digests.pop())
+                new_digests |= self._history_numbers.get(item, set()) - own_digests
+            own_patients = set(map(self._get_survivor_digest, own_digests & links.keys()))
+            for former_digest, link in links.items():
+                if own_patients and self._get_survivor_digest(former_digest) not in own_patients:
+                    raise UncertainSourcesError(
+                        f"{link.file!r}, {link.position}",
+                        "this Patient has one former record number in its history and another in a "
+                        "different export, and one --moved-notes answer cannot decide both; if the "
+                        "exports are of two servers, import this one in its own run with "
+                        "--note-id-prefix NAME, or else first import each earlier version of this "
+                        "Patient in its own run, oldest first",
+                    )
+
+    def _get_survivor_digest(self, digest: bytes) -> bytes:
+        unit = self._tables.find_unit("digest = ?", digest)
+        return self._tables.get_survivor(unit).digest if unit else digest
+
+    def _list_doubtful_links(
+        self, current_digests: set[bytes]
+    ) -> Iterator[tuple[bytes, bytes, PatientLink]]:
+        """Omit a changed number whose former one is in `current_digests`."""
+        for (former_digest, digest, evidence), link in self._doubtful_links.items():
+            if evidence != LinkEvidence.CHANGED_NUMBER or former_digest not in current_digests:
+                yield former_digest, digest, link
+
+    def _is_undecided(self, former_digest: bytes, digest: bytes, link: PatientLink) -> bool:
+        """Whether only `--moved-notes` can say if the two numbers are one patient."""
         tables, withdrawals = self._tables, self._withdrawals
-        denial = (Kind.DENIED_MERGE, b"".join(sorted((former_digest, digest))))
         is_former_withdrawn = withdrawals.is_withdrawn((Kind.PATIENT, former_digest))
         has_same_state = is_former_withdrawn == withdrawals.is_withdrawn((Kind.PATIENT, digest))
-        if withdrawals.is_withdrawn(denial) or (
+        if withdrawals.is_withdrawn(_build_denial(former_digest, digest)) or (
             has_same_state and (is_former_withdrawn or link.evidence == LinkEvidence.SAME_RESOURCE)
         ):
             return False
@@ -281,12 +318,19 @@ class PatientTracker:
             and link.evidence in (LinkEvidence.SAME_RESOURCE, LinkEvidence.CHANGED_NUMBER)
         ):
             return False
-        if source and tables.get_survivor(source) == self.find_patient(link.patient_id):
+        return not (source and tables.get_survivor(source) == self.find_patient(link.patient_id))
+
+    def _resolve_doubtful_link(
+        self, former_digest: bytes, digest: bytes, link: PatientLink
+    ) -> bool:
+        """Ask whether the two numbers are one patient, and return whether they were merged."""
+        if not self._is_undecided(former_digest, digest, link):
             return False
         if not self._questions.is_link_a_merge(f"{link.file!r}, {link.position}"):
-            withdrawals.record_entries([denial])
+            self._withdrawals.record_entries([_build_denial(former_digest, digest)])
             return False
-        source = source or tables.add_unit(former_digest, True, False)
+        source = self._tables.find_unit("digest = ?", former_digest)
+        source = source or self._tables.add_unit(former_digest, True, False)
         target = self._register_identifier(link.patient_id)
         return target is not None and self._merge_units(source.unit_id, target.unit_id)
 
@@ -472,11 +516,11 @@ class PatientTracker:
             self._resolve_shared_notes(*row)
         for resource_link in self._merged_resources:
             self._record_resource(resource_link)
+        self._check_competing_links(current_digests)
         # A merge may withdraw a number of a link that was already considered.
         while link_count := sum(
-            self._resolve_doubtful_link(former_digest, digest, link)
-            for (former_digest, digest, evidence), link in self._doubtful_links.items()
-            if evidence != LinkEvidence.CHANGED_NUMBER or former_digest not in current_digests
+            self._resolve_doubtful_link(*item)
+            for item in self._list_doubtful_links(current_digests)
         ):
             merged_count += link_count
         self._questions.check_answers()
@@ -814,3 +858,7 @@ class PatientTracker:
 
     def _get_survivor_id(self, unit_id: int) -> int:
         return self._tables.get_unit(unit_id).successor_id or unit_id
+
+
+def _build_denial(digest: bytes, other_digest: bytes) -> Entry:
+    return Kind.DENIED_MERGE, b"".join(sorted((digest, other_digest)))

@@ -321,6 +321,7 @@ class SourceReader:
             row.replaced_document,
             row.note_servers,
             row.unterminated_cell,
+            row.lacks_resource_id,
         )
 
     def _count_note(self, row: SourceNote) -> None:

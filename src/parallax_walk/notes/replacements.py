@@ -6,11 +6,19 @@ import msgspec
 
 from parallax_walk.notes.answers import UncertainSourcesError
 from parallax_walk.notes.identifier_systems import has_identifier_system
-from parallax_walk.notes.note import NoteRecord, NoteStatus
+from parallax_walk.notes.note import CURRENT_STATUSES, NoteRecord, NoteStatus, ReplacedDocument
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.tables import StoredNote
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
+
+# In the table `retractions`, it marks a FHIR document without an id. It follows the digest of the
+# document's identifier, or else that of its text.
+_MISSING_ID_SUFFIX = b"without id"
+_UNKNOWN_TARGET_REMEDY = (
+    "add the target's identifier to the export, or erase any replaced note with "
+    "`parallax data remove` and pass --skip-bad-rows"
+)
 
 
 class Replacements:
@@ -24,6 +32,37 @@ class Replacements:
         # Replacements across two patients, whom this run may still merge. Each has the `id_digest`
         # of the replaced document, and the digest of the successor's patient.
         self._deferred: list[tuple[NoteRecord, bytes, bytes]] = []
+        # The replacements by a successor with an id, by the `id_digest` of their unknown target.
+        self._unknown_targets: dict[bytes, NoteRecord] = {}
+
+    def track_document(
+        self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes
+    ) -> None:
+        if record.lacks_resource_id and record.status in CURRENT_STATUSES:
+            self._retractions.write_version((id_digest or text_digest) + _MISSING_ID_SUFFIX, None)
+        elif id_digest and record.status != NoteStatus.REPLACED:
+            self._unknown_targets.pop(id_digest, None)
+
+    def check_unknown_targets(self) -> None:
+        """Call it after `resolve_patients`. Raise if a target may be stored without its id."""
+        for record in self._unknown_targets.values():
+            if record.replaced_document and self._may_be_stored(record.replaced_document):
+                raise UncertainSourcesError(
+                    record.format_location(),
+                    "a document replaces an id that is not stored, and its patient has documents "
+                    f"without an id; {_UNKNOWN_TARGET_REMEDY}",
+                )
+
+    def _may_be_stored(self, target: ReplacedDocument) -> bool:
+        tables, system = self._tables, target.note_id and target.note_system
+        patient = self._patients.find_patient(target.successor_patient_id)
+        query = "SELECT id_digest, text_digest FROM notes WHERE unit_id = ?"
+        return patient is not None and any(
+            self._retractions.read_versions((id_digest or text_digest) + _MISSING_ID_SUFFIX)
+            # Another value in the system of the target's identifier is another document.
+            and not (id_digest and system and has_identifier_system(tables, id_digest, system))
+            for id_digest, text_digest in tables.execute(query, (patient.unit_id,)).fetchall()
+        )
 
     def find_other_target(self, record: NoteRecord, skips_bad_rows: bool) -> NoteRecord | None:
         """Return `record` for the identifier under which its target is stored, if not its id.
@@ -37,21 +76,22 @@ class Replacements:
             digest = tables.key.digest_note_id(target.note_id)
             if has_identifier_system(tables, digest, target.note_system):
                 return msgspec.structs.replace(record, note_id=target.note_id)
-        patient = self._patients.find_patient(target.successor_patient_id)
-        if patient is None or skips_bad_rows:
+        if skips_bad_rows:
             return None
+        patient = self._patients.find_patient(target.successor_patient_id)
         digest = tables.key.digest_note_id(record.note_id or "")
         is_known = (
             tables.find_note("id_digest = ?", digest)
             or self._retractions.read_versions(digest)
             or self._withdrawals.has_matched((Kind.NOTE_ID, digest))
         )
-        if not is_known and tables.find_note("unit_id = ?", patient.unit_id):
+        if not is_known and target.has_successor_id:
+            self._unknown_targets[digest] = record
+        elif not is_known and patient and tables.find_note("unit_id = ?", patient.unit_id):
             raise UncertainSourcesError(
                 record.format_location(),
                 "a document without an id replaces an id that is not stored, and its patient has "
-                "notes; add the target's identifier to the export, or erase any replaced note with "
-                "`parallax data remove` and pass --skip-bad-rows",
+                f"notes; {_UNKNOWN_TARGET_REMEDY}",
             )
         return None
 

@@ -96,6 +96,8 @@ class StoredSource(msgspec.Struct):
     values: dict[str, list[str]] = {}
     # Each way in which FHIR subjects have named patients, and the last unit at its latest use.
     subject_forms: dict[str, int] = {}
+    # Each distinct `note_servers` of its FHIR documents.
+    server_names: list[frozenset[str]] = []
 
 
 class SourceAnswers:
@@ -139,6 +141,11 @@ class SourceAnswers:
         """Return the aliases of the host and path `base`, and the other hosts of its server."""
         host = base.partition("/")[0]
         return self.list_server_hosts(base), self.list_server_hosts(host) - {host}
+
+    def resolve_server(self, base: str) -> str:
+        """Return one name for the host and path `base` and all its aliases."""
+        bases, other_hosts = self.list_equivalent_servers(base)
+        return min({base.partition("/")[0], *other_hosts} if other_hosts else bases)
 
     def is_contradicted(self, question: str) -> bool:
         earlier_answers = self.stored.values.get(question, ())

@@ -14,7 +14,12 @@ import msgspec
 
 from parallax_walk.notes.cleaning import clean_note
 from parallax_walk.notes.digests import hash_text
-from parallax_walk.notes.formats.fhir_history import OTHER_HOST_REMEDY, Origin, compare_times
+from parallax_walk.notes.formats.fhir_history import (
+    OTHER_HOST_REMEDY,
+    FhirHistory,
+    Origin,
+    compare_times,
+)
 from parallax_walk.notes.formats.fhir_patients import PatientVersion
 from parallax_walk.notes.formats.rows import (
     BadRow,
@@ -56,6 +61,10 @@ _DOCUMENT_REFERENCE = re.compile(r"(?:.*/)?DocumentReference/([^/?]+)(?:/_histor
 _WHOLE_SECOND = re.compile(r"T\d\d:\d\d:\d\d(?![.,\d])")
 _SECOND_FRACTION = re.compile(r"(?<=T\d\d:\d\d:\d\d)[.,]\d+")
 _COUNTER = re.compile(r"[0-9]{1,6}")
+_ENTITY_TAG = re.compile(rf'(?:W/)?"({_COUNTER.pattern})"')
+_VERSIONED_URL = re.compile(rf".*/_history/({_COUNTER.pattern})")
+_ASCENDING_SORT = re.compile(r"[?&]_sort=_lastUpdated(?:&|$)")
+_RELATIVE_URL = re.compile(r"[A-Z]\w+/[^/?]+")
 _PATIENT_REQUEST = re.compile(r"(?:[^?]*/)?Patient[/?]")
 _OTHER_RESOURCE = re.compile(r"(?!DocumentReference)[A-Z]\w+[/?]")
 _CONDITIONAL_REFERENCE = re.compile(r"Patient\?identifier=(?:([^&|]*)\|)?([^&|]+)")
@@ -160,6 +169,7 @@ class Request(msgspec.Struct):
 
 class Response(msgspec.Struct, rename="camel"):
     last_modified: str | None = None
+    etag: Any = None
 
 
 class Entry(Element):
@@ -171,6 +181,7 @@ class Entry(Element):
 
 class BundleLink(msgspec.Struct):
     relation: str | None = None
+    url: Any = None
 
 
 class Bundle(Resource):
@@ -290,7 +301,7 @@ def _read_bundle(
         has_next_page = any(link.relation == "next" for link in bundle.link or ())
         history.start_page(bundle.get_time(), has_next_page)
         if not options.is_removal:
-            _check_page_order(position, list(entries.values()))
+            _check_page_order(position, list(entries.values()), bundle.link or [], history)
         urls = [
             entry.full_url
             for entry in entries.values()
@@ -340,6 +351,8 @@ def _read_bundle(
         for entry in entries.values()
         if _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
     )
+    if not (request_servers or is_history):
+        request_servers = _list_request_servers(entries.values())
     # A history lists the newest change first.
     later_versions: dict[str, list[bytes | None]] = {}
     for number, entry in entries.items():
@@ -446,23 +459,27 @@ def _skip_replaced_text(
     return row
 
 
-def _check_page_order(position: str, entries: list[Entry]) -> None:
+def _check_page_order(
+    position: str, entries: list[Entry], links: list[BundleLink], history: FhirHistory
+) -> None:
     """Refuse an ascending page if only its order says whether a document is deleted."""
     changes: dict[str, list[tuple[bool, bool]]] = {}
     times: list[tuple[str, bytes | None]] = []
-    version_ids: dict[str | None, list[int]] = {}
+    version_ids: dict[tuple[str | None, bool], list[int]] = {}
     for entry in entries:
         with contextlib.suppress(msgspec.ValidationError, ValueError):
             if is_deletion := entry.request.method == "DELETE":
                 match = _DOCUMENT_REFERENCE.fullmatch(entry.request.url)
                 document_id, version = match and match[1], entry.response.last_modified
+                version_id = _parse_deletion_version_id(entry)
             elif entry.resource.get("resourceType") == "DocumentReference":
                 resource = msgspec.convert(entry.resource, Resource)
                 document_id, version = resource.id, (resource.meta or Meta()).last_updated
-                if version_id := (resource.meta or Meta()).parse_version_id():
-                    version_ids.setdefault(document_id, []).append(version_id)
+                version_id = (resource.meta or Meta()).parse_version_id()
             else:
                 continue
+            if version_id:
+                version_ids.setdefault((document_id, is_deletion), []).append(version_id)
             if document_id:
                 changes.setdefault(document_id, []).append((is_deletion, bool(version)))
                 # A server may omit the fraction of a second in one field and keep it in the other.
@@ -472,21 +489,37 @@ def _check_page_order(position: str, entries: list[Entry]) -> None:
     groups = [list(group) for _, group in itertools.groupby(times, lambda item: item[0])]
     # Such a page may join the newest-first histories of single documents.
     is_grouped = len(groups) == len(changes) and not any(map(_is_ascending, groups))
+    # A server may ignore `_sort`, and still repeat it in its links.
+    is_sorted = any(_ASCENDING_SORT.search(str(link.url)) for link in links)
+    is_sorted = is_sorted and not _is_ascending(times[::-1])
     for document_id, items in changes.items():
-        is_first_deletion, has_first_version = items[0]
+        first = history.oldest_changes.setdefault(document_id, items[0]) if is_sorted else items[0]
+        is_first_deletion, has_first_version = first
         is_last_deletion, has_last_version = items[-1]
         if is_first_deletion == is_last_deletion or (has_first_version and has_last_version):
             continue
-        ids = version_ids.get(document_id)
+        ids, deletion_ids = (version_ids.get((document_id, key)) for key in (False, True))
         # No deletion precedes version 1.
         has_ascending_ids = ids and (ids[0] < ids[-1] or (is_last_deletion and ids[0] == 1))
-        if has_ascending_ids or (has_ascending_times and not (is_grouped and is_first_deletion)):
+        if ids and deletion_ids and not has_ascending_ids:
+            has_ascending_ids = ids == [deletion_ids[0] + (-1 if is_last_deletion else 1)]
+        if (
+            is_sorted
+            or has_ascending_ids
+            or (has_ascending_times and not (is_grouped and is_first_deletion))
+        ):
             raise SourceFileError(
                 "this history lists its oldest entry first, and has a document and its deletion; "
                 "export it newest first, or with response.lastModified in each deletion and "
                 "meta.lastUpdated in each document",
                 position,
             )
+
+
+def _parse_deletion_version_id(entry: Entry) -> int | None:
+    match = _ENTITY_TAG.fullmatch(str(entry.response.etag))
+    match = match or _VERSIONED_URL.fullmatch(entry.request.url)
+    return int(match[1]) if match else None
 
 
 def _is_ascending(times: list[tuple[str, bytes | None]]) -> bool:
@@ -540,14 +573,23 @@ def _list_servers(urls: Iterable[str | None]) -> frozenset[str]:
     return frozenset(base for url in urls if url and (base := parse_server_base(url)))
 
 
+def _list_request_servers(entries: Iterable[Entry]) -> frozenset[str]:
+    """Return the base of each `fullUrl` that ends in its entry's relative `request.url`."""
+    return _list_servers(
+        # `parse_server_base` finds a base path only before Patient and DocumentReference.
+        f"{entry.full_url.removesuffix(entry.request.url)}DocumentReference/id"
+        for entry in entries
+        if _RELATIVE_URL.fullmatch(entry.request.url)
+        and entry.full_url
+        and entry.full_url.endswith(f"/{entry.request.url}")
+    )
+
+
 def _build_origin(
     urls: Iterable[str | None], options: ReadOptions, history_index: int = 0
 ) -> Origin:
     """All aliases of a server give one name, and a URN gives none."""
-    servers = set()
-    for base in _list_servers(urls):
-        bases, other_hosts = open_fhir_source(options).list_equivalent_servers(base)
-        servers.add(min({base.partition("/")[0], *other_hosts} if other_hosts else bases))
+    servers = (open_fhir_source(options).resolve_server(base) for base in _list_servers(urls))
     return Origin(frozenset(servers), history_index)
 
 
@@ -598,11 +640,18 @@ def _build_version(
 ) -> PatientVersion[Patient]:
     version = PatientVersion(patient.id or "", patient, None, frozenset(), origin)
     version.links = patient.link
+    version.is_replaced = any(link.type == "replaced-by" for link in patient.link)
+    with contextlib.suppress(ValueError):
+        version.time = read_version(patient.meta and patient.meta.last_updated)
     if system := get_patient_system(options):
         version.numbers = frozenset(
             item.value for item in patient.identifier if item.system == system and item.value
         )
         version.number = _find_patient_id(patient, system)
+    elif origin.history_index:
+        version.identifiers = frozenset(
+            f"{item.system}|{item.value}" for item in patient.identifier if item.value
+        )
     return version
 
 
@@ -727,13 +776,20 @@ def _read_patient(
         link = _build_resource_link(position, patient, patient_id, options)
         link.evidence = LinkEvidence.SAME_RESOURCE if version else LinkEvidence.STATED
         # Without this evidence of a server, the source may number its resources in each export.
-        if version or (patient.meta and patient.meta.last_updated and not context.is_posted):
+        has_server = (patient.meta and patient.meta.last_updated) or context.origin.servers
+        if version or (has_server and not context.is_posted):
             link.resource_server = min(context.origin.servers, default="")
         yield link
     if version:
         for number in sorted(options.fhir_patients.list_other_numbers(version) - {patient_id}):
             for evidence in (LinkEvidence.SAME_RESOURCE, LinkEvidence.CHANGED_NUMBER):
-                yield PatientLink(number, patient_id, evidence=evidence, position=position)
+                yield PatientLink(
+                    number,
+                    patient_id,
+                    evidence=evidence,
+                    is_in_one_history=number in version.history_numbers,
+                    position=position,
+                )
 
 
 def _build_resource_link(
@@ -823,6 +879,11 @@ def _read_links(
             is_replaced = link.type in ("replaced-by", "refer")
             former_id, patient_id = patient_ids if is_replaced else patient_ids[::-1]
             row = PatientLink(former_id, patient_id, position=position)
+            candidates = _list_external_candidates(link.other, options, context)
+            if options.fhir_patients.may_be_merged_patient(
+                candidates, patient_ids[1], accepts_undone_merge=False
+            ):
+                row.evidence = LinkEvidence.DOUBTFUL
             own_system, other_system = map(_find_identifier_system, patients, patient_ids)
             if not system and (mixed_system := _find_mixed_system(*patients)) is not None:
                 row.mixed_system = f"{options.note_id_prefix}/{mixed_system}"
@@ -920,8 +981,7 @@ def _add_target_identifier(
         yield msgspec.structs.replace(row, note_id=value, note_system=system)
     else:
         note_id = value and add_prefix(options.note_id_prefix, value)
-        patient_id = None if has_id else successor.patient_id
-        row.replaced_document = ReplacedDocument(note_id, system, patient_id)
+        row.replaced_document = ReplacedDocument(note_id, system, successor.patient_id, has_id)
         yield row
 
 
@@ -930,6 +990,7 @@ def _read_document(
 ) -> Iterator[Row]:
     row = SourceNote(position, "", answers=open_fhir_source(options))
     row.note_id, row.note_system = _get_note_identifier(document, options, context.is_posted)
+    row.lacks_resource_id = not document.id
     row.version = read_version(document.meta and document.meta.last_updated)
     row.status = _apply_restrictions(context.status, document, list(document.content), options)
     is_in_error = "entered-in-error" in (document.status, document.doc_status)
@@ -944,7 +1005,9 @@ def _read_document(
     try:
         if document.subject is not None:
             patient = _resolve_reference(document.subject, document.contained, options, context)
-            row.patient_id = _get_patient_id(patient, options)
+            patient_id = _get_patient_id(patient, options)
+            _check_merged_candidates(document.subject, patient_id, options, context)
+            row.patient_id = patient_id
             row.patient_system = _find_identifier_system(patient, row.patient_id)
             if row.patient_id == patient.id:
                 subject_host = parse_server_base(document.subject.reference or "")
@@ -1133,16 +1196,35 @@ def _list_candidates(
     return options.fhir_patients.list_nearest(reference, origins)
 
 
+def _list_external_candidates(
+    target: Reference, options: ReadOptions, context: Context
+) -> list[PatientVersion[Patient]]:
+    """Return the Patients that `target` may mean, unless it or its Bundle has the record number."""
+    system, reference = get_patient_system(options), target.reference
+    if not (system and reference) or reference in context.patients:
+        return []
+    if target.identifier and target.identifier.system == system:
+        return []
+    return _list_candidates(reference, options, context)
+
+
+def _check_merged_candidates(
+    subject: Reference, number: str, options: ReadOptions, context: Context
+) -> None:
+    candidates = _list_external_candidates(subject, options, context)
+    if options.fhir_patients.may_be_merged_patient(candidates, number, accepts_undone_merge=True):
+        raise ValueError(
+            "one Patient with the subject's id is merged and has no record number, and another has "
+            "one, so they may be of two servers; give each export its own directory with the "
+            "Patient of each document"
+        )
+
+
 def _link_candidates(
     position: str, target: Reference, number: str, options: ReadOptions, context: Context
 ) -> Iterator[PatientLink]:
     """Link the other record numbers that `target` may mean if the run has two servers."""
-    system, reference = get_patient_system(options), target.reference
-    if not (system and reference) or reference in context.patients:
-        return
-    if target.identifier and target.identifier.system == system:
-        return
-    candidates = _list_candidates(reference, options, context)
+    candidates = _list_external_candidates(target, options, context)
     for other in sorted(options.fhir_patients.list_unrelated_numbers(candidates, number)):
         yield PatientLink(other, number, evidence=LinkEvidence.AMBIGUOUS_SUBJECT, position=position)
 

@@ -42,6 +42,9 @@ class FhirHistory:
         self.first_versions: dict[str, tuple[bytes, bytes | None]] = {}
         # The latest time of a final version without a usable text, by id and its page's servers.
         self.unreadable_times: dict[tuple[str, frozenset[str]], bytes] = {}
+        # By document id, whether its first entry in the current history is a deletion, and has a
+        # version. It covers the pages whose links request the oldest entry first.
+        self.oldest_changes: dict[str, tuple[bool, bool]] = {}
         self.index = self.page_index = 0
         self._page_time: str | None = None
         self._has_next_page = False
@@ -56,6 +59,7 @@ class FhirHistory:
             self.document_ids.clear()
             self.first_text_hashes.clear()
             self.first_versions.clear()
+            self.oldest_changes.clear()
             self.index += 1
         self.page_index += 1
         self._page_time, self._has_next_page = page_time, has_next_page

@@ -25,9 +25,13 @@ class PatientVersion(msgspec.Struct, Generic[Resource]):
     entry_key: tuple[int, int] | None = None
     time: bytes | None = None
     version_id: int | None = None
-    # The `numbers` of all versions in its history, which share this set.
+    # The `numbers` and `identifiers` of all versions in its history, which share this set.
     history_numbers: set[str] = set()
     links: Sequence[object] = ()
+    # Without `--patient-system`, each of its identifiers as `system|value`.
+    identifiers: frozenset[str] = frozenset()
+    # Whether one of `links` has the type `replaced-by`.
+    is_replaced: bool = False
 
     def is_later(self, other: "PatientVersion[Resource]") -> bool:
         """Times decide, or else `meta.versionId` on one server, or else the order on one page."""
@@ -48,14 +52,25 @@ class PatientVersion(msgspec.Struct, Generic[Resource]):
     def has_common_number(self, other: "PatientVersion[Resource]") -> bool:
         return bool((self.numbers | self.history_numbers) & (other.numbers | other.history_numbers))
 
+    def is_related(self, other: "PatientVersion[Resource]") -> bool:
+        return self.origin.is_same_server(other.origin) or self.has_common_number(other)
+
     def has_other_numbers(self, other: "PatientVersion[Resource]") -> bool:
         numbers, other_numbers = self.history_numbers, other.history_numbers
         return bool(numbers and other_numbers) and numbers.isdisjoint(other_numbers)
 
+    def has_conflicting_version_id(self, other: "PatientVersion[Resource]") -> bool:
+        """Whether the one with the later time has the lower `meta.versionId`."""
+        if not (self.version_id and other.version_id) or self.has_common_number(other):
+            return False
+        return compare_times(self.time, other.time) * (self.version_id - other.version_id) < 0
+
     def is_same_resource(self, other: "PatientVersion[Resource]") -> bool:
         """`other` has the same id."""
         return self.origin.is_same_server(other.origin) or not (
-            self.origin.is_other_server(other.origin) or self.has_other_numbers(other)
+            self.origin.is_other_server(other.origin)
+            or self.has_other_numbers(other)
+            or self.has_conflicting_version_id(other)
         )
 
     def is_other_resource(self, other: "PatientVersion[Resource]") -> bool:
@@ -113,7 +128,7 @@ class FhirPatients(Generic[Resource]):
         self._versions.setdefault(version.resource_id, {})[version.entry_key] = version
         key = (version.resource_id, version.origin.history_index)
         version.history_numbers = self._history_numbers.setdefault(key, set())
-        version.history_numbers.update(version.numbers)
+        version.history_numbers.update(version.numbers, version.identifiers)
 
     def get_version(self, resource_id: str, entry_key: tuple[int, int]) -> PatientVersion[Resource]:
         return self._versions[resource_id][entry_key]
@@ -183,12 +198,26 @@ class FhirPatients(Generic[Resource]):
         return {
             patient.number
             for patient in patients
-            if patient.number
-            and not any(
-                patient.origin.is_same_server(other.origin) or patient.has_common_number(other)
-                for other in selected
-            )
+            if patient.number and not any(map(patient.is_related, selected))
         }
+
+    def may_be_merged_patient(
+        self, patients: list[PatientVersion[Resource]], number: str, accepts_undone_merge: bool
+    ) -> bool:
+        """Whether a merged one of `patients` has no number, and is unrelated to that with `number`.
+
+        With `accepts_undone_merge`, it is related if the id had `number` before that merge too.
+        """
+        selected = [patient for patient in patients if patient.number == number]
+        if not selected or any(patient.is_replaced for patient in selected):
+            return False
+        return any(
+            patient.is_replaced
+            and patient.number is None
+            and not any(map(patient.is_related, selected))
+            and not (accepts_undone_merge and any(map(patient.is_later, selected)))
+            for patient in patients
+        )
 
     def may_be_of_two_servers(self, patients: list[PatientVersion[Resource]]) -> bool:
         """Whether two of `patients` have nothing in common but their id."""

@@ -80,6 +80,7 @@ class SourceNote(msgspec.Struct, gc=False):
     replaced_document: ReplacedDocument | None = None
     note_servers: frozenset[str] = frozenset()
     unterminated_cell: CellRole | None = None
+    lacks_resource_id: bool = False
     # Whether a JSON object lacks the status field, which was read as null.
     is_status_omitted: bool = False
 
