@@ -491,3 +491,53 @@ def test_sparse_json_is_accepted_beside_a_file_of_deletions(tmp_path):
     (tmp_path / "parts/1.jsonl").write_bytes(encode_json_lines(records))
     (tmp_path / "parts/2.jsonl").write_text(json.dumps({"mrn": 1, "note_id": 1, "deleted": "Y"}))
     assert run_prepare(tmp_path, "parts", None, *STATUS_OPTIONS)["error"] is None
+
+
+@pytest.mark.parametrize("other_field_count", [0, 6])
+@pytest.mark.parametrize(
+    ("option", "fields"),
+    [
+        ("--text-column=redacted", {"redacted": "n1"}),
+        ("--messages-column=chat", {"chat": [{"role": "assistant", "content": "a"}]}),
+        ("--patient-column=mrn", {"patient_id": 7}),
+        ("--note-id-column=note_id", {"document_id": 1}),
+    ],
+)
+def test_ignored_field_does_not_replace_a_named_one(tmp_path, option, fields, other_field_count):
+    first = build_record(1, **fields) | {f"other{index}": 1 for index in range(other_field_count)}
+    report = prepare_resources(tmp_path, first, options=[option, "--ignore-other-columns"])
+    assert report["added_count"] == 1
+    second = build_record(2, **fields)
+    del second[option.partition("=")[2]]
+    assert "ignored column" in (prepare_resources(tmp_path, first, second)["error"] or "")
+
+
+def test_ignored_column_replaces_a_named_one_after_an_answer(tmp_path):
+    run_prepare(tmp_path, "a.csv", b"mrn,text,redacted\n1,raw,a\n", "--text-column=redacted")
+    assert "--text-column" in (run_unanswered(tmp_path, "a.csv", b"mrn,text\n2,b\n")["error"] or "")
+    for options in (["--text-column=text"], []):
+        assert run_unanswered(tmp_path, "a.csv", None, *options)["error"] is None
+    assert read_all_notes(tmp_path) == ["a", "b"]
+
+
+def test_retraction_may_omit_a_named_text_beside_an_ignored_one(tmp_path):
+    options = ["--text-column=redacted", *STATUS_OPTIONS]
+    prepare_resources(tmp_path, build_record(1, redacted="a", deleted=None), options=options)
+    assert prepare_resources(tmp_path, build_record(1, deleted="Y"))["retracted_count"] == 1
+
+
+@pytest.mark.parametrize("row", [("1E+11", 1, "a"), (1, "2E+15", "a")])
+def test_identifier_that_is_rounded_to_one_digit_is_refused(tmp_path, row):
+    assert "rounded" in (prepare_rows(tmp_path, row)["error"] or "")
+
+
+def test_sparse_json_evicts_no_answer_of_another_source(tmp_path, monkeypatch):
+    monkeypatch.setattr("parallax_walk.notes.answers.MAX_TABLE_COUNT", 4)
+    options = ["--text-column=redacted", "--status-column=state", "--retracted-status=amended"]
+    header = b"mrn,note_id,state,text,redacted\n"
+    run_prepare(tmp_path, "a.csv", header + b"99,99,final,raw,a\n", *options)
+    records = [build_record(number, **{f"other{number}": 1}) for number in range(9)]
+    report = run_prepare(tmp_path, "b.jsonl", encode_json_lines(records), "--note-id-prefix=b:")
+    assert report["added_count"] == 9
+    report = run_unanswered(tmp_path, "a.csv", header + b"99,99,amended,raw,a\n")
+    assert report["retracted_count"] == 1

@@ -1,6 +1,7 @@
 """What a site has said about its exports. A store keeps it, so that no question is asked twice."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -13,7 +14,9 @@ from parallax_walk.notes.source_answers import (
     StoredSource,
 )
 
+# Each set of JSON fields is a table. Above this count, a new one replaces an equivalent one.
 MAX_TABLE_COUNT = 1024
+_Entry = TypeVar("_Entry")
 
 
 class UncertainSourcesError(ParallaxError):
@@ -104,7 +107,9 @@ class Answers:
                     if other.key not in self._parent_names
                 ]
             others = [other for other in self.stored.sources if other is not stored]
-            self.stored.sources = [*others, source.stored][-MAX_TABLE_COUNT:]
+            if stored is None:
+                _evict_equivalent_entry(others, source.stored, _is_equivalent_source)
+            self.stored.sources = [*others, source.stored]
             self._open_sources[key] = source
         return self._open_sources[key]
 
@@ -228,7 +233,9 @@ class Answers:
             for other in self.stored.tables
             if (other.names, other.note_id_prefix) != (table.names, table.note_id_prefix)
         ]
-        self.stored.tables = [*others, table][-MAX_TABLE_COUNT:]
+        if len(others) == len(self.stored.tables):
+            _evict_equivalent_entry(others, table, _is_equivalent_table)
+        self.stored.tables = [*others, table]
 
     def _create_source(self, key: SourceKey) -> StoredSource:
         """Take the answers of all tables that `key` may be a version of. They may disagree."""
@@ -283,6 +290,29 @@ class Answers:
                 "import the export that the option is meant for in a separate run",
             )
         return sources
+
+
+def _evict_equivalent_entry(
+    entries: list[_Entry], new_entry: _Entry, is_equivalent: Callable[[_Entry, _Entry], bool]
+) -> None:
+    """If `entries` is full, delete the oldest one whose answers `new_entry` has too, if any."""
+    for index, entry in enumerate(entries if len(entries) >= MAX_TABLE_COUNT else ()):
+        if is_equivalent(entry, new_entry):
+            del entries[index]
+            return
+
+
+def _is_equivalent_table(table: TableAnswer, new_table: TableAnswer) -> bool:
+    renamed_table = msgspec.structs.replace(table, names=new_table.names)
+    return renamed_table == new_table and new_table.is_similar(fold_names(table.names))
+
+
+def _is_equivalent_source(source: StoredSource, new_source: StoredSource) -> bool:
+    return (
+        msgspec.structs.replace(source.key, names=new_source.key.names) == new_source.key
+        and has_most_names(source.key.names, new_source.key.names)
+        and source.values in ({}, new_source.values)
+    )
 
 
 def has_most_names(names: frozenset[str], known_names: frozenset[str]) -> bool:

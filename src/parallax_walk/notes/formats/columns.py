@@ -95,6 +95,8 @@ def find_layout(
     table = options.answers.find_table(names, options.note_id_prefix)
     if not options.ignores_other_columns:
         _check_explained(names, layout, table, options)
+    for other in [table] if table else _list_wider_tables(names, options, may_omit_names):
+        _check_ignored_columns(other, names, layout, options)
     if table is not None:
         _check_roles_kept(table, indices, columns, options, may_omit_names)
         if not options.is_removal:
@@ -361,6 +363,36 @@ def _check_roles_kept(
                 f"its new name, or {option} '' if this table has none"
                 + _describe_null_options(role, may_omit_names)
             )
+
+
+def _list_wider_tables(
+    names: Sequence[str], options: ReadOptions, may_omit_names: bool
+) -> list[TableAnswer]:
+    """Return the tables of which a JSON object with `names` may be a row without its nulls."""
+    tables = options.answers.list_tables(options.note_id_prefix) if may_omit_names else []
+    return [table for table in tables if fold_names(names) <= fold_names(table.names)]
+
+
+def _check_ignored_columns(
+    table: TableAnswer, names: Sequence[str], layout: Layout, options: ReadOptions
+) -> None:
+    """A column that `table` ignores must not take the role of an absent one by its default name."""
+    ignored_names = fold_names(table.names) - fold_names(table.columns.values())
+    for role, name in table.columns.items():
+        is_content = role in _CONTENT_ROLES
+        if not name or _match_name(names, name) or (is_content and options.is_removal):
+            continue
+        roles = _CONTENT_ROLES if is_content else (role,)
+        if any(getattr(options, f"{other}_column") is not None for other in roles):
+            continue
+        for other in roles:
+            index = getattr(layout, other)
+            if index is not None and fold_names([names[index]]) & ignored_names:
+                raise SourceFileError(
+                    f"earlier tables like this one had the column {name!r}, and ignored column "
+                    f"{index + 1}; export {name!r}, in JSON also where it is null, or pass "
+                    f"{_format_option(other)} NAME once if another column replaces it"
+                )
 
 
 def _check_default_names(

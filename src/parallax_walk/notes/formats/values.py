@@ -36,8 +36,8 @@ _DEFAULT_STATUSES = {
 # The types whose values may mark a missing identifier.
 _OPTIONAL_ID_TYPES = (type(None), str, bytes, float, Decimal)
 _LINE_NUMBER = re.compile(r"(\d{1,18})(?:\.0+)?")
-# A spreadsheet shows a long number as 1.23457E+11, and saves what it shows.
-_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+[Ee]\+\d+")
+# A spreadsheet shows a long number as 1.23457E+11 or 1E+11, and saves what it shows.
+_ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+[Ee]|E)\+\d+")
 _WRAPPER_REASON = (
     "the {role} field has different values in this item and in an object that encloses it; rename "
     "one of the two fields in the export, and name the note's {role} with --{role}-column"
