@@ -69,3 +69,13 @@ def test_slow_budget_disk_alone_takes_less_than_a_third_of_the_walk_time():
     visit_count = count_events(simulation, 1, "visit_started")
     simulation.loop.run_for(duration_s)
     assert (count_events(simulation, 1, "visit_started") - visit_count) * charge_s < duration_s / 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a state write reveals a hang")
+@pytest.mark.parametrize("state_disk_slowdown", [1.0, 1e9])
+def test_charge_that_hangs_after_the_last_state_write_ends_the_visit(state_disk_slowdown):
+    simulation = create_private_simulation()
+    simulation.hosts[1].trainer.start_visit = lambda *_: None
+    simulation.loop.run_for(5)
+    simulation.machines[1].disk_slowdown = state_disk_slowdown
+    simulation.wait_for_saves(3, timeout_s=timeouts.WRITE_TIMEOUT_S)
