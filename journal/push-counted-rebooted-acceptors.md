@@ -1,6 +1,7 @@
 # `push` counted acceptors that could not vote
 
 **Found by** an independent test of the operator's tools, as a lead. It was reproduced with real nodes.
+An independent test of the fixes found the same for a failed disk.
 
 **Symptom.** Two of seven acceptors rebooted, and a push removed two others during the same visit. It exited 0, and the walk needed a recovery.
 

@@ -159,3 +159,19 @@ def test_push_refuses_to_disconnect_one_site_without_a_spare_acceptor(authority)
     check_push_safety(current, manifest, RUNNING, list_sites("s1", "s2"))
     with pytest.raises(ConfigurationError, match=r"disconnects s0, .* can lose only 0"):
         check_push_safety(current, manifest, RUNNING, list_sites("s1", "s2", "s3"))
+
+
+@pytest.mark.parametrize("unreachable_indexes", [range(1, 12), range(4), range(6, 12)])
+def test_node_without_a_majority_or_quorum_refuses_to_close_links(authority, unreachable_indexes):
+    current = authority.load_manifest()
+    sites = list_sites(*(f"s{index}" for index in unreachable_indexes))
+    unlinked = replace(current, links=current.links[1:])
+    one_key = changes.append_public_key(current, "s1", b"1" * 32)
+    two_keys = changes.append_public_key(one_key, "s2", b"2" * 32)
+    for manifest in (unlinked, two_keys):
+        with pytest.raises(ConfigurationError, match="cannot tell whether the walk needs them"):
+            check_push_safety(current, manifest, RUNNING, sites)
+    exposed_keys = [site.public_keys[-1] for site in current.sites[1:3]]
+    for manifest in (one_key, changes.revoke_certificates(two_keys, (), exposed_keys)):
+        check_push_safety(current, manifest, RUNNING, sites)
+    check_push_safety(unlinked, current, RUNNING, sites)

@@ -201,15 +201,31 @@ def check_push_safety(
     live_acceptor_count = len(reachable_ids.intersection(status.acceptors))
     quorum_size = get_quorum_size(len(status.acceptors))
     member_count = sum(not site.removed for site in current.sites)
-    if all_removed_ids and (
-        live_acceptor_count < quorum_size or 2 * len(reachable_ids) <= member_count
-    ):
+    is_isolated = live_acceptor_count < quorum_size or 2 * len(reachable_ids) <= member_count
+    reach_description = (
+        f"this node reaches only {len(reachable_ids)} of {member_count} members and "
+        f"{live_acceptor_count} of {len(status.acceptors)} acceptors, so it cannot tell whether "
+        "the walk needs them; push at another node, or start the sites that are down"
+    )
+    if all_removed_ids and is_isolated:
         raise ConfigurationError(
-            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but this "
-            f"node reaches only {len(reachable_ids)} of {member_count} members and "
-            f"{live_acceptor_count} of {len(status.acceptors)} acceptors, so it cannot tell "
-            "whether the walk needs them; push at another node, or start the sites that are down. "
-            "After --force, the walk may need `parallax recover`"
+            f"manifest {manifest.serial} removes {', '.join(sorted(all_removed_ids))}, but "
+            f"{reach_description}. After --force, the walk may need `parallax recover`"
+        )
+    # A running node loses its links with its old key. A revocation is pushed even at that cost.
+    all_rekeyed_ids = {
+        old.site_id
+        for old, new in zip(current.sites, manifest.sites, strict=False)
+        if not new.removed
+        and manifest.is_admitted(old)
+        and old.public_keys[-1] != new.public_keys[-1]
+    }
+    has_removed_link = not _list_linked_pairs(current) <= _list_linked_pairs(manifest)
+    if is_isolated and (has_removed_link or len(all_rekeyed_ids) > 1):
+        raise ConfigurationError(
+            f"manifest {manifest.serial} removes links or replaces several keys, but "
+            f"{reach_description}. Pass --force if another node has accepted this manifest; "
+            "otherwise the walk may then pause"
         )
     voting_ids = reachable_ids
     # A recovery replaces the committee, whatever its voter ids are.
@@ -220,7 +236,7 @@ def check_push_safety(
     if nonvoting_ids := (reachable_ids - voting_ids).intersection(status.acceptors):
         voting_advice = (
             f". The acceptors {', '.join(sorted(nonvoting_ids))} are reachable but cannot vote, as "
-            "after a reboot; push again once their /readyz returns 200"
+            "after a reboot or a disk failure; push again once their /readyz returns 200"
         )
     if all_removed_ids and voting_acceptor_count < quorum_size:
         raise ConfigurationError(
@@ -242,14 +258,7 @@ def check_push_safety(
             f"--force, the walk may need `parallax recover`{voting_advice}"
         )
     new_member_count = sum(not site.removed for site in manifest.sites)
-    # A running node loses its links with its old key. A revocation is pushed even at that cost.
-    rekeyed_ids = reachable_ids & {
-        old.site_id
-        for old, new in zip(current.sites, manifest.sites, strict=False)
-        if not new.removed
-        and manifest.is_admitted(old)
-        and old.public_keys[-1] != new.public_keys[-1]
-    }
+    rekeyed_ids = reachable_ids & all_rekeyed_ids
     linked_ids = reachable_ids - rekeyed_ids
     running = [
         msgspec.structs.replace(site, removed=site.removed or site.site_id not in linked_ids)
@@ -293,6 +302,11 @@ def check_push_safety(
             "with `parallax consortium link`, or start the sites that are down. After --force, "
             f"the walk may pause until they reconnect{voting_advice}"
         )
+
+
+def _list_linked_pairs(manifest: Manifest) -> set[frozenset[str]]:
+    sites = manifest.sites
+    return {frozenset((sites[link.a].site_id, sites[link.b].site_id)) for link in manifest.links}
 
 
 def wait_for_coverage(client: Client, manifest: Manifest, timeout_s: float) -> Coverage:
