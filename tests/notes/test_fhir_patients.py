@@ -400,11 +400,24 @@ def test_patient_with_one_number_before_and_after_a_merge_names_its_documents(tm
     assert list_units(tmp_path) == [["a"], ["b"]]
 
 
+def build_undated_bundles(bundle_type):
+    bundles = [build_numbered_export(day, "a.test", bundle_type) for day in (1, 2)]
+    for bundle in bundles:
+        del bundle["entry"][1]["resource"]["meta"]
+        if bundle_type == "transaction":
+            bundle["entry"][1]["request"] = {"method": "PUT", "url": "Patient/p"}
+    return bundles
+
+
+def test_undated_collections_may_reuse_a_url(tmp_path):
+    assert not any(prepare_files(tmp_path, item) for item in build_undated_bundles("collection"))
+    assert list_units(tmp_path) == [["100"], ["200"]]
+
+
 @ANSWERS
-def test_changed_number_of_an_undated_patient_with_a_url_asks_once(tmp_path, answer):
-    first, second = (build_numbered_export(day, "a.test") for day in (1, 2))
-    for page in (first, second):
-        del page["entry"][1]["resource"]["meta"]
+@pytest.mark.parametrize("bundle_type", ["searchset", "transaction"])
+def test_changed_number_of_an_undated_patient_with_a_url_asks_once(tmp_path, answer, bundle_type):
+    first, second = build_undated_bundles(bundle_type)
     assert not prepare_files(tmp_path, first)
     answer_once(tmp_path, answer, second)
     assert len(list_units(tmp_path)) == (1 if answer == "same-patient" else 2)

@@ -398,3 +398,20 @@ def test_templates_of_two_patients_in_one_of_several_files_ask_nothing(tmp_path)
     (tmp_path / "exports/2.csv").write_bytes(encode_rows(HEADER, (9, "", "e")))
     assert run_unanswered(tmp_path, "exports", None)["error"] is None
     assert list_units(tmp_path) == [list("ab"), list("abcde")]
+
+
+@pytest.mark.parametrize("note_count", [1, 2])
+@pytest.mark.parametrize("patient_count", [2, 3])
+def test_move_of_three_patients_to_one_number_asks(tmp_path, patient_count, note_count):
+    rows = [
+        (1 + index // note_count, index, f"text {index}")
+        for index in range(patient_count * note_count)
+    ]
+    prepare_rows(tmp_path, *rows, options=NO_HELD_OUT)
+    moved_rows = [(999, *row[1:]) for row in rows]
+    if patient_count == 3:
+        assert "placeholder" in (prepare_rows(tmp_path, *moved_rows)["error"] or "")
+        assert len(list_units(tmp_path)) == 3
+        prepare_rows(tmp_path, *moved_rows, options=["--moved-notes=same-patient", *NO_HELD_OUT])
+    assert prepare_rows(tmp_path, *moved_rows, options=NO_HELD_OUT)["error"] is None
+    assert len(list_units(tmp_path)) == 1

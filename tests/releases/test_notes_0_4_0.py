@@ -409,8 +409,7 @@ def test_one_colliding_record_number_hides_no_changed_subject_form(sites):
     assert "--moved-notes" in (report["error"] or "")
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.4.0 stored an identifier like an equal id")
-def test_successor_with_an_id_replaces_a_document_stored_by_identifier(sites):
+def test_successor_with_an_id_asks_about_a_document_stored_by_identifier(sites):
     site = sites["fhir_master_identifier"]
     target = {"reference": "DocumentReference/77", "identifier": {"system": "s", "value": "m1"}}
     relation = {"code": "replaces", "target": target}
@@ -418,6 +417,9 @@ def test_successor_with_an_id_replaces_a_document_stored_by_identifier(sites):
         "b", id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
     )
     report = run_unanswered(site, "b.ndjson", encode_json_lines([successor]))
+    assert "--note-id" in (report["error"] or "")
+    assert run_remove(site, "--note-id=m1")["removed_count"] == 1
+    report = run_unanswered(site, "b.ndjson", None)
     assert (report["error"], read_all_notes(site)) == (None, ["b"])
 
 

@@ -7,6 +7,10 @@ from parallax_walk.notes.note import NoteRecord
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers
 
 _MAX_LISTED_LOCATION_COUNT = 20
+_PLACEHOLDER_WARNING = (
+    ". Several patients have moved to one record number; if that is a placeholder, correct the "
+    "export instead"
+)
 
 
 class PatientQuestions:
@@ -18,7 +22,7 @@ class PatientQuestions:
         # The location of each move that `--moved-notes` would decide, and whether it requires it.
         self._unanswered_moves: dict[str, bool] = {}
         self._unanswered_texts: dict[str, None] = {}
-        self._has_doubtful_link = False
+        self._has_doubtful_link = self._has_placeholder = False
 
     def register_location(self, record: NoteRecord) -> str:
         location = record.format_location()
@@ -27,6 +31,9 @@ class PatientQuestions:
 
     def add_optional_move(self, location: str) -> None:
         self._unanswered_moves.setdefault(location, False)
+
+    def add_placeholder_warning(self) -> None:
+        self._has_placeholder = True
 
     def is_move_a_merge(self, location: str) -> bool:
         answer = self._given.get(Question.MOVED_NOTES)
@@ -61,13 +68,15 @@ class PatientQuestions:
         """The question about moves comes first, because its answer may settle one about texts."""
         if any(self._unanswered_moves.values()):
             subject = "notes or FHIR record numbers" if self._has_doubtful_link else "notes"
+            warning = _PLACEHOLDER_WARNING if self._has_placeholder else ""
             raise UncertainSourcesError(
                 _join_locations(self._unanswered_moves),
                 f"some {subject} have moved between this patient and another or a withdrawn one; "
                 "pass --moved-notes same-patient if the two record numbers are one patient, or "
                 "--moved-notes other-patient if they are two, as with misfiled notes. "
                 "The answer applies to "
-                f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately",
+                f"{len(self._unanswered_moves):,} move(s); if they differ, import them separately"
+                + warning,
             )
         if self._unanswered_texts:
             raise UncertainSourcesError(

@@ -26,6 +26,8 @@ MIN_HELD_OUT_UNIT_COUNT = 32
 # The held-out share may grow by this factor to reach MIN_HELD_OUT_UNIT_COUNT.
 _MAX_HELD_OUT_FRACTION_FACTOR = 2.5
 _WITHDRAWN_UNIT_ID = 0
+# If more patients move to one record number in one import, it may be a placeholder such as 0.
+_MAX_UNASKED_SOURCE_COUNT = 2
 _CACHED_PATIENT_COUNT = 1 << 16
 
 _TEMPORARY_TABLES = (
@@ -507,8 +509,9 @@ class PatientTracker:
         merged_count += self._resolve_ambiguous_subjects()
         for row in self._list_evidence("restoration"):
             merged_count += self._resolve_restoration(*row)
+        placeholder_ids = self._find_placeholder_units()
         for row in self._list_evidence("move"):
-            merged_count += self._resolve_moves(*row)
+            merged_count += self._resolve_moves(*row, placeholder_ids)
         copying_ids = {target for _, target, count, _ in self._list_evidence("text") if count > 1}
         for row in self._list_evidence("text", order="file_index, source, target"):
             merged_count += self._resolve_same_texts(*row, copying_ids)
@@ -554,7 +557,18 @@ class PatientTracker:
         ):
             self.add_shared_note(record, patient, None, 1)
 
-    def _resolve_moves(self, source: int, target: int, note_count: int, location: str) -> bool:
+    def _find_placeholder_units(self) -> set[int]:
+        """Return the units that have emptied more than _MAX_UNASKED_SOURCE_COUNT other patients."""
+        sources: dict[int, set[int]] = {}
+        for source, target, *_ in self._list_evidence("move"):
+            survivor_id = self._get_survivor_id(source)
+            if survivor_id != self._get_survivor_id(target) and not self._count_notes(source):
+                sources.setdefault(target, set()).add(survivor_id)
+        return {target for target, ids in sources.items() if len(ids) > _MAX_UNASKED_SOURCE_COUNT}
+
+    def _resolve_moves(
+        self, source: int, target: int, note_count: int, location: str, placeholder_ids: set[int]
+    ) -> bool:
         moves = "FROM evidence WHERE kind = 'move' AND source = ?"
         query = f"SELECT count(*), min(file_index) {moves}"
         [(target_count, file_index)] = self._tables.execute(query, (source,))
@@ -578,7 +592,10 @@ class PatientTracker:
         denials = []
         if note_count == 1 and moved_note and not has_notes:
             denials = [(Kind.DENIED_MERGE, moved_note[0] + self._tables.get_unit(source).digest)]
-        if has_notes or target_count > 1 or (note_count == 1 and (is_in_use or is_answered)):
+        if target in placeholder_ids:
+            self._questions.add_placeholder_warning()
+        is_in_doubt = has_notes or target_count > 1 or target in placeholder_ids
+        if is_in_doubt or (note_count == 1 and (is_in_use or is_answered)):
             if not self._questions.is_move_a_merge(location):
                 self._withdrawals.record_entries(denials)
                 return False

@@ -5,11 +5,11 @@ from collections.abc import Iterator
 import msgspec
 
 from parallax_walk.notes.answers import UncertainSourcesError
-from parallax_walk.notes.identifier_systems import has_identifier_system
+from parallax_walk.notes.identifier_systems import has_identifier_system, read_servers
 from parallax_walk.notes.note import CURRENT_STATUSES, NoteRecord, NoteStatus, ReplacedDocument
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.retractions import Retractions, compare_record
-from parallax_walk.notes.tables import StoredNote
+from parallax_walk.notes.tables import StoredNote, Unit
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 # In the table `retractions`, it marks a FHIR document without an id. It follows the digest of the
@@ -46,18 +46,37 @@ class Replacements:
     def check_unknown_targets(self) -> None:
         """Call it after `resolve_patients`. Raise if a target may be stored without its id."""
         for record in self._unknown_targets.values():
-            if record.replaced_document and self._may_be_stored(record.replaced_document):
+            target = record.replaced_document
+            patient = target and self._patients.find_patient(target.successor_patient_id)
+            if not (target and patient):
+                continue
+            if self._may_be_version_3_note(target, patient):
+                raise UncertainSourcesError(
+                    record.format_location(),
+                    "a document replaces an id that is not stored, and an earlier release may have "
+                    "stored that target under its identifier; if so, pass that identifier to "
+                    "`parallax data remove --note-id`, or else pass --skip-bad-rows",
+                )
+            if self._may_be_stored(target, patient):
                 raise UncertainSourcesError(
                     record.format_location(),
                     "a document replaces an id that is not stored, and its patient has documents "
                     f"without an id; {_UNKNOWN_TARGET_REMEDY}",
                 )
 
-    def _may_be_stored(self, target: ReplacedDocument) -> bool:
+    def _may_be_version_3_note(self, target: ReplacedDocument, patient: Unit) -> bool:
+        """Format version 3 stored the value of an identifier like an equal id."""
+        tables = self._tables
+        if not (target.note_id and tables.writer.read_setting("last_version_3_unit_id")):
+            return False
+        digest = tables.key.digest_note_id(target.note_id)
+        note = tables.find_note("id_digest = ? AND +unit_id = ?", digest, patient.unit_id)
+        return note is not None and not read_servers(tables, digest)
+
+    def _may_be_stored(self, target: ReplacedDocument, patient: Unit) -> bool:
         tables, system = self._tables, target.note_id and target.note_system
-        patient = self._patients.find_patient(target.successor_patient_id)
         query = "SELECT id_digest, text_digest FROM notes WHERE unit_id = ?"
-        return patient is not None and any(
+        return any(
             self._retractions.read_versions((id_digest or text_digest) + _MISSING_ID_SUFFIX)
             # Another value in the system of the target's identifier is another document.
             and not (id_digest and system and has_identifier_system(tables, id_digest, system))

@@ -211,6 +211,8 @@ class Context(msgspec.Struct):
     # Set if the entry is a Patient of a history.
     patient_version: PatientVersion[Patient] | None = None
     origin: Origin = Origin()
+    # Whether the entry is a search result or a PUT, and its `fullUrl` names a server.
+    has_server_id: bool = False
 
     def is_local_reference(self, reference: str, options: ReadOptions) -> bool | None:
         """Return None if `reference` is a URL and the server of the entry is unknown."""
@@ -405,6 +407,8 @@ def _read_bundle(
                 outdated_urls,
                 versions.get(number),
                 origin,
+                bool(origin.servers)
+                and (bundle.type == "searchset" or entry.request.method == "PUT"),
             )
             for row in read_resource(entry_position, entry.resource, options, inner_context):
                 # Unlike an identifier, an id is unique only on its server.
@@ -776,7 +780,7 @@ def _read_patient(
         link = _build_resource_link(position, patient, patient_id, options)
         link.evidence = LinkEvidence.SAME_RESOURCE if version else LinkEvidence.STATED
         # Without this evidence of a server, the source may number its resources in each export.
-        has_server = (patient.meta and patient.meta.last_updated) or context.origin.servers
+        has_server = (patient.meta and patient.meta.last_updated) or context.has_server_id
         if version or (has_server and not context.is_posted):
             link.resource_server = min(context.origin.servers, default="")
         yield link
