@@ -6,7 +6,7 @@
 
 **Fix.** A request for a document that names no server takes those of the Bundle's other such requests.
 
-**Open.** Release 0.4.0 and exports without URLs store no server. A question about such a note would stop every ordinary deletion.
+**Open.** Release 0.4.0 and exports without URLs store no server. [Another entry](change-without-a-named-server.md) covers such notes.
 
 **Cost.** A server that moves needs `--server-alias` once.
 

@@ -9,8 +9,11 @@ one of the numbers was already removed.
 **Fix.** The run asks for `--moved-notes` if the former number is stored or removed, and no other Patient of the run has it. Numbers
 are compared for each server that `fullUrl` names. Both answers are remembered for the pair.
 
-**Open.** Outside a history, a Patient without `meta.lastUpdated` is not compared. Such files may number their resources anew in
-each export, which is a reason to use `--patient-system`, and every run would ask.
+**Open.** A Patient without `meta.lastUpdated` is compared only in a history, or in a search result or a `PUT` whose `fullUrl`
+names a server.
+
+**Failed attempt.** Comparing every Patient asked in each run of exports that number their resources anew, which is a reason to use
+`--patient-system`.
 
 **Cost.** One more row for each Patient. Two servers without `fullUrl` ask about each common id, unless each has its own
 `--note-id-prefix`.

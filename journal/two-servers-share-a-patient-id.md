@@ -11,8 +11,13 @@ compared by the server of `fullUrl` and the id.
 **Cost.** [A changed record number](history-document-takes-an-outdated-patient.md) makes two units again. Two hosts of
 one server need `--server-alias`.
 
-**Open.** Without `fullUrl` and `--patient-system`, the later Patient of one server still outdates the link of another's. Those files cannot
+**Without `fullUrl`.** The run fails if the later Patient that lacks a link has only other identifiers, or a lower
+`meta.versionId` and no common identifier.
+
+**Failed attempt.** Requiring a common identifier refused two histories of one server that undid a merge.
+
+**Open.** Without such identifiers or version ids, the later Patient of one server still outdates the link of another's. Those files cannot
 be told from two histories of one server, in which applying the link would merge two patients permanently.
 
-**Test.** `test_documents_take_the_patient_of_their_own_history` and the next four tests in
+**Test.** `test_documents_take_the_patient_of_their_own_history` and the next five tests in
 `tests/notes/test_fhir_histories.py`.

@@ -7,8 +7,11 @@ in error, and a later run omitted its new text.
 orders documents within one run, and is not stored as their version.
 
 **Open.** Without any time, the rule is right: an old export looks the same. With `response.lastModified` the order is
-known, but a fix must compare that time with stored versions and retractions, and was not attempted. A refusal would stop
+known, but a fix must compare that time with stored versions and retractions. A refusal would stop
 ordinary newest-first histories. `--restore-withdrawn` stores the document.
+
+**Failed attempt.** Storing `response.lastModified` as the version admitted the document, but broke the repetition of a history
+whose latest entry has no text.
 
 **Test.** The expected failure `test_unversioned_document_follows_the_retraction_of_an_earlier_run` in
 `tests/notes/test_fhir_histories.py`.

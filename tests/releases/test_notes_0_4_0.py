@@ -423,6 +423,16 @@ def test_successor_with_an_id_asks_about_a_document_stored_by_identifier(sites):
     assert (report["error"], read_all_notes(site)) == (None, ["b"])
 
 
+@pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store which documents had no id")
+def test_successor_without_a_target_identifier_asks_about_an_earlier_document(sites):
+    relation = {"code": "replaces", "target": {"reference": "DocumentReference/77"}}
+    successor = build_document(
+        "b", id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
+    )
+    content = encode_json_lines([successor])
+    assert run_unanswered(sites["fhir_master_identifier"], "b.ndjson", content)["error"]
+
+
 @pytest.mark.xfail(strict=True, reason="release 0.4.0 did not store the prefix of each note")
 def test_retraction_under_another_prefix_erases_no_earlier_note(sites):
     site, content = sites["guidelines"], b"note_id,state,text\nguide1,entered-in-error,\n"
