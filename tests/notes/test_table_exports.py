@@ -11,6 +11,7 @@ from tests.notes.note_files import (
     encode_json_lines,
     list_units,
     read_all_notes,
+    read_units,
     run_prepare,
     run_remove,
     run_unanswered,
@@ -18,6 +19,7 @@ from tests.notes.note_files import (
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
 STATUS_OPTIONS = ["--status-column=deleted", "--current-status=", "--retracted-status=Y"]
+KEEP_COPIES = ["--double-entries=keep"]
 EXAMPLE_HEADER = ("mrn", "prompt", "completion")
 
 
@@ -201,7 +203,7 @@ def test_prefixed_identifier_does_not_erase_the_note_of_another_system(tmp_path)
     with pytest.raises(UncertainSourcesError, match="another --note-id-prefix"):
         run_remove(tmp_path, "--note-id=17", "--note-id-prefix=R")
     assert read_all_notes(tmp_path) == ["n1"]
-    options = ["--note-id-prefix=R", "--trust-note-ids"]
+    options = ["--note-id-prefix=R", "--allow-prefix-change"]
     prepare_resources(tmp_path, build_record(1, note_id=17, text="new"), options=options)
     assert read_all_notes(tmp_path) == ["new"]
 
@@ -256,15 +258,16 @@ def prepare_status_rows(tmp_path, *rows, options=()):
 def test_repeated_text_retraction_erases_no_further_note(tmp_path, versions, retraction_count):
     rows = [(number, "a", versions[0]) for number in (1, 2, 3)]
     rows += [("", "a", versions[1])] * retraction_count
-    for _ in range(3):
-        assert prepare_status_rows(tmp_path, *rows)["error"] is None
+    for options in (KEEP_COPIES, [], []):
+        assert prepare_status_rows(tmp_path, *rows, options=options)["error"] is None
         assert read_all_notes(tmp_path) == ["a"] * (3 - retraction_count)
 
 
 def test_text_retraction_excludes_only_one_earlier_note(tmp_path):
-    for _ in range(2):
+    rows = [(number, "a", number) for number in (1, 2, 3)]
+    for options in (KEEP_COPIES, []):
         prepare_status_rows(tmp_path, ("", "a", 9))
-        prepare_status_rows(tmp_path, *((number, "a", number) for number in (1, 2, 3)))
+        assert prepare_status_rows(tmp_path, *rows, options=options)["error"] is None
         assert read_all_notes(tmp_path) == ["a", "a"]
 
 
@@ -292,8 +295,10 @@ def test_export_without_its_status_field_asks_before_it_retracts(tmp_path, note_
     prepare_resources(tmp_path, *records, options=options)
     assert prepare_resources(tmp_path, build_record(2), records[0])["retracted_count"] == 1
     night = [build_record(number) for number in range(note_count)]
-    assert "--deleted-notes erase" in (prepare_resources(tmp_path, *night)["error"] or "")
-    report = prepare_resources(tmp_path, *night, options=["--deleted-notes=erase"])
+    for options in ([], ["--deleted-notes=erase"]):
+        error = prepare_resources(tmp_path, *night, options=options)["error"]
+        assert "--allow-omitted-status" in (error or "")
+    report = prepare_resources(tmp_path, *night, options=["--allow-omitted-status"])
     assert report["retracted_count"] == note_count
     report = prepare_resources(tmp_path, build_record(7), options=["--status-column="])
     assert report["added_count"] == 1
@@ -347,8 +352,9 @@ def test_remembered_trust_does_not_confirm_a_prefix_collision(tmp_path):
     prepare_resources(tmp_path, {"note_id": "R17", "text": "a"})
     options = ["--note-id-prefix=R", "--trust-note-ids"]
     prepare_resources(tmp_path, {"note_id": 1, "text": "b"}, options=options)
-    report = prepare_resources(tmp_path, {"note_id": 17, "text": "c"}, options=options[:1])
-    assert "another --note-id-prefix" in (report["error"] or "")
+    for nightly_options in (options[:1], options):
+        report = prepare_resources(tmp_path, {"note_id": 17, "text": "c"}, options=nightly_options)
+        assert "another --note-id-prefix" in (report["error"] or "")
 
 
 def test_draft_item_of_a_retracted_wrapper_is_refused(tmp_path):
@@ -361,7 +367,8 @@ def test_draft_item_of_a_retracted_wrapper_is_refused(tmp_path):
 
 def test_later_text_retraction_erases_a_further_note(tmp_path):
     prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1))
-    for version, expected in ((2, ["a"]), (2, ["a"]), (3, [])):
+    prepare_status_rows(tmp_path, ("", "a", 2), options=KEEP_COPIES)
+    for version, expected in ((2, ["a"]), (3, [])):
         assert prepare_status_rows(tmp_path, ("", "a", version))["error"] is None
         assert read_all_notes(tmp_path) == expected
 
@@ -380,12 +387,17 @@ def test_status_field_that_holds_an_object_is_not_null(tmp_path):
     assert read_all_notes(tmp_path) == ["n2"]
 
 
-def test_text_retraction_of_format_version_3_erases_no_further_note(tmp_path):
-    rows = [(1, "a", 1), (2, "a", 1), ("", "a", 2)]
-    prepare_status_rows(tmp_path, *rows)
+def downgrade_text_retraction(tmp_path):
+    """Leave what format version 3 stored for a retraction of a text at version 2."""
     with contextlib.closing(sqlite3.connect(tmp_path / "out/notes.sqlite")) as database, database:
         database.execute("DELETE FROM retractions WHERE length(digest) != 32")
         database.execute("UPDATE retractions SET version = 2.0")
+
+
+def test_text_retraction_of_format_version_3_erases_no_further_note(tmp_path):
+    rows = [(1, "a", 1), (2, "a", 1), ("", "a", 2)]
+    prepare_status_rows(tmp_path, *rows, options=KEEP_COPIES)
+    downgrade_text_retraction(tmp_path)
     for _ in range(2):
         assert prepare_status_rows(tmp_path, *rows)["error"] is None
         assert read_all_notes(tmp_path) == ["a"]
@@ -402,9 +414,11 @@ def prepare_status_files(tmp_path, *files, options=()):
     return run_unanswered(tmp_path, "parts", None, *options)["error"] or ""
 
 
-def answer_deletion_once(tmp_path, answer, *files):
+def answer_deletion_once(tmp_path, answer, *files, options=()):
     assert "--deleted-notes" in prepare_status_files(tmp_path, *files)
-    assert not prepare_status_files(tmp_path, *files, options=[f"--deleted-notes={answer}"])
+    assert not prepare_status_files(
+        tmp_path, *files, options=[f"--deleted-notes={answer}", *options]
+    )
     assert not prepare_status_files(tmp_path, *files)
 
 
@@ -428,7 +442,7 @@ def test_repeated_directory_restores_no_earlier_text_of_a_retracted_note(tmp_pat
 )
 def test_second_text_retraction_asks_once(tmp_path, stored_rows, files, answer, expected):
     prepare_status_rows(tmp_path, *stored_rows)
-    answer_deletion_once(tmp_path, answer, *files)
+    answer_deletion_once(tmp_path, answer, *files, options=KEEP_COPIES if len(files) > 1 else [])
     assert read_all_notes(tmp_path) == expected
 
 
@@ -436,28 +450,66 @@ def test_second_text_retraction_asks_once(tmp_path, stored_rows, files, answer, 
 def test_second_text_retraction_in_descending_order_asks(tmp_path, answer, expected):
     rows = [("", "a", 4), (2, "a", 3), ("", "a", 2), (1, "a", 1)]
     assert "--deleted-notes" in prepare_status_files(tmp_path, rows)
-    assert not prepare_status_files(tmp_path, rows, options=[f"--deleted-notes={answer}"])
+    assert not prepare_status_files(
+        tmp_path, rows, options=[f"--deleted-notes={answer}", *KEEP_COPIES]
+    )
     assert read_all_notes(tmp_path) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the retraction is stored for an arbitrary match")
-def test_replaced_directory_keeps_either_note_after_a_text_retraction(tmp_path):
-    for note_id in (1, 2):
-        (site := tmp_path / str(note_id)).mkdir()
-        prepare_status_rows(site, ("", "a", 2), (1, "a", 1), (2, "a", 1))
-        (site / "out").rename(site / "old")
-        error = prepare_status_rows(site, (note_id, "a", 1), (3, "b", 1))["error"]
-        assert error or read_all_notes(site) == ["a", "b"]
+@pytest.mark.parametrize("retraction_count", [0, 1])
+@pytest.mark.parametrize("is_version_3", [False, True])
+@pytest.mark.parametrize(
+    ("note_ids", "answer", "expected"),
+    [([2], None, "ab"), ([1, 2], None, "ab"), ([1], "keep", "ab"), ([1], "erase", "b")],
+)
+def test_replaced_directory_keeps_either_note_after_a_text_retraction(
+    tmp_path, note_ids, answer, expected, is_version_3, retraction_count
+):
+    prepare_status_rows(tmp_path, ("", "a", 2), (1, "a", 1), (2, "a", 1), options=KEEP_COPIES)
+    if is_version_3:
+        downgrade_text_retraction(tmp_path)
+    (tmp_path / "out").rename(tmp_path / "old")
+    rows = [(note_id, "a", 1) for note_id in note_ids] + [(3, "b", 1)]
+    rows += [("", "a", 2)] * retraction_count
+    if answer:
+        answer_deletion_once(tmp_path, answer, rows)
+    for _ in range(2):
+        assert not prepare_status_files(tmp_path, rows)
+        assert sorted(read_all_notes(tmp_path)) == list(expected)
+
+
+@pytest.mark.parametrize("options", [[], ["--deleted-notes=erase", "--double-entries=erase"]])
+@pytest.mark.parametrize(
+    ("versions", "index"), [((1, 2), 0), ((1, 2), 1), ((1, 2), 2), (("", ""), 2)]
+)
+def test_text_retraction_that_matches_two_notes_is_refused(tmp_path, versions, index, options):
+    rows = [(1, "a", versions[0]), (2, "a", versions[0])]
+    rows.insert(index, ("", "a", versions[1]))
+    assert "--double-entries keep" in prepare_status_files(tmp_path, rows, options=options)
+
+
+@pytest.mark.parametrize("versions", [(1, 2), ("", "")])
+def test_text_retractions_of_all_their_matches_do_not_ask(tmp_path, versions):
+    rows = [(1, "a", versions[0]), (2, "a", versions[0]), *[("", "a", versions[1])] * 2]
+    assert not prepare_status_files(tmp_path, rows)
+    assert read_all_notes(tmp_path) == []
+
+
+def test_text_retraction_erases_the_earlier_of_two_notes(tmp_path):
+    texts = [f"t{number:02}" for number in range(40)]
+    rows = [(f"{text}-{version}", text, version) for text in texts for version in (3, 1)]
+    assert not prepare_status_files(tmp_path, rows, [("", text, 2) for text in texts])
+    assert sorted(read_all_notes(tmp_path)) == texts
 
 
 def test_text_retraction_under_a_changed_number_erases_no_further_note(tmp_path):
     rows = [("", 1, "a", 1), ("", 2, "a", 1), ("", 3, "b", 1), ("Y", "", "a", 2)]
-    for number in (1, 7, 7):
+    for number, options in ((1, KEEP_COPIES), (7, []), (7, [])):
         report = prepare_rows(
             tmp_path,
             *((number, *row) for row in rows),
             header=("mrn", "deleted", "note_id", "text", "changed"),
-            options=[*STATUS_OPTIONS, "--version-column=changed"],
+            options=[*STATUS_OPTIONS, "--version-column=changed", *options],
         )
         assert (report["error"], sorted(read_all_notes(tmp_path))) == (None, ["a", "b"])
 
@@ -468,13 +520,13 @@ def test_older_single_note_file_does_not_hide_a_lost_status_field(tmp_path):
     for index, fields in enumerate([{"active": "Y"}, {}]):
         (tmp_path / f"parts/{index}.json").write_text(json.dumps(build_record(1, **fields)))
         error = run_unanswered(tmp_path, "parts", None, *options)["error"]
-        assert ("--deleted-notes erase" in (error or "")) == bool(index)
+        assert ("--allow-omitted-status" in (error or "")) == bool(index)
     assert read_all_notes(tmp_path) == ["n1"]
 
 
 @pytest.mark.xfail(strict=True, reason="a repetition of the first retraction is the same")
 def test_equal_text_retraction_of_a_later_run_erases_the_second_note(tmp_path):
-    prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1), ("", "a", 5))
+    prepare_status_rows(tmp_path, (1, "a", 1), (2, "a", 1), ("", "a", 5), options=KEEP_COPIES)
     assert prepare_status_rows(tmp_path, ("", "a", 5))["error"] or not read_all_notes(tmp_path)
 
 
@@ -541,3 +593,24 @@ def test_sparse_json_evicts_no_answer_of_another_source(tmp_path, monkeypatch):
     assert report["added_count"] == 9
     report = run_unanswered(tmp_path, "a.csv", header + b"99,99,amended,raw,a\n")
     assert report["retracted_count"] == 1
+
+
+def test_example_with_text_parts_keeps_its_split_in_a_replaced_directory(tmp_path):
+    splits = []
+    # Release 0.4.0 read the parts like the string.
+    parts = [{"type": "text", "text": text} for text in "ab"]
+    for output, content in (("old", "ab"), ("out", parts)):
+        prompt = {"role": "user", "content": content}
+        records = [
+            {"messages": [prompt, {"role": "assistant", "content": f"n{number}"}]}
+            for number in range(200)
+        ]
+        report = run_unanswered(tmp_path, "a.jsonl", encode_json_lines(records), output=output)
+        assert report["added_count"] == 200
+        splits.append(
+            {
+                split: {note.messages[-1].content for unit in units for note in unit}
+                for split, units in read_units(tmp_path, output).items()
+            }
+        )
+    assert splits[0] == splits[1]

@@ -76,6 +76,8 @@ def prepare_data(
     ignores_other_columns: options.IgnoresOtherColumns = False,
     server_aliases: options.ServerAliases = None,
     trusts_note_ids: options.TrustsNoteIds = False,
+    allows_prefix_change: options.AllowsPrefixChange = False,
+    allows_omitted_status: options.AllowsOmittedStatus = False,
     same_text: options.SameTextOption = None,
     moved_notes: options.MovedNotes = None,
     deleted_notes: options.DeletedNotesOption = None,

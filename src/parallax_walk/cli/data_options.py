@@ -91,6 +91,16 @@ TrustsNoteIds = Annotated[
     bool,
     _create_option("--trust-note-ids", "An identifier always names the same note."),
 ]
+AllowsPrefixChange = Annotated[
+    bool,
+    _create_option("--allow-prefix-change", "R17, and 17 under the prefix R, are one note."),
+]
+AllowsOmittedStatus = Annotated[
+    bool,
+    _create_option(
+        "--allow-omitted-status", "A JSON file without the status field retracts all its notes."
+    ),
+]
 SameTextOption = Annotated[
     SameText | None,
     _create_option("--same-text", "Who a patient is whose texts are stored for another patient."),

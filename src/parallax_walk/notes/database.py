@@ -113,9 +113,9 @@ class NotesDatabase:
         [(fingerprint,)] = self.read_rows("SELECT fingerprint FROM digest_key")
         return load_digest_key(self.directory, fingerprint)
 
-    def read_rows(self, query: str) -> Iterator[Any]:
+    def read_rows(self, query: str, *parameters: object) -> Iterator[Any]:
         with self._translate_errors():
-            yield from self._connection.execute(query)
+            yield from self._connection.execute(query, parameters)
 
     def read_integer(self, query: str, *parameters: object) -> int:
         """Return 0 for NULL, and for no row."""

@@ -17,6 +17,7 @@ from parallax_walk.notes.database import (
 from parallax_walk.notes.digests import KEY_BYTES, KEY_FILE_NAME, DigestKey, hash_text
 from parallax_walk.notes.former_notes import inherit_note_owners
 from parallax_walk.notes.tables import NoteTables
+from parallax_walk.notes.text_matches import inherit_survivors
 from parallax_walk.notes.version_3_answers import convert_answers
 from parallax_walk.notes.version_3_merges import convert_merges
 from parallax_walk.notes.withdrawals import Kind
@@ -141,6 +142,7 @@ def _inherit_state(writer: StoreWriter, key: DigestKey, previous: NotesDatabase)
             _inherit_note_splits(writer, previous, "is_held_out, number IS NULL FROM notes")
             _inherit_template_splits(writer, previous)
             inherit_note_owners(writer, previous)
+            inherit_survivors(writer, key, previous)
 
 
 def _copy_rows(writer: StoreWriter, previous: NotesDatabase, table: str, placeholders: str) -> None:

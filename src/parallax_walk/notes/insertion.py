@@ -20,13 +20,15 @@ from parallax_walk.notes.note import (
     SourceRecord,
     is_example,
 )
+from parallax_walk.notes.note_intervals import NoteIntervals
 from parallax_walk.notes.note_prefixes import register_prefix
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.replacements import Replacements
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
-from parallax_walk.notes.text_forms import select_text_form
+from parallax_walk.notes.text_forms import inherit_earlier_split, select_text_form
+from parallax_walk.notes.text_matches import TextMatches
 from parallax_walk.notes.truncated_rows import TruncatedRows
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
 from parallax_walk.notes.undated_deletions import (
@@ -86,6 +88,8 @@ class NoteImporter:
         self._ignores_versions, self._skips_bad_rows = ignores_versions, skips_bad_rows
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
+        self._matches = TextMatches(self._tables, self._retractions, self._patients.find_patient)
+        self._intervals = NoteIntervals(self._tables, self._retractions, self._is_moved)
         self._precision = VersionPrecision(
             self._retractions, skips_bad_rows, self._is_moved, self._patients.find_patient
         )
@@ -123,9 +127,13 @@ class NoteImporter:
                 continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
+            self._intervals.track_row(record)
             self._earlier_subjects.record_subject(record)
             if other := self._replacements.find_other_target(record, self._skips_bad_rows):
                 self._import_record(other)
+            self._import_record(record)
+        for record in self._matches.reinstate_records():
+            self._counts.outdated_count -= 1
             self._import_record(record)
         self._document_servers.check_changes()
         for link in mixed_links:
@@ -134,6 +142,8 @@ class NoteImporter:
         self._withdrawal_filter.apply_deferred_records()
         self._truncated_rows.check_replaced_texts()
         self._deletions.check_answers()
+        self._matches.check_answers()
+        self._intervals.check_amendments()
         for id_digest, deletion in self._deletions.pending.items():
             stored = self._tables.find_note("id_digest = ?", id_digest)
             if self._deletions.confirm_deletion(deletion, id_digest, stored):
@@ -173,9 +183,10 @@ class NoteImporter:
         if id_digest is not None:
             self._document_servers.review_record(record, id_digest, text_digest)
         self._replacements.track_document(record, id_digest, text_digest)
+        inherit_earlier_split(tables, record, text_digest)
         check_identifier_systems(tables, record)
         if id_digest is not None:
-            is_confirmed = Question.TRUSTS_NOTE_IDS in self._answers.given
+            is_confirmed = Question.ALLOWS_PREFIX_CHANGE in self._answers.given
             register_prefix(self._retractions, record, id_digest, is_confirmed)
         if record.joined_rows and id_digest:
             self._retractions.write_row_count(record, id_digest, text_digest)
@@ -188,6 +199,7 @@ class NoteImporter:
                     self._patients.review_merge(record)
                 self._returned_notes.track_note(record.patient_id, id_digest)
                 patient = self._patients.register_patient(record)
+                self._intervals.add_version(record, id_digest, None)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
         stored = self._find_by_id(record, id_digest, is_converted)
@@ -219,8 +231,13 @@ class NoteImporter:
             counts.withdrawn_count += 1
         elif self._is_outdated(record, stored, id_digest, text_digest):
             counts.outdated_count += 1
+            if id_digest and stored is None:
+                self._matches.record_skipped_row(record, id_digest, text_digest)
         else:
             self._unmatched_supersessions.pop(id_digest, None)
+            if stored and not self._ignores_versions:
+                self._intervals.review_row(record, text_digest, stored)
+            self._intervals.add_version(record, id_digest, stored)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
 
     def _precedes_note(self, record: NoteRecord, text_digest: bytes, stored: StoredNote) -> bool:
@@ -445,6 +462,8 @@ class NoteImporter:
         is_repeated = id_digest is None and self._retractions.has_text_retraction(record, digest)
         if id_digest is None:
             self._retractions.mark_multiple_retractions(record, digest)
+        else:
+            self._matches.delete_match(id_digest)
         is_new = self._record_retraction(record, stored, id_digest, digest)
         if stored is None and (patient or record.patient_id is None):
             text_unit = tables.find_unit("digest = ?", digest)
@@ -454,6 +473,8 @@ class NoteImporter:
                 "text_digest = ?1 AND unit_id = (SELECT unit_id FROM units WHERE digest = ?1)",
                 digest,
             )
+        if id_digest is None and stored:
+            stored = self._matches.select_note(record, stored)
         if id_digest is None and self._retracts_other_note(record, stored, digest, is_repeated):
             return
         if stored is None or (id_digest and not is_new and self._retractions.is_kept_copy(stored)):
@@ -477,6 +498,7 @@ class NoteImporter:
             if stored.id_digest is not None:
                 self._retractions.increment_match_count(record, stored)
                 self._deletions.record_text_retraction(record, stored)
+                self._matches.record_erasure(record, stored.id_digest, digest)
         self._withdrawals.retain_split(stored, owner)
         tables.delete_note(stored)
         self._counts.retracted_count += 1
@@ -493,7 +515,9 @@ class NoteImporter:
         if stored is None or stored.id_digest is None:
             return False
         # Unlike `match_count`, it does not depend on the record number.
-        other_match_count = self._retractions.count_other_matches(record, stored)
+        other_match_count = self._retractions.count_other_matches(record, stored) or int(
+            self._matches.is_survivor(record, stored.id_digest, text_digest)
+        )
         if not (is_repeated or other_match_count):
             return False
         match_count = max(match_count, other_match_count)
@@ -542,9 +566,11 @@ class NoteImporter:
         if id_digest and not self._restores_withdrawn:
             if self._deletions.is_deleted(record, id_digest, stored):
                 return True
-            if stored is None and self._retractions.apply_text_retraction(
+            is_known = stored or self._matches.is_survivor(record, id_digest, text_digest)
+            if not is_known and self._retractions.apply_text_retraction(
                 record, id_digest, text_digest, is_kept_after_text_retraction
             ):
+                self._matches.record_exclusion(record, id_digest, text_digest)
                 return True
             self._deletions.review_retraction(record, id_digest)
         # With `restores_withdrawn`, the later row prevails.

@@ -14,7 +14,7 @@ def register_prefix(
 ) -> None:
     """Raise UncertainSourcesError if an import had `record.note_id` under another prefix.
 
-    `is_confirmed` is this run's `--trust-note-ids`. A remembered one answered another question.
+    `is_confirmed` is this run's `--allow-prefix-change`.
     """
     # No identifier with a prefix has only digits.
     if record.note_id is None or record.note_id.isdigit():
@@ -27,8 +27,9 @@ def register_prefix(
         raise UncertainSourcesError(
             record.format_location(),
             "an export with another --note-id-prefix had the same identifier, prefix included; "
-            "pass --trust-note-ids if it is one note. Otherwise choose a prefix that starts no "
-            "other identifier, such as 'lab:', and a new --output if this system has stored notes",
+            "pass --allow-prefix-change if it is one note. Otherwise choose a prefix that starts "
+            "no other identifier, such as 'lab:', and a new --output if this system has stored "
+            "notes",
         )
     retractions.write_version(digest, prefix)
 

@@ -8,7 +8,7 @@ from parallax_walk.notes.note import NoteStatus
 
 OMITTED_STATUS_REASON = (
     "no object of this file has the status field, and the empty status retracts a note; correct "
-    "the export, or pass --deleted-notes erase if all its notes are retracted, or "
+    "the export, or pass --allow-omitted-status if all its notes are retracted, or "
     "--status-column '' in a separate run if its source has no status"
 )
 

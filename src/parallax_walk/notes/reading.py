@@ -36,7 +36,7 @@ from parallax_walk.notes.note import (
     get_note_text,
 )
 from parallax_walk.notes.omitted_statuses import OMITTED_STATUS_REASON, OmittedStatuses
-from parallax_walk.notes.source_answers import DeletedNotes, Question, SourceAnswers
+from parallax_walk.notes.source_answers import Question, SourceAnswers
 from parallax_walk.notes.sources import (
     find_source_files,
     get_source_format,
@@ -182,7 +182,7 @@ class SourceReader:
 
     def _check_omitted_statuses(self, statuses: OmittedStatuses) -> None:
         options = self._options
-        is_confirmed = options.answers.given.get(Question.DELETED_NOTES) == DeletedNotes.ERASE
+        is_confirmed = Question.ALLOWS_OMITTED_STATUS in options.answers.given
         if statuses.location and not (
             statuses.has_status_field or is_confirmed or options.is_removal
         ):

@@ -23,6 +23,8 @@ class Question(StrEnum):
     ALLOWS_MISSING_SUBJECT = "allows_missing_subject"
     TRUSTS_NOTE_IDS = "trusts_note_ids"
     HAS_COMPLETE_NOTES = "has_complete_notes"
+    ALLOWS_PREFIX_CHANGE = "allows_prefix_change"
+    ALLOWS_OMITTED_STATUS = "allows_omitted_status"
 
 
 # An answer to these is not about a source, so none stores it.
@@ -32,6 +34,8 @@ TRANSIENT_QUESTIONS = (
     Question.DOUBLE_ENTRIES,
     Question.BINARY_IDS,
     Question.EARLIER_ID_TYPE,
+    Question.ALLOWS_PREFIX_CHANGE,
+    Question.ALLOWS_OMITTED_STATUS,
 )
 _FHIR_QUESTIONS = (
     Question.SERVER_ALIAS,

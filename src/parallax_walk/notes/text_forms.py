@@ -3,6 +3,7 @@
 from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import NoteRecord, list_equivalent_texts
 from parallax_walk.notes.retractions import Retractions
+from parallax_walk.notes.tables import NoteTables
 from parallax_walk.notes.withdrawals import Kind, Withdrawals
 
 _SAME_NOTE = """
@@ -47,3 +48,16 @@ def select_text_form(withdrawals: Withdrawals, record: NoteRecord) -> bytes:
     if record.earlier_text is not None:
         forms += filter(is_earlier_form_known, list_equivalent_texts(record.earlier_text))
     return max(forms, key=rank_form)
+
+
+def inherit_earlier_split(tables: NoteTables, record: NoteRecord, text_digest: bytes) -> None:
+    """Give `text_digest` the split that its example had in the form of release 0.4.0."""
+    if record.earlier_text is None or tables.find_unit("digest = ?", text_digest):
+        return
+    for form in list_equivalent_texts(record.earlier_text):
+        if unit := tables.find_unit("digest = ?", tables.key.digest_hash(hash_text(form))):
+            tables.add_unit(text_digest, False, unit.is_held_out)
+            query = """INSERT OR IGNORE INTO withheld_texts
+                SELECT ? FROM withheld_texts WHERE text_digest = ?"""
+            tables.execute(query, (text_digest, unit.digest))
+            return
