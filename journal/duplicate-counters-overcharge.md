@@ -9,4 +9,7 @@ The absent member still had the first counter, and counters add up. 0.4.0 overch
 **Why no fix is safe.** A site that lost its budget file too, and repeated the steps, has the same file and the same counters, byte for byte:
 `tests/releases/write_budget_counters_0_4_0.py` writes both. For that site the sum is right, so taking the file's total or the larger counter would let it pass `epsilon`.
 
+Nor can the [declaration of 0 at the upgrade](upgrade-skips-declaration.md) select the file's total. Nearly every site declares 0, also one whose
+operator is unaware of a restore, and the counters are the only protection of that site.
+
 **Tests.** `test_counters_of_0_4_0_add_up_because_a_duplicate_equals_a_repeated_step`, and the expected failure after it, in `tests/releases/test_budget_file.py`.

@@ -241,6 +241,27 @@ def test_declaration_with_a_damaged_database_uses_the_manifest_that_the_node_sal
     assert status["spent_share"] == pytest.approx(0.2)
 
 
+@pytest.mark.parametrize("has_legacy_charges", [False, True])
+def test_declaration_is_due_before_the_first_start_after_an_upgrade(
+    authority, config, tmp_path, has_legacy_charges
+):
+    def check_privacy():
+        return next(doctor._run_training_checks(config, authority.load_manifest(), False))
+
+    assert check_privacy().status == "ok"
+    if has_legacy_charges:
+        fixture_path = Path(__file__).parents[1] / "releases" / "budget_0_3_0.sqlite"
+        Path(config.notes.privacy_budget_file).write_bytes(fixture_path.read_bytes())
+    else:
+        with open_site_store(config) as store:
+            store.write_batch({layout.MANIFEST_KEY: authority.read_signed_manifest()}, ())
+    check = check_privacy()
+    assert check.status == "failed" and "declare-budget` once" in check.detail
+    options = "--training-percent", 0, "--held-out-percent", 0
+    run_command("site", "declare-budget", tmp_path / "sites/s0/node.toml", *options)
+    assert check_privacy().status == "ok"
+
+
 def test_intact_database_that_cannot_be_read_is_not_skipped(config, monkeypatch):
     def fail_read(*_):
         raise StorageError("disk I/O error")

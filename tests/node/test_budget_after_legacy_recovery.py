@@ -1,4 +1,4 @@
-"""After a recovery by a release before 0.5.0, every private site declares its spending once."""
+"""After an upgrade from a release before 0.5.0, every private site declares its spending once."""
 
 from unittest.mock import Mock
 
@@ -8,18 +8,21 @@ from msgspec.structs import replace
 from parallax_walk.config.privacy import PrivacySettings
 from parallax_walk.config.recovery_histories import get_legacy_generation
 from parallax_walk.engine.consensus.recovery import _create_choices
+from parallax_walk.errors import PrivacyBudgetError
 from parallax_walk.node.budget_backup import BudgetBackup
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest
 from parallax_walk.protocol.rejoin import Continuity
-from parallax_walk.protocol.spending import Spending
-from parallax_walk.storage.layout import RestoreEvidence
+from parallax_walk.protocol.spending import Account, Spending
+from parallax_walk.storage.layout import UPGRADE_REMOVED_COUNT_KEY, RestoreEvidence
 from parallax_walk.training.privacy.budget import PrivacyBudget
 from tests.node.budget_consortium import REPORT, STEP, BudgetConsortium
 from tests.simulator.scripted import ScriptedSimulation
 
 SETTINGS = PrivacySettings()
 REQUEST = ExchangeRequest(Spending(), SETTINGS, b"a", 1, *[True] * 4, legacy_generation=1)
-LEGACY_CAUSE = "a release before 0.5.0 recovered"
+NO_RECOVERY = {"generation": 0, "legacy_generation": 0}
+ZERO_SHARES = {"training": 0.0, "held_out": 0.0}
+LEGACY_CAUSE = "a release before 0.5.0 did not record"
 
 
 @pytest.fixture
@@ -54,7 +57,7 @@ def test_declaration_of_zero_keeps_the_spending_and_is_needed_once(
     expected, backup = budget.read_status(SETTINGS), budget.path.read_bytes()
     if not is_declared_before_start:
         assert run_exchange(budget).needs_declaration
-    budget.declare_spending({"training": 0.0, "held_out": 0.0}, SETTINGS)
+    budget.declare_spending(ZERO_SHARES, SETTINGS)
     for _ in range(3):
         result = run_exchange(budget, has_all_replies=False)
         assert result.status == expected and not result.needs_declaration
@@ -63,11 +66,78 @@ def test_declaration_of_zero_keeps_the_spending_and_is_needed_once(
 
 
 @pytest.mark.parametrize("generation", [0, 2**60])
-def test_upgraded_site_needs_no_declaration_without_a_legacy_recovery(budget, generation):
-    assert run_exchange(budget, generation=generation, legacy_generation=0).status.error is None
+def test_upgraded_site_declares_once_without_a_legacy_recovery(budget, generation):
+    expected, fields = budget.read_status(SETTINGS), NO_RECOVERY | {"generation": generation}
+    for is_caught_up in (False, True, True):
+        assert run_exchange(budget, is_caught_up=is_caught_up, **fields).needs_declaration
+        with pytest.raises(PrivacyBudgetError, match=LEGACY_CAUSE):
+            budget.charge_release(STEP, SETTINGS)
+    budget.declare_spending(ZERO_SHARES, SETTINGS)
+    for _ in range(3):
+        result = run_exchange(budget, has_all_replies=False, has_legacy_state=True, **fields)
+        assert result.status == expected and not result.needs_declaration
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an intact site has the same files")
+def test_site_whose_legacy_spending_only_the_members_know_needs_a_declaration(tmp_path):
+    known = Spending(costs={(1, Account(4, "training")): 0.1})
+    result = run_exchange(PrivacyBudget(tmp_path / "new"), known=known, **NO_RECOVERY)
+    assert result.needs_declaration and not result.is_restore_assumed
+
+
+def test_backup_from_before_the_upgrade_needs_no_second_declaration_after_a_release(budget):
+    backup = budget.path.read_bytes()
+    budget.declare_spending(ZERO_SHARES, SETTINGS)
+    run_exchange(budget, **NO_RECOVERY)
+    budget.charge_release(STEP, SETTINGS)
+    expected = run_exchange(budget, **NO_RECOVERY)
+    budget.path.write_bytes(backup)
+    result = run_exchange(budget, RestoreEvidence.LOST_STATE, is_caught_up=False, **NO_RECOVERY)
+    assert result.needs_all_replies and not result.needs_declaration
+    assert run_exchange(budget, known=expected.changes, **NO_RECOVERY).status == expected.status
+
+
+def test_announced_legacy_charges_replace_no_declaration(budget):
+    known = run_exchange(budget, generation=2**60, legacy_generation=0).changes
+    assert known.runs
+    assert run_exchange(
+        budget, known=known, generation=2**60, legacy_generation=0
+    ).needs_declaration
+
+
+def test_declaration_of_intact_files_waives_no_missing_steps(budget):
+    budget.declare_spending(ZERO_SHARES, SETTINGS)
+    run_exchange(budget, **NO_RECOVERY)
+    with pytest.raises(PrivacyBudgetError, match="lack 3 of"):
+        budget.verify_history(3)
+
+
+def test_missing_steps_are_named_instead_of_the_advice_to_declare_zero(budget):
+    with pytest.raises(PrivacyBudgetError):
+        budget.verify_history(3)
+    error = run_exchange(budget).status.error
+    assert "lack 3 of" in error and "with 0" not in error
+
+
+@pytest.mark.parametrize("is_first_start_interrupted", [False, True])
+def test_upgraded_site_without_charges_needs_a_declaration(
+    tmp_path, monkeypatch, is_first_start_interrupted
+):
+    consortium = BudgetConsortium(tmp_path, monkeypatch)
+    consortium.stop_sites([0])
+    for path in (consortium.budget.path, *consortium.budget.copy_paths):
+        path.unlink()
+    del consortium.machines[0].disk.values[UPGRADE_REMOVED_COUNT_KEY]
+    if is_first_start_interrupted:
+        consortium.run_node_without_budget_files("hung")
+    consortium.start_node()
+    assert not consortium.release_result(STEP)
+    assert LEGACY_CAUSE in consortium.backup.get_refusal()
+    consortium.budget.declare_spending(ZERO_SHARES, consortium.settings)
+    consortium.loop.run_for(2)
+    assert consortium.release_result(STEP)
+    consortium.check_recorded_spending()
+
+
 def test_site_that_0_4_0_resumed_from_an_enrolment_backup_needs_a_declaration(budget):
     for path in budget.path.parent.glob("budget*"):
         path.unlink()

@@ -16,6 +16,7 @@ from parallax_walk.adapter.codec import decode_weights
 from parallax_walk.admin.authority import Authority
 from parallax_walk.config.notes_config import NotesConfig
 from parallax_walk.config.privacy import PrivacySettings
+from parallax_walk.notes.corpus import SPLITS
 from parallax_walk.notes.store import NoteStore
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.storage import layout
@@ -27,6 +28,7 @@ from parallax_walk.testbed.cluster.local import ClusterOptions, LocalCluster
 from parallax_walk.testbed.scenario import Scenario
 from parallax_walk.training.privacy.accountant import create_filter
 from parallax_walk.training.privacy.budget import PrivacyBudget
+from parallax_walk.training.privacy.history import History
 from tests.admin.consortia import run_command
 from tests.admin.test_live_operations import OperatedCluster
 
@@ -116,6 +118,18 @@ def test_extracted_backup_counts_as_a_restore(expected, tmp_path):
         assert store.continuity is Continuity.RESTORED
 
 
+def check_upgraded_history(history, stored):
+    """The charges of `stored` count exactly once, and the declaration has concealed no error."""
+    assert {key: count for key, count in history.charges.items() if not key[0]} == stored.charges
+    assert history.data_position > stored.data_position
+    assert history.waiver_count == stored.waiver_count and not history.missing_step_count
+    assert not history.restored_run_id and not history.lost_state_run_id
+    accountant = create_filter(history.declaration.epsilon, history.declaration.delta)
+    for split in SPLITS:
+        charged_cost = History(history.charges).compute_cost(split, accountant)
+        assert history.compute_cost(split, accountant) == pytest.approx(charged_cost)
+
+
 def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
     # Give the extracted files the times of files that a node created and then wrote.
     modified_at = time.time() + 1
@@ -125,11 +139,14 @@ def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
         if not path.with_name(MARKER_NAME).exists():
             os.utime(path, (modified_at, modified_at))
 
+    paths = [tmp_path / "sites" / name / "privacy-budget.sqlite" for name in expected["sites"]]
+    stored_histories = {path: PrivacyBudget(path).files.read_history() for path in paths}
+
     async def resume_cluster():
         cluster = StoredCluster(tmp_path)
         try:
             await cluster.start_nodes()
-            # Every fixture contains a recovery, so the upgrade steps require a declaration.
+            # The upgrade steps require a declaration.
             for site_id in cluster.site_ids:
                 options = ("--training-percent", 0, "--held-out-percent", 0)
                 run_command("site", "declare-budget", cluster.get_config_path(site_id), *options)
@@ -147,3 +164,5 @@ def test_cluster_resumes_without_losing_a_saved_update(expected, tmp_path):
     committed = [[record.step, record.weights_hash.hex()] for record in records]
     assert all(save in committed for save in expected["saved"])
     assert records[-1].generation == 1
+    for path, stored in stored_histories.items():
+        check_upgraded_history(PrivacyBudget(path).files.read_history(), stored)

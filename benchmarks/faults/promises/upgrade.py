@@ -56,11 +56,25 @@ def load_earlier_events(cluster: CheckedCluster) -> None:
         cluster.log.append_line("earlier release", line)
 
 
+async def _declare_intact_budget(cluster: CheckedCluster, site_id: str) -> None:
+    """Shares of 0 add no cost, so the budget checks still test the earlier release's charges."""
+
+    async def has_declaration_request() -> bool:
+        return "declare-budget" in str(await cluster.fetch_json(site_id, "/admin/status"))
+
+    if cluster.is_node_running(site_id):
+        await cluster.retry_until(has_declaration_request, f"a declaration request at {site_id}")
+    options = ("--training-percent", 0, "--held-out-percent", 0)
+    await cluster.run_command("site", "declare-budget", cluster.get_config_path(site_id), *options)
+
+
 async def start_upgraded_nodes(cluster: CheckedCluster, random: Random) -> None:
     """Follow the changelog's steps, with only half of the sites at first."""
     fault = Fault("upgrade", time.time(), list(cluster.members))
     cluster.history.faults.append(fault)
     await asyncio.gather(*map(cluster.kill_node, cluster.members[::2]))
+    if cluster.is_private:
+        await asyncio.gather(*(_declare_intact_budget(cluster, site) for site in cluster.members))
     await resume_by_status(cluster, random)
     await asyncio.gather(*map(cluster.ensure_running, cluster.members))
     if cluster.is_private:

@@ -3,12 +3,16 @@
 import contextlib
 import os
 import threading
+from functools import partial
 from pathlib import Path
 
 from parallax_walk.config.manifest import Manifest
 from parallax_walk.config.node_config import NodeConfig
-from parallax_walk.errors import ConfigurationError
+from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.notes.dataset import open_notes
+from parallax_walk.storage.layout import has_legacy_state
+from parallax_walk.storage.ledger_reader import read_value
+from parallax_walk.storage.state_directory import DATABASE_NAME
 from parallax_walk.training.contribution import (
     BudgetStatus,
     Contribution,
@@ -42,7 +46,18 @@ def check_budget_files(config: NodeConfig, manifest: Manifest) -> BudgetStatus:
             raise ConfigurationError(f"{path.parent} is not a writable directory")
     if budget.path.exists() and not os.access(budget.path, os.W_OK):
         raise ConfigurationError(f"{budget.path} is not writable")
-    return budget.read_status(manifest.training.privacy)
+    # The node records the need for a declaration only at its first start after the upgrade.
+    assumes_restore = budget.files.read_history().has_unverified_upgrade(_has_legacy_state(config))
+    return budget.read_status(manifest.training.privacy, assumes_restore)
+
+
+def _has_legacy_state(config: NodeConfig) -> bool:
+    """Return False for an unreadable database, which other checks report."""
+    directory = Path(config.state_directory)
+    if (directory / DATABASE_NAME).exists():
+        with contextlib.suppress(ParallaxError):
+            return has_legacy_state(partial(read_value, directory))
+    return False
 
 
 def _probe_file(path: Path) -> None:

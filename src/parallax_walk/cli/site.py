@@ -81,11 +81,12 @@ def declare_budget(
     ],
     as_json: JsonOption = False,
 ) -> None:
-    """State what was spent, after the budget file and its copies were lost. It never refunds.
+    """State what was spent, after an upgrade or the loss of the budget files. It never refunds.
 
     Take the highest values of the metrics parallax_privacy_spent_share and
     parallax_privacy_held_out_spent_share, and round them up. 100 is always safe: it ends that
-    kind of release under every later epsilon.
+    kind of release under every later epsilon. After an upgrade from a release before 0.5.0, give 0
+    if the budget files were never lost or restored, which keeps what they show.
     """
     import math
 

@@ -16,7 +16,13 @@ from parallax_walk.errors import ParallaxError, StorageError, WorkerError
 from parallax_walk.node.budget_exchange import BudgetExchange, ExchangeRequest, ExchangeResult
 from parallax_walk.protocol.rejoin import Continuity
 from parallax_walk.protocol.spending import Spending
-from parallax_walk.storage.layout import ACCEPTOR_KEY, PENDING_RESTORE_KEY, RestoreEvidence
+from parallax_walk.storage.layout import (
+    ACCEPTOR_KEY,
+    LEGACY_STATE_KEY,
+    PENDING_RESTORE_KEY,
+    RestoreEvidence,
+    has_legacy_state,
+)
 from parallax_walk.storage.store import Store
 from parallax_walk.training.contribution import BudgetStatus
 from parallax_walk.training.privacy.budget import PrivacyBudget
@@ -51,6 +57,10 @@ class BudgetBackup:
         self._pending_restore = _detect_restore(store)
         if self._pending_restore:
             self._replica.writer.set_value(PENDING_RESTORE_KEY, self._pending_restore.value)
+        self._has_legacy_state = bool(store.read_value(LEGACY_STATE_KEY))
+        if has_legacy_state(store.read_value):
+            self._has_legacy_state = True
+            self._replica.writer.set_value(LEGACY_STATE_KEY, b"1")
         self._exchange = BudgetExchange(budget, store.continuity, self._pending_restore)
         self._result: ExchangeResult | None = None
         self.storage_error: str | None = None
@@ -109,6 +119,11 @@ class BudgetBackup:
         if result.needs_declaration:
             if result.is_restore_assumed:
                 return result.status.error
+            if not result.has_new_recovery:
+                return (
+                    f"{result.status.error}; no declaration is known since its upgrade from a "
+                    f"release before 0.5.0; run {_DECLARE_COMMAND}"
+                )
             cause = "the consortium was recovered since"
             if self._context.manifest.sites[self._context.site].move_count:
                 cause = f"`reconcile` gave this site a new index or {cause}"
@@ -187,9 +202,13 @@ class BudgetBackup:
 
     def _poll_files(self) -> None:
         self._context.host.clock.call_later(POLL_INTERVAL_S, self._poll_files)
-        if self._result is not None and self._result.needs_all_replies:
+        result = self._result
+        if result is not None and result.is_restore_assumed and result.needs_declaration:
+            # All sites upgrade together, so `request_replies` would cause a burst.
+            self._quorum.request_next_reply()
+        elif result is not None and result.needs_all_replies:
             self._quorum.request_replies()
-        elif self._result is not None and self._result.has_combinable_runs:
+        elif result is not None and result.has_combinable_runs:
             self._quorum.request_next_reply()
         if self._started_at is None:
             self._start_exchange()
@@ -222,6 +241,7 @@ class BudgetBackup:
             has_all_replies=not self._quorum.list_unanswered(),
             has_lost_state=self._has_lost_state,
             legacy_generation=get_legacy_generation(self._context.manifest),
+            has_legacy_state=self._has_legacy_state,
         )
         tests_writing = self._tests_writing or self.storage_error is not None
         self._tests_writing = False

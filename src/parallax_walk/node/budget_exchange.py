@@ -35,6 +35,8 @@ class ExchangeRequest(NamedTuple):
     has_lost_state: bool = False
     # The generation of the newest recovery by a release before 0.5.0, or 0.
     legacy_generation: int = 0
+    # Whether a release before 0.5.0 ran on the state directory.
+    has_legacy_state: bool = False
 
 
 class ExchangeResult(NamedTuple):
@@ -44,6 +46,8 @@ class ExchangeResult(NamedTuple):
     has_restored_costs: bool
     has_missing_steps: bool
     needs_declaration: bool
+    # Whether a recovery or a new index, and not only the upgrade, may have lost a release.
+    has_new_recovery: bool
     # If this is set, `status.error` has the cause and the remedy.
     is_restore_assumed: bool
     needs_all_replies: bool
@@ -95,6 +99,7 @@ class BudgetExchange:
             has_restored_costs,
             history.missing_step_count > 0,
             _needs_declaration(history, request) and not history.has_rejected_declaration,
+            _has_new_recovery(history, request),
             history.is_restore_assumed,
             history.needs_all_replies and not history.has_rejected_declaration,
             bool(find_combinable_runs(history, request.known)),
@@ -125,16 +130,15 @@ class BudgetExchange:
 def _verify_history(history: History, request: ExchangeRequest) -> None:
     if request.has_lost_state:
         history.lost_state_run_id = history.run_id
+    if _has_undeclared_upgrade(history, request):
+        history.assume_restore()
     if not request.is_caught_up:
         return
     # Files that `site init` has just created look like those of a site that never released.
     # A charge can precede this exchange. Only those of run 0, before release 0.5.0, are evidence.
     is_unused = not history.verified_run_id and all(run_id for run_id, _ in history.charges)
-    # Releases before 0.5.0 kept no record of a restore, so no files can show that there was none.
     if _get_generation(history, request) < min(request.legacy_generation, request.generation):
-        if history.run_id == history.verified_run_id:
-            history.start_run()
-        history.legacy_recovery_run_id = history.run_id
+        history.assume_restore()
     elif is_unused and _has_new_recovery(history, request):
         history.restored_run_id = history.run_id
     # The copy in memory is outdated if a backup had it, or if the site ran on another machine.
@@ -172,6 +176,19 @@ def _has_new_recovery(history: History, request: ExchangeRequest) -> bool:
     return _get_generation(history, request) < request.generation
 
 
+def _has_undeclared_upgrade(history: History, request: ExchangeRequest) -> bool:
+    """An upgraded site announces a generation, or a run other than 0, only after a declaration."""
+    known = request.known
+    if known.generation or any(run_id for run_id, _ in (*known.runs, *known.declarations)):
+        return False
+    return history.has_unverified_upgrade(request.has_legacy_state)
+
+
 def _needs_declaration(history: History, request: ExchangeRequest) -> bool:
-    """Return whether every member may have lost a release of this site, as a recovery suggests."""
-    return history.is_restored and _has_new_recovery(history, request)
+    """Return whether every member may have lost a release of this site."""
+    # After a detected restore, the members may know that the site has already declared.
+    is_decided = request.is_caught_up or history.is_restore_assumed
+    return history.is_restored and (
+        _has_new_recovery(history, request)
+        or (is_decided and _has_undeclared_upgrade(history, request))
+    )

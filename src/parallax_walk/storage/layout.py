@@ -1,6 +1,6 @@
 """The keys of stored values and the names of weight files."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import Enum
 from typing import TypeVar
 
@@ -23,6 +23,8 @@ INVENTORY_KEY = "weight_inventory"
 MANIFEST_KEY = "manifest"
 # The removed sites in the last manifest that a release before 0.5.0 stored, or 0 without one.
 UPGRADE_REMOVED_COUNT_KEY = "upgrade_removed_count"
+# Has a value if a release before 0.5.0 ran on the state directory.
+LEGACY_STATE_KEY = "legacy_state"
 # A RestoreEvidence, or no bytes once the privacy budget files have recorded it.
 PENDING_RESTORE_KEY = "pending_restore"
 CONFLICTING_MANIFESTS_KEY = "rival_manifests"
@@ -36,6 +38,11 @@ class RestoreEvidence(Enum):
     LOST_STATE = b"lost"
     # No node had run on the state directory, which is also true of a new site.
     UNUSED_STATE = b"unused"
+
+
+def has_legacy_state(read_value: Callable[[str], bytes | None]) -> bool:
+    """Return whether a release before 0.5.0 was the last to write what `read_value` reads."""
+    return bool(read_value(MANIFEST_KEY)) and not read_value(UPGRADE_REMOVED_COUNT_KEY)
 
 
 def get_manifest_key(serial: int, digest: bytes) -> str:

@@ -52,9 +52,12 @@ class PrivacyBudget:
         with self.files.edit_history() as history:
             return history.compute_cost(split, create_filter(settings.epsilon, settings.delta))
 
-    def read_status(self, settings: PrivacySettings) -> BudgetStatus:
+    def read_status(self, settings: PrivacySettings, assumes_restore: bool = False) -> BudgetStatus:
         """Unlike the other methods, this one creates no file and waits for no lock."""
-        status = self.describe_history(self.files.read_history(), settings)
+        history = self.files.read_history()
+        if assumes_restore:
+            history.assume_restore()
+        status = self.describe_history(history, settings)
         if status.error:
             # The files' shares are too low, and an operator might declare them.
             return BudgetStatus(None, None, None, settings.epsilon, status.error)
@@ -152,6 +155,9 @@ class PrivacyBudget:
                 history, settings
             ):
                 history.declaration = Declaration()
+            # At the upgrade, shares of 0 state that the files are intact, so they waive no steps.
+            are_files_intact = not (any(shares.values()) or history.restored_run_id)
+            are_files_intact &= history.has_unverified_upgrade(has_legacy_state=False)
             run_id = history.start_run()
             declarations = {
                 (run_id, Account(accountant.order, split)): (
@@ -176,7 +182,7 @@ class PrivacyBudget:
             history.declared_run_id = run_id
             if history.missing_step_count:
                 history.advance_position(history.token_position)
-            else:
+            elif not are_files_intact:
                 # The node has not seen the token since the loss.
                 history.waiver_count = history.expired_waiver_count + 1
 
@@ -246,14 +252,14 @@ class PrivacyBudget:
                 "predates a restore or the current limit, so the site neither trains nor reports; "
                 "run `parallax site declare-budget` again"
             )
-        if history.is_restore_assumed:
+        if history.is_restore_assumed and not history.missing_step_count:
             return (
-                "the spent privacy budget is unknown: a release before 0.5.0 recovered the "
-                f"consortium and did not record whether {self.path} was restored, so the site "
+                "the spent privacy budget is unknown: a release before 0.5.0 did not record "
+                f"whether {self.path} was restored, so the site "
                 "neither trains nor reports; run `parallax site declare-budget` once, with 0 if "
                 "this site has never lost or restored its budget files"
             )
-        if history.needs_all_replies:
+        if history.needs_all_replies and not history.is_restore_assumed:
             cause = "reboot and a recovery"
             if history.is_restored:
                 cause = "restore or with a new state directory"

@@ -98,7 +98,7 @@ class History(msgspec.Struct):
     # `Spending.generation` by genesis hash, because the files outlive a consortium.
     generations: dict[bytes, int] = {}
     example_share: ExampleShare = ExampleShare()
-    # The last run in which no declaration covered a recovery by a release before 0.5.0.
+    # The last run in which no declaration covered a possible restore under a release before 0.5.0.
     legacy_recovery_run_id: int = 0
 
     @property
@@ -110,6 +110,12 @@ class History(msgspec.Struct):
     def committed_visit_count(self) -> int:
         """The number of private visits that the token counted when the site last saw it."""
         return max(0, self.spending.visit_count - (self.data_position > self.token_position))
+
+    @property
+    def has_legacy_spending(self) -> bool:
+        """Whether run 0, which is that of the releases before 0.5.0, has a cost."""
+        keys = (*self.charges, *self.spending.runs, *self.spending.declarations)
+        return bool(self.spending.costs) or any(run_id == 0 for run_id, _ in keys)
 
     @property
     def has_waiver(self) -> bool:
@@ -145,7 +151,7 @@ class History(msgspec.Struct):
 
     @property
     def is_restore_assumed(self) -> bool:
-        """Whether `is_restored` holds only because of a recovery by a release before 0.5.0."""
+        """Whether `is_restored` holds only because releases before 0.5.0 recorded no restores."""
         return self.is_restored and self.restored_run_id <= self.verified_run_id
 
     @property
@@ -176,6 +182,16 @@ class History(msgspec.Struct):
         now_us = time.time_ns() // 1000
         self.run_id = max(now_us, max([self.run_id, *known_ids]) + 1 + now_us % 1_000_000)
         return self.run_id
+
+    def assume_restore(self) -> None:
+        """Releases before 0.5.0 recorded no restores, so no files can show that there was none."""
+        if self.run_id == self.verified_run_id:
+            self.start_run()
+        self.legacy_recovery_run_id = self.run_id
+
+    def has_unverified_upgrade(self, has_legacy_state: bool) -> bool:
+        """Return whether the site ran a release before 0.5.0, and no later run was verified."""
+        return not self.verified_run_id and (has_legacy_state or self.has_legacy_spending)
 
     def count_releases(self) -> Counter[tuple[int, Split]]:
         """Return the number of releases in `charges`, by run id and split."""
