@@ -151,6 +151,9 @@ def test_doctor_reports_the_privacy_budget(enrolled_site):
         "0.0% of the budget is spent: epsilon 0.00 of 8"
     )
     assert not budget_file.exists()
+    # A node starts a run before its first charge. Run 0 is that of the releases before 0.5.0.
+    with PrivacyBudget(budget_file).files.edit_history() as history:
+        history.start_run()
     mechanism = Mechanism("training", 1.0, 1.0)
     PrivacyBudget(budget_file).charge_release(mechanism, PrivacySettings())
     detail = "59.2% of the budget is spent: epsilon 6.62 of 8; 0.0% of the held-out budget"
