@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from parallax_walk.engine.consensus.election_history import ElectionHistory
 from parallax_walk.engine.messages import VersionList
 from parallax_walk.engine.timeouts import LAZY_WRITE_INTERVAL_S
+from parallax_walk.errors import ConfigurationError
 from parallax_walk.protocol.forks import (
     Fork,
     is_ancestry_hidden,
@@ -18,6 +19,7 @@ from parallax_walk.protocol.forks import (
 from parallax_walk.protocol.records import LedgerRow, RecoveryDetails
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ELECTIONS_KEY
+from tests.engine.test_recovery_survey import request_plan
 from tests.simulator.forked import ForkedSimulation, disable_checker
 from tests.simulator.scripted import ScriptedSimulation
 
@@ -305,3 +307,38 @@ def test_abandoned_branch_is_recognized_after_more_elections_than_a_record_lists
     simulation.run_elections(HIDING_ELECTION_COUNT)
     anchor = simulation.hosts[simulation.others[0]].engine.replica.anchor
     assert is_history_abandoned(anchor, recovery)
+
+
+@pytest.mark.parametrize("has_empty_ledger", [False, True])
+def test_lagging_site_refuses_a_plan_that_abandons_its_own_history(monkeypatch, has_empty_ledger):
+    simulation = ForkedSimulation()
+    disable_checker(monkeypatch)
+    witness, planner = simulation.witness, simulation.others[-1]
+    simulation.stop_sites([witness])
+    simulation.restore_others()
+    if not has_empty_ledger:
+        simulation.wait_for_events("saved", 10)
+    backups = simulation.create_backups()
+    simulation.run_elections(2)
+    simulation.wait_for_events("saved", 10)
+    simulation.start_site(witness)
+    simulation.loop.run_for(10)
+    simulation.stop_sites(simulation.others)
+    simulation.restore_sites([planner], backups, "file_copy")
+    # The alarm from the witness arrives first, and stops the planner from catching up.
+    simulation.start_site(planner)
+    simulation.loop.run_for(10)
+    simulation.start_sites(simulation.others)
+    simulation.loop.run_for(10)
+    anchors = {site: simulation.hosts[site].engine.replica.anchor for site in simulation.others}
+    newest_site = max(anchors, key=lambda site: anchors[site].slot)
+    assert anchors[planner].step < anchors[newest_site].step
+
+    manifest = simulation.manifest
+    simulation.sign_manifest(replace(manifest, generation=1, serial=manifest.serial + 1))
+    simulation.install_newest_manifest(planner)
+    simulation.loop.run_for(5)
+    error, plan = request_plan(simulation, planner), request_plan(simulation, newest_site)
+    assert isinstance(error, ConfigurationError), error.explanation
+    assert "--url" in str(error)
+    assert plan.entry.record.recovery.source_step >= anchors[newest_site].step

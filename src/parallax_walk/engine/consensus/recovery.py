@@ -23,7 +23,7 @@ from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import count_removed_sites, create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.forks import Fork, is_same_history, list_kept_elections
+from parallax_walk.protocol.forks import Fork, is_abandoned, is_same_history, list_kept_elections
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -160,6 +160,27 @@ class RecoveryPlanner:
         own, other = (select_history(manifest, item).recovery for item in (state.anchor, anchor))
         return own == other and (state.fork is None or is_same_history(anchor, state.anchor))
 
+    def _check_descendants_kept(
+        self, reports: Mapping[int, SiteReport], choices: RecoveryDetails, weights: WeightLabel
+    ) -> None:
+        """Raise ConfigurationError if `choices` abandon later updates of this site's own history.
+
+        After a fork alarm a site adopts no later election, so its ledger can be a mere prefix.
+        """
+        for site, report in reports.items():
+            chain = report.acceptor.chain
+            if (
+                chain.anchor.position > self._replica.anchor.position
+                and chain.tail.update_count > weights.update_count
+                and is_abandoned(chain.tail, choices)
+            ):
+                raise ConfigurationError(
+                    "the ledger has two histories, and this site's ledger ends at step "
+                    f"{self._replica.anchor.step}, which {self._context.get_site_id(site)} "
+                    f"continues to step {chain.tail.step}; run the command again with the --url of "
+                    "the site with the highest slot in the history that you keep"
+                )
+
     def _describe_discarded_history(self, reports: Mapping[int, SiteReport]) -> str:
         get_site_id = self._context.get_site_id
         anchors = {
@@ -249,6 +270,10 @@ class RecoveryPlanner:
                 labels += list_record_labels(previous)
             point = select_recovery_point(newest, inventories, labels, sources)
         parent, weights = point.parent.record, point.weights
+        if self._find_fork() is not None:
+            self._check_descendants_kept(
+                {site: reports[site] for site in site_inventories}, choices, weights
+            )
         loss = explain_loss(state, newest, weights, reports)
         if manifest.conflicting_recoveries:
             loss = self._describe_discarded_history(reports)
