@@ -58,8 +58,8 @@ def score_local_notes(
             sampler.create_padded_batch(rows[start : start + size], Shape(size, length))
             for start in range(0, note_count, size)
         ]
-    base = yield from scorer.score_batches(None, batches)
-    version = yield from scorer.score_batches(weights_hash, batches)
+    base = yield from scorer.score_batches(None, batches, "fixed_time")
+    version = yield from scorer.score_batches(weights_hash, batches, "fixed_time")
     with sampler.reserve_time(note_count):
         sample = Sample(rows, np.array(unit_indices, np.int64), np.array(is_example, np.bool_))
         result = _summarize_scores(sample, base, version) if rows else None

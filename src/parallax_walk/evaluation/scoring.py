@@ -12,6 +12,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from parallax_walk.evaluation.answer_matching import MatchMode, match_answers
 from parallax_walk.model.adapter_model import AdapterModel
 from parallax_walk.model.tokenizer import Tokenizer
 from parallax_walk.notes.dataset import NoteDataset
@@ -47,6 +48,7 @@ class Scores(NamedTuple):
     # Nats per token that has a label.
     losses: Values
     # 1 if greedy decoding gives every labeled token, which for an example is its whole answer.
+    # Empty if `score_batches` got no `match_mode`.
     matches: Values
 
 
@@ -111,9 +113,14 @@ class Scorer:
         return batches[::-1]
 
     def score_sample(self, weights_hash: bytes | None, sample: Sample) -> Steps[Scores]:
-        return self.score_batches(weights_hash, self.create_batches(sample))
+        return self.score_batches(weights_hash, self.create_batches(sample), "early_exit")
 
-    def score_batches(self, weights_hash: bytes | None, batches: Sequence[Batch]) -> Steps[Scores]:
+    def score_batches(
+        self,
+        weights_hash: bytes | None,
+        batches: Sequence[Batch],
+        match_mode: MatchMode | None = None,
+    ) -> Steps[Scores]:
         losses, matches = [], []
         for batch in batches:
             labels = batch.labels.to(self.model.device)
@@ -124,7 +131,8 @@ class Scorer:
             )
             token_losses = token_losses.nan_to_num(MAX_LOSS).clamp(max=MAX_LOSS).view_as(labels)
             losses += ((token_losses * is_labeled).sum(1) / is_labeled.sum(1)).tolist()
-            matches += ((logits.argmax(2) == labels) | ~is_labeled).all(1).tolist()
+            if match_mode is not None:
+                matches += match_answers(self.model, batch, logits, match_mode)
             yield
         return Scores(np.array(losses), np.array(matches, np.float64))
 

@@ -1,0 +1,73 @@
+"""Accuracy counts the answers that the node serves, under the model's generation_config."""
+
+import pytest
+import torch
+import transformers
+
+from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
+from parallax_walk.evaluation import local_scoring, scoring
+from parallax_walk.model.pinning import pin_model
+from parallax_walk.notes.note import PromptCompletion
+from parallax_walk.training.batches import create_example_row
+from tests.evaluation.test_scoring import run_steps
+from tests.model.checkpoints import save_model
+
+NOTES = NotesConfig(synthetic=SyntheticNotesConfig(seed=1, note_count=200))
+
+
+def create_scorer(directory, **options):
+    transformers.GenerationConfig(eos_token_id=0, **options).save_pretrained(directory)
+    return scoring.Scorer(pin_model(directory), lambda _: None)
+
+
+def generate_row(scorer, prompt):
+    tokens = scorer.model.tokenizer.encode_text(prompt)
+    inputs = {"input_ids": torch.tensor([tokens]), "max_new_tokens": 24, "do_sample": False}
+    output = scorer.model.module.generate(**inputs, forced_eos_token_id=None)[0].tolist()
+    return create_example_row(output, [index >= len(tokens) for index in range(len(output))])
+
+
+def score_units_locally(monkeypatch, scorer, units):
+    monkeypatch.setattr(local_scoring, "read_held_out_units", lambda *_: units)
+    return run_steps(local_scoring.score_local_notes(scorer, NOTES, b"hash", 40, 4))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"repetition_penalty": 1.8},
+        {"no_repeat_ngram_size": 1, "forced_eos_token_id": 0},
+        {"begin_suppress_tokens": list(range(1, 250))},
+        {"min_new_tokens": 3, "sequence_bias": [[[7], 50.0], [[7, 0], 99.0]]},
+    ],
+    ids=lambda options: next(iter(options)),
+)
+def test_accuracy_applies_the_generation_config(tmp_path, monkeypatch, options):
+    directory = save_model(tmp_path, "llama")
+    unconstrained, scorer = create_scorer(directory), create_scorer(directory, **options)
+    units = [[PromptCompletion(prompt, "a")] for prompt in ("Dx", "no pain")]
+    rows = {}
+    monkeypatch.setattr(scoring, "encode_note", lambda _, note, *__: rows[note.prompt])
+    for answer_source, expected in ((scorer, 1), (unconstrained, 0)):
+        rows.update({note.prompt: generate_row(answer_source, note.prompt) for [note] in units})
+        sample = scorer.encode_units(units, 40)
+        losses, matches = run_steps(scorer.score_sample(None, sample))
+        assert sample.estimate_accuracy(matches).value == expected
+        assert (losses == run_steps(unconstrained.score_sample(None, sample)).losses).all()
+        accuracy = score_units_locally(monkeypatch, scorer, units).accuracy
+        assert accuracy.base == accuracy.version == expected
+
+
+def test_local_evaluation_applies_the_penalty_equally_often_to_any_notes(tmp_path, monkeypatch):
+    scorer = create_scorer(save_model(tmp_path, "llama"), repetition_penalty=1.8)
+    shapes = []
+
+    def record_call(_, input_ids, scores):
+        shapes[-1].append(input_ids.shape)
+        return scores
+
+    monkeypatch.setattr(transformers.RepetitionPenaltyLogitsProcessor, "__call__", record_call)
+    for units in ([["a"]], [["No pain. " * 50]] * 4, [[PromptCompletion("Dx:", "J45")]] * 2):
+        shapes.append([])
+        score_units_locally(monkeypatch, scorer, units)
+    assert shapes[0] == shapes[1] == shapes[2] != []
