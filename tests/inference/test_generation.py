@@ -160,3 +160,22 @@ def test_recipe_of_the_analyst_guide_gives_the_served_text(tmp_path, capsys):
     exec(re.sub('"adapters/.*"', f'"{tmp_path}/adapter"', recipe), {})
     request = GenerationRequest("Chief complaint:", None, 32, temperature=0, echoes_prompt=True)
     assert capsys.readouterr().out == join_text(generate_chunks(model, [request])[0]) + "\n"
+
+
+@pytest.mark.parametrize("prompt_lengths", [(1, 1, 1), (5, 5, 5), (3, 7, 2)])
+@pytest.mark.parametrize("model_type", ["rwkv", "mamba", "llama"])
+def test_greedy_answer_does_not_depend_on_the_batch(tmp_path, model_type, prompt_lengths):
+    model = pin_model(save_model(tmp_path, model_type))
+    options = {"temperature": 0, "top_logprob_count": 0, "echoes_prompt": True}
+    requests = [
+        GenerationRequest([40 + max_tokens] * length, max_tokens=max_tokens, **options)
+        for length, max_tokens in zip(prompt_lengths, (2, 6, 4), strict=True)
+    ]
+
+    def list_logprobs(chunks):
+        return [entry.logprob for chunk in chunks for entry in chunk.logprobs][1:]
+
+    for request, chunks in zip(requests, generate_chunks(model, requests), strict=True):
+        [expected] = generate_chunks(model, [request])
+        assert join_text(chunks) == join_text(expected)
+        assert list_logprobs(chunks) == pytest.approx(list_logprobs(expected), abs=1e-3)

@@ -51,7 +51,8 @@ class SequenceBatch:
             input_ids=self.tokens[:, start:end],
             # Mamba misreads a mask that is wider than its input.
             attention_mask=mask if self._has_padding else None,
-            use_cache=True,
+            # A cache under another name is never reused. With one, RWKV mixes rows of one token.
+            use_cache=self._cache_name in self._argument_names,
             **{name: value for name, value in optional.items() if name in self._argument_names},
         )
         self._cache, self.read_count = output.get(self._cache_name), end
