@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from parallax_walk.errors import StorageError
+from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.formats.rows import ReadOptions
 from parallax_walk.notes.prepare import StoreOptions, prepare_notes
 from parallax_walk.notes.removal import remove_notes
@@ -78,6 +78,19 @@ def test_identical_text_of_two_patients_is_independent(tmp_path):
     run_remove(tmp_path, "--patient=1")
     run_prepare(tmp_path, "b.csv", b"mrn,text\n3,No show\n", "--held-out-fraction=0")
     assert read_units(tmp_path)["training"] == [{"No show", "Cough"}, {"No show"}]
+
+
+def test_list_without_patients_succeeds_only_with_a_header(tmp_path):
+    run_prepare(tmp_path, "a.csv", encode_rows(HEADER, *ROWS[:20]))
+    splits, path = read_splits(tmp_path), tmp_path / "patients.txt"
+    path.write_text('"MRN"\r\n\r\n')
+    report = run_remove(tmp_path, "--patients-file", path)
+    assert (report["removed_count"], report["error"]) == (0, None)
+    for content in ("", " \r\n"):
+        path.write_text(content)
+        with pytest.raises(ConfigurationError, match=r"patients\.txt is empty.*header line"):
+            run_remove(tmp_path, "--patients-file", path)
+    assert read_splits(tmp_path) == splits
 
 
 def test_removed_notes_leave_the_file_and_are_not_imported_again(tmp_path):

@@ -201,8 +201,15 @@ def remove_data(
     read_options = options.create_read_options(
         locals() | {"allows_markup": True, "ignores_other_columns": True, "is_removal": True}
     )
-    patient_ids = [*(patient_ids or ()), *_read_patient_ids(patients_file, read_options)]
-    if not (patient_ids or note_ids or sources):
+    listed_ids, has_header = _read_patient_ids(patients_file, read_options)
+    patient_ids = [*(patient_ids or ()), *listed_ids]
+    if not (patient_ids or note_ids or sources or has_header):
+        if patients_file is not None:
+            raise ConfigurationError(
+                f"--patients-file {patients_file} is empty, as after a failed export; "
+                "a list without patients needs a header line, such as "
+                f"{patient_column or 'mrn'}"
+            )
         raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
     reader = SourceReader(sources or (), directory, read_options)
     records = reader.read_records() if sources else ()
@@ -250,10 +257,11 @@ def show_data_status(directory: NotesDirectory, as_json: JsonOption = False) -> 
     print(json.dumps(counts) if as_json else format_store_counts(counts))
 
 
-def _read_patient_ids(path: Path | None, read_options: ReadOptions) -> list[str]:
+def _read_patient_ids(path: Path | None, read_options: ReadOptions) -> tuple[list[str], bool]:
+    """Return the identifiers in `path`, and whether it has a header line."""
     lines = [line.strip('" \t') for line in read_text_file(path).splitlines()] if path else []
     has_header = bool(lines) and is_patient_column(lines[0], read_options)
-    return list(filter(None, lines[has_header:]))
+    return list(filter(None, lines[has_header:])), has_header
 
 
 def _print_result(
