@@ -89,6 +89,8 @@ def pin_model(
 
 def add_file_hashes(spec: ModelSpec, model_directory: str | None) -> ModelSpec:
     """Return `spec` with a hash for each file that loading needs. Existing hashes must match."""
+    if spec.tiny is not None:
+        raise ConfigurationError(f"{spec.name} is built in, and has no files to pin")
     directory = find_model_directory(spec, model_directory)
     hashes = compute_file_hashes(directory, list_tokenizer_files(directory)) | spec.file_hashes
     verify_file_hashes(directory, hashes)
