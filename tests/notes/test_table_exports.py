@@ -12,6 +12,7 @@ from tests.notes.note_files import (
     list_units,
     read_all_notes,
     read_units,
+    run_data_command,
     run_prepare,
     run_remove,
     run_unanswered,
@@ -373,10 +374,28 @@ def test_later_text_retraction_erases_a_further_note(tmp_path):
         assert read_all_notes(tmp_path) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="objects with a null status may have an optional field")
-def test_status_field_renamed_within_one_file_is_asked_about(tmp_path):
-    records = [build_record(1, deleted=None), build_record(2, removed="Y")]
+@pytest.mark.parametrize(
+    "value",
+    [
+        "Y",
+        pytest.param(
+            "yes",
+            marks=pytest.mark.xfail(
+                strict=True, reason="objects with a null status may have an optional field"
+            ),
+        ),
+    ],
+)
+def test_status_field_renamed_within_one_file_is_asked_about(tmp_path, value):
+    records = [build_record(1, deleted=None), build_record(2, removed=value)]
     assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
+
+
+def test_known_flag_is_not_taken_for_a_renamed_status(tmp_path):
+    first = [build_record(1, signed="Y", deleted=None), build_record(2, signed="Y", ward="a")]
+    for records in (first, [build_record(3, signed="Y", room=1), build_record(1, deleted="Y")]):
+        report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)
+        assert report["error"] is None
 
 
 def test_status_field_that_holds_an_object_is_not_null(tmp_path):
@@ -614,3 +633,42 @@ def test_example_with_text_parts_keeps_its_split_in_a_replaced_directory(tmp_pat
             }
         )
     assert splits[0] == splits[1]
+
+
+@pytest.mark.parametrize("patient", [{}, {"mrn": 1}])
+def test_removed_example_with_text_parts_is_erased_in_an_earlier_backup(tmp_path, patient):
+    parts = [{"type": "text", "text": text} for text in "ab"]
+    for output, content in (("old", "ab"), ("out", parts)):
+        record = patient | {"messages": [{"role": "assistant", "content": content}]}
+        run_unanswered(tmp_path, "a.jsonl", encode_json_lines([record]), output=output)
+    assert run_remove(tmp_path, "--notes", tmp_path / "a.jsonl")["removed_count"] == 1
+    (tmp_path / "out").rename(tmp_path / "new")
+    (tmp_path / "old").rename(tmp_path / "out")
+    run_data_command("erase", tmp_path / "out")
+    assert read_all_notes(tmp_path) == []
+    for options, key in ((["--restore-withdrawn"], "added_count"), ([], "duplicate_count")):
+        assert run_unanswered(tmp_path, "a.jsonl", None, *options, output="new")[key] == 1
+
+
+def test_patient_column_with_another_default_name_asks_once(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    report = run_unanswered(tmp_path, "a.csv", b"patient_id,note_id,text\n7,2,b\n")
+    assert "--patient-column" in (report["error"] or "")
+    for options in (["--patient-column=patient_id"], []):
+        assert run_unanswered(tmp_path, "a.csv", None, *options)["error"] is None
+    assert prepare_rows(tmp_path, (1, 3, "c"))["added_count"] == 1
+
+
+@pytest.mark.parametrize(("number", "form"), [(12345670, "1.234567E7"), (10**8, "1.0E8")])
+def test_record_number_in_java_notation_stays_withdrawn(tmp_path, number, form):
+    prepare_rows(tmp_path, (number, 1, "a"))
+    run_remove(tmp_path, f"--patient={number}")
+    assert prepare_rows(tmp_path, (form, 2, "b"))["withdrawn_count"] == 1
+
+
+@pytest.mark.parametrize(
+    "fields", [{"label": ""}, {"chat_template_kwargs": {"thinking": False, "effort": None}}]
+)
+def test_blank_label_or_partly_null_template_options_are_refused(tmp_path, fields):
+    record = {"mrn": 1, "prompt": "Code?", "completion": "J45"} | fields
+    assert prepare_resources(tmp_path, record, options=["--ignore-other-columns"])["error"]

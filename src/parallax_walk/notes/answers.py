@@ -73,16 +73,23 @@ class Answers:
         # For each new set of JSON fields that ignores a default column because a wider table does,
         # that table's fields, and the question to ask unless the export has all of them.
         self.inherited_roles: dict[frozenset[str], tuple[frozenset[str], str]] = {}
-        # The tables from before this run.
+        # The tables and sources from before this run.
         self.earlier_tables: list[TableAnswer] = []
+        self.earlier_keys: list[SourceKey] = []
         # For each new set of JSON fields, the roles whose named field was taken as an omitted null.
         self.omitted_roles: dict[frozenset[str], set[str]] = {}
         # For each role, all fields of this run's JSON files in which an object has its named field.
         self.observed_names: dict[str, set[str]] = {}
+        # The fields that hold a retracted or draft status in a JSON object that omits its status,
+        # and those that occur in an earlier table or in an object with the status field.
+        self.status_candidates: set[str] = set()
+        self.non_status_names: set[str] = set()
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
         self.earlier_tables = list(self.stored.tables)
+        self.non_status_names.update(*(fold_names(table.names) for table in self.earlier_tables))
+        self.earlier_keys = [source.key for source in self.stored.sources]
 
     def has_answer(self, question: str) -> bool:
         """Whether this run or any stored source has had an answer to `question`."""

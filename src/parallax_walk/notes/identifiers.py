@@ -10,6 +10,8 @@ _FHIR_PATIENT_REFERENCE = re.compile(
 _INTEGER = re.compile(r"0*(\d+)(?:\.0+|,00?)?")
 # R writes the number 100000 as 1e+05.
 _EXPONENT_FORM = re.compile(r"([1-9])e\+(0[5-9]|1[0-4])")
+# Java writes the double 12345678 as 1.2345678E7.
+_JAVA_FORM = re.compile(r"([1-9])\.([0-9]+)E([7-9]|1[0-4])")
 _VERSION_3_INTEGER = re.compile(r"0*(\d+)(?:\.0)?")
 _URL_HOST = re.compile(r"https?://([^/]+?)(?::80|:443)?/")
 _BASE_PATH = re.compile(r"\w+://[^/]+(.*?)/+(?:Patient|DocumentReference)/[^/]+(?:/_history/.*)?")
@@ -86,8 +88,11 @@ def list_earlier_forms(identifier: str, includes_other_types: bool) -> list[Iden
             texts.append(hex_text)
         if (value := _normalize_text(text)).isdigit():
             texts += [value, f"{value}.0", *(zeros + value for zeros in _ZEROS if prefix)]
-            if _normalize_text(exponent_form := f"{value[0]}e+{len(value) - 1:02}") == value:
-                texts.append(exponent_form)
+            exponent_forms = (
+                f"{value[0]}e+{len(value) - 1:02}",
+                f"{value[0]}.{value[1:].rstrip('0') or 0}E{len(value) - 1}",
+            )
+            texts += [form for form in exponent_forms if _normalize_text(form) == value]
             # Further zeros do not change how it is normalized.
             decimal = _normalize_text(f"{prefix}{value}.00", _VERSION_3_INTEGER)
             forms = {decimal, *(decimal + zeros for zeros in _ZEROS[:-2])}
@@ -108,4 +113,7 @@ def _normalize_text(text: str, integer_pattern: re.Pattern[str] = _INTEGER) -> s
         text = match[1] or match[2]
     if integer_pattern is _INTEGER and (match := _EXPONENT_FORM.fullmatch(text)):
         return match[1] + "0" * int(match[2])
+    match = _JAVA_FORM.fullmatch(text) if integer_pattern is _INTEGER else None
+    if match and len(match[2]) <= int(match[3]):
+        return match[1] + match[2].ljust(int(match[3]), "0")
     return match[1] if (match := integer_pattern.fullmatch(text)) else text

@@ -27,7 +27,11 @@ from parallax_walk.notes.replacements import Replacements
 from parallax_walk.notes.retractions import Retractions, compare_record
 from parallax_walk.notes.source_answers import Question
 from parallax_walk.notes.tables import StoredNote, Unit
-from parallax_walk.notes.text_forms import inherit_earlier_split, select_text_form
+from parallax_walk.notes.text_forms import (
+    inherit_earlier_split,
+    list_form_entries,
+    select_text_form,
+)
 from parallax_walk.notes.text_matches import TextMatches
 from parallax_walk.notes.truncated_rows import TruncatedRows
 from parallax_walk.notes.unconfirmed_merges import ReturnedNotes
@@ -168,6 +172,7 @@ class NoteImporter:
         return self._counts
 
     def _import_record(self, record: NoteRecord) -> None:
+        form_entries = list_form_entries(self._tables, record) if self._restores_withdrawn else []
         record.text = select_text_form(self._withdrawals, record)
         is_converted = self._converter.convert_record(record)
         if record.status not in CURRENT_STATUSES:
@@ -184,6 +189,12 @@ class NoteImporter:
             self._document_servers.review_record(record, id_digest, text_digest)
         self._replacements.track_document(record, id_digest, text_digest)
         inherit_earlier_split(tables, record, text_digest)
+        for entries in form_entries if record.status in CURRENT_STATUSES else ():
+            # The withdrawal filter clears the entries of the selected form.
+            text = tables.key.encrypt_hashes(text_hash)
+            self._withdrawals.clear_entries(
+                item for item in entries if not item[1].startswith(text)
+            )
         check_identifier_systems(tables, record)
         if id_digest is not None:
             is_confirmed = Question.ALLOWS_PREFIX_CHANGE in self._answers.given

@@ -18,7 +18,7 @@ from parallax_walk.notes.retractions import Retractions
 from parallax_walk.notes.site_files import find_site
 from parallax_walk.notes.source_answers import Question, SameText, SourceAnswers, StoredSource
 from parallax_walk.notes.tables import NoteTables, StoredNote, Unit
-from parallax_walk.notes.text_forms import select_text_form
+from parallax_walk.notes.text_forms import list_form_entries, select_text_form
 from parallax_walk.notes.unconfirmed_merges import list_unconfirmed_sources, resolve_merge
 from parallax_walk.notes.withdrawal_list import CONFIG_FILE_NAME, apply_list, update_list
 from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
@@ -172,6 +172,7 @@ def _apply_requests(
         yield from results
 
     def withdraw_record(record: NoteRecord) -> bool:
+        form_entries = list_form_entries(withdrawals.tables, record)
         record.text = select_text_form(withdrawals, record)
         converter.convert_record(record)
         if converter.has_ambiguous_padding:
@@ -179,7 +180,12 @@ def _apply_requests(
                 "An earlier release stored such a --note-id with leading zeros, or under a prefix "
                 "with a further 0. To remove it, pass the zeros as in its export, or --notes."
             )
-        return _withdraw_record(withdrawals, record)
+        is_matched = _withdraw_record(withdrawals, record)
+        # Another directory of the site may have the example in another form.
+        for entries in form_entries if record.note_id is None else ():
+            if any(map(withdrawals.is_withdrawn, entries)):
+                withdrawals.withdraw_entries(entries)
+        return is_matched
 
     return {
         "patient": map(withdraw_patient, patient_ids),

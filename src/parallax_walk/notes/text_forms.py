@@ -4,7 +4,7 @@ from parallax_walk.notes.digests import hash_text
 from parallax_walk.notes.note import NoteRecord, list_equivalent_texts
 from parallax_walk.notes.retractions import Retractions
 from parallax_walk.notes.tables import NoteTables
-from parallax_walk.notes.withdrawals import Kind, Withdrawals
+from parallax_walk.notes.withdrawals import Entry, Kind, Withdrawals
 
 _SAME_NOTE = """
 SELECT 1 FROM notes WHERE id_digest = ?2 AND +text_digest = ?1
@@ -61,3 +61,18 @@ def inherit_earlier_split(tables: NoteTables, record: NoteRecord, text_digest: b
                 SELECT ? FROM withheld_texts WHERE text_digest = ?"""
             tables.execute(query, (text_digest, unit.digest))
             return
+
+
+def list_form_entries(tables: NoteTables, record: NoteRecord) -> list[list[Entry]]:
+    """Return the entries of each kind for an example in its current form and that of 0.4.0.
+
+    Call it before `record.text` is replaced by the result of `select_text_form`.
+    """
+    if record.earlier_text is None:
+        return []
+    suffixes = {Kind.TEXT: b"", Kind.TEXT_WITHOUT_PATIENT: b""}
+    if record.patient_id is not None:
+        suffixes[Kind.TEXT_OF_PATIENT] = tables.key.digest_patient_id(record.patient_id)
+    forms = list_equivalent_texts(record.text) + list_equivalent_texts(record.earlier_text)
+    values = [tables.key.encrypt_hashes(hash_text(form)) for form in forms]
+    return [[(kind, value + suffix) for value in values] for kind, suffix in suffixes.items()]

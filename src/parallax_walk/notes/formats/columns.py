@@ -110,6 +110,8 @@ def find_layout(
         and options.patient_column is None
     ):
         _check_patient_absence(names, table, options, "patient" in columns)
+    if layout.patient is not None and "patient" not in columns and not options.is_removal:
+        _check_patient_name(names, names[layout.patient], options)
     if columns or options.ignores_other_columns:
         present = {role: "" for role, name in columns.items() if not name} | {
             role: names[index]
@@ -195,13 +197,15 @@ def describe_unobserved_field(names: frozenset[str], options: ReadOptions) -> st
     """Return the error if a field that objects with `names` omit may be misspelled or renamed.
 
     It is neither if the run's files with that field also have each of `names` without a role.
+    A new field that holds a retracted or draft status must occur in an object with that field.
     """
     answers = options.answers
     for role in sorted(answers.omitted_roles.get(names, ())):
         columns = _get_named_columns(sorted(names), options)
+        candidates = answers.status_candidates - answers.non_status_names
         if role in answers.observed_names and all(
             any(_match_role([name], other, columns.get(other)) for other in _ROLES)
-            for name in names - answers.observed_names[role]
+            for name in names - (answers.observed_names[role] - candidates)
         ):
             continue
         name, option = getattr(options, f"{role}_column"), _format_option(role)
@@ -286,6 +290,25 @@ def _check_patient_absence(
             "pass --patient-column NAME, or import notes that belong to no patient in a separate "
             "run with --patient-column ''"
         )
+
+
+def _check_patient_name(names: Sequence[str], name: str, options: ReadOptions) -> None:
+    """A patient column that changes to another default name may hold other numbers."""
+    earlier_keys = [
+        key
+        for key in options.answers.earlier_keys
+        if key.patient_column and key.note_id_prefix in (options.note_id_prefix, None)
+    ]
+    known_names = {_PUNCTUATION.sub("", key.patient_column or "") for key in earlier_keys}
+    if _PUNCTUATION.sub("", name.casefold()) in known_names:
+        return
+    for key in earlier_keys:
+        if key.names - {key.patient_column} == fold_names(names) - fold_names([name]):
+            raise SourceFileError(
+                f"earlier tables like this one had the patient column {key.patient_column!r}; if "
+                "this one's has the same numbers, pass --patient-column NAME once in a separate "
+                "run, and otherwise correct the export"
+            )
 
 
 def _check_other_prefixes(names: Sequence[str], layout: Layout, options: ReadOptions) -> None:

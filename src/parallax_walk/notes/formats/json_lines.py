@@ -38,6 +38,7 @@ from parallax_walk.notes.note import NoteStatus
 from parallax_walk.notes.source_answers import SourceAnswers
 
 MAX_WRAPPER_DEPTH = 4
+_MAX_STATUS_LENGTH = 64
 # Another list, such as `entities`, may have a field `text` that is not a note.
 WRAPPER_FIELDS = ("data", "rows", "records", "items", "results", "value", "notes", "documents")
 _FURTHER_LIST_REASON = "an object has a further list of notes; join the lists into one array"
@@ -105,12 +106,21 @@ class RecordParser:
             if isinstance(row, SourceNote) and (null_names or row.status != NoteStatus.CURRENT):
                 status_name = row.answers.stored.key.status_column
                 row.is_status_omitted = status_name not in (None, *fold_names(names))
+                if row.is_status_omitted and self._options.status_column:
+                    self._options.answers.status_candidates |= fold_names(
+                        name
+                        for name, value in fields.items()
+                        if len(str(value)) <= _MAX_STATUS_LENGTH
+                        and is_excluding_status(value, row.answers)
+                    )
             yield from [row] if row else self._parse_wrapper(position, fields, wrappers)
 
     def _register_names(self, names: tuple[str, ...]) -> list[str]:
         """Add `names` to `observed_names`, and return the fields that they omit as null."""
         self._file_names |= fold_names(names)
-        self._observed_roles.update(list_observed_roles(names, self._options))
+        self._observed_roles.update(roles := list_observed_roles(names, self._options))
+        if "status" in roles:
+            self._options.answers.non_status_names |= fold_names(names)
         for role in self._observed_roles:
             self._options.answers.observed_names.setdefault(role, set()).update(self._file_names)
         return list_null_names(names, self._options)

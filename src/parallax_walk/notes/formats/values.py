@@ -262,6 +262,9 @@ def _read_earlier_note(note: Note, values: Sequence[Any], layout: Layout) -> Not
 def _check_example_fields(values: Sequence[Any], layout: Layout) -> None:
     for name in EXAMPLE_FIELDS:
         value = str(_get_value(values, getattr(layout, name))).strip().lower()
+        if name == "label" and layout.label is not None and not str(values[layout.label]).strip():
+            # Unlike a null, a blank cell may be the false value of a flag.
+            value = ""
         if name == "label" and value not in ("none", "true", "t", "yes", "y", "1", "1.0"):
             raise UnknownFieldError(
                 "'label' is not true, which marks the answer as undesirable; omit such rows, or "
