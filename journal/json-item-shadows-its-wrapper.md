@@ -8,5 +8,6 @@
   or draft status.
 - Rejected: Asking about every differing value, because responses have their own `id` and `"status": "ok"`. An
   undeclared status of a wrapper therefore still yields to the item's.
+- Failed attempt: Refusing every undeclared status of a wrapper stopped an ordinary export with `"status": "ok"`.
 - Cost: Such an export must rename one field.
 - Test: `test_item_and_wrapper_with_different_patients_are_refused` in `tests/notes/test_table_exports.py`.

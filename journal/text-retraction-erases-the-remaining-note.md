@@ -6,5 +6,5 @@
 - Cause: The match count depended on the record number. The match is arbitrary, and release 0.4.0 stored no count.
 - Fix: Each remaining note has a copy of the count under its own identifier.
 - Cost: One row for each such note.
-- Open: A replaced directory can still skip the remaining note.
+- See also: [The replaced directory](replaced-directory-skips-the-remaining-note.md).
 - Test: `test_text_retraction_under_a_changed_number_erases_no_further_note` in `tests/notes/test_table_exports.py`.

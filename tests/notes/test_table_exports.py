@@ -4,6 +4,7 @@ import contextlib
 import json
 import sqlite3
 
+import pyarrow.parquet
 import pytest
 
 from parallax_walk.notes.answers import UncertainSourcesError
@@ -672,3 +673,5 @@ def test_record_number_in_java_notation_stays_withdrawn(tmp_path, number, form):
 def test_blank_label_or_partly_null_template_options_are_refused(tmp_path, fields):
     record = {"mrn": 1, "prompt": "Code?", "completion": "J45"} | fields
     assert prepare_resources(tmp_path, record, options=["--ignore-other-columns"])["error"]
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist([record]), tmp_path / "b.parquet")
+    assert next(iter(fields)) in (run_prepare(tmp_path, "b.parquet", None)["error"] or "")

@@ -166,3 +166,10 @@ def test_ordered_amendment_on_the_stored_date_does_not_ask(tmp_path, other_versi
     for rows in (first_rows, [(1, 1, *amendment) for amendment in amendments]):
         assert prepare_rows(tmp_path, *rows, header=header, options=options)["error"] is None
     assert read_all_notes(tmp_path) == [amendments[-1][0], "z"]
+
+
+@pytest.mark.xfail(strict=True, reason="an ordinary amendment on the day of creation is the same")
+def test_version_within_a_date_from_a_file_of_mixed_precision_asks(tmp_path):
+    header, options = ("mrn", "note_id", "text", "changed"), ["--version-column=changed"]
+    prepare_rows(tmp_path, (1, 1, "b", DATE), (2, 2, "z", TIME), header=header, options=options)
+    assert prepare_rows(tmp_path, (1, 1, "a", TIME), header=header)["error"]

@@ -140,8 +140,13 @@ def find_layout(
         )
     if layout.completion is None and layout.messages is None:
         return layout
-    fields = {name.partition(".")[0].strip().casefold(): index for index, name in enumerate(names)}
+    fields = {get_field_name(name): index for index, name in enumerate(names)}
     return layout._replace(**{name: fields.get(name) for name in EXAMPLE_FIELDS})
+
+
+def get_field_name(name: str) -> str:
+    """Return the first component of a name such as `tools.type`, in lower case."""
+    return name.partition(".")[0].strip().casefold()
 
 
 def find_partition_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:

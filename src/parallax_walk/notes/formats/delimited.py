@@ -31,7 +31,7 @@ from parallax_walk.notes.formats.rows import (
     SourceNote,
     read_lines,
 )
-from parallax_walk.notes.formats.values import read_skipped_line, read_values
+from parallax_walk.notes.formats.values import merge_subfields, read_skipped_line, read_values
 from parallax_walk.notes.note import CellRole
 from parallax_walk.notes.source_answers import SourceAnswers
 
@@ -91,7 +91,9 @@ def read_delimited(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                 # An exporter that quotes one note also quotes each note with a separator.
                 may_be_shifted = not _has_quoted_note(fields, record_lines, layout)
             values = [*fields, *partitions.values()]
-            row = problem or read_values(position, values, layout, options, answers)
+            row = problem or read_values(
+                position, merge_subfields(names, values, layout), layout, options, answers
+            )
             is_terminated = record_lines[-1].endswith("\n") or field_count > len(fields)
             if isinstance(row, SourceNote) and not is_terminated:
                 row.unterminated_cell = _get_last_cell_role(fields, record_lines, layout)

@@ -32,6 +32,7 @@ from parallax_walk.notes.formats.rows import (
 from parallax_walk.notes.formats.values import (
     check_wrapper_values,
     is_excluding_status,
+    merge_subfields,
     read_values,
 )
 from parallax_walk.notes.note import NoteStatus
@@ -134,7 +135,8 @@ class RecordParser:
         layout, answers = table
         if list in map(type, fields.values()):
             self._check_not_wrapper(position, fields)
-        row = read_values(position, list(fields.values()), layout, self._options, answers)
+        values = merge_subfields(list(fields), list(fields.values()), layout)
+        row = read_values(position, values, layout, self._options, answers)
         if isinstance(row, SourceNote):
             for wrapper in wrappers:
                 check_wrapper_values(row, [wrapper.get(name) for name in fields], layout)

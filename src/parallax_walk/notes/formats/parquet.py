@@ -8,15 +8,17 @@ import pyarrow.parquet
 
 from parallax_walk.notes.formats.binary_columns import has_padded_text
 from parallax_walk.notes.formats.columns import (
+    EXAMPLE_FIELDS,
     Layout,
     describe_note_columns,
     find_layout,
     find_partition_columns,
+    get_field_name,
     has_note_column,
     open_table_source,
 )
 from parallax_walk.notes.formats.rows import BadRow, ReadOptions, Row, SourceFileError
-from parallax_walk.notes.formats.values import read_values
+from parallax_walk.notes.formats.values import merge_subfields, read_values
 from parallax_walk.notes.identifiers import decode_identifier
 
 BATCH_ROW_COUNT = 256
@@ -49,7 +51,12 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
             and names[layout.text] not in partitions
         ):
             check_text_column(empty_table.column(layout.text))
-        selected_names = [name for index, name in enumerate(names) if index in layout]
+        fields = [field for field in EXAMPLE_FIELDS if getattr(layout, field) is not None]
+        selected_names = [
+            name
+            for index, name in enumerate(names)
+            if index in layout or get_field_name(name) in fields
+        ]
         layout = Layout(
             *(None if index is None else selected_names.index(names[index]) for index in layout)
         )
@@ -87,7 +94,13 @@ def read_parquet(stream: IO[bytes], options: ReadOptions) -> Iterator[Row]:
                 if any(abs(values[index] or 0) >= limit for index, limit in limits.items()):
                     yield BadRow(position, _ROUNDING_REASON, is_uncertain=True)
                 else:
-                    yield read_values(position, values, layout, options, answers)
+                    yield read_values(
+                        position,
+                        merge_subfields(selected_names, values, layout),
+                        layout,
+                        options,
+                        answers,
+                    )
     except (pyarrow.ArrowException, OSError, OverflowError, ValueError):
         raise SourceFileError(f"not valid Parquet after row {row_number}") from None
 

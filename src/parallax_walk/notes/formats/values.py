@@ -7,7 +7,7 @@ from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
-from parallax_walk.notes.formats.columns import EXAMPLE_FIELDS, Layout
+from parallax_walk.notes.formats.columns import EXAMPLE_FIELDS, Layout, get_field_name
 from parallax_walk.notes.formats.examples import (
     UnknownFieldError,
     concatenate_text_parts,
@@ -61,6 +61,18 @@ def read_values(
         return row._replace(skipped_line=line)
     row.skipped_line = line
     return row
+
+
+def merge_subfields(names: Sequence[str], values: Sequence[Any], layout: Layout) -> Sequence[Any]:
+    """`layout` has one subfield of each untrainable object. Give it the value of any other."""
+    for index in (layout.tools, layout.images, layout.chat_template_kwargs):
+        if index is None:
+            continue
+        for other, name in enumerate(names):
+            is_subfield = get_field_name(name) == get_field_name(names[index])
+            if is_subfield and str(_get_value(values, other)) not in ("None", "[]", "{}"):
+                values = [*values[:index], values[other], *values[index + 1 :]]
+    return values
 
 
 def read_skipped_line(
