@@ -1,11 +1,10 @@
-# An older, more precise version replaced a note with a date
+# An older, more precise version replaces a note with a date
 
 - Found by: An independent test of imports.
-- Symptom: The earlier text of that day returned, with exit status 0.
-- Cause: A note's time was stored without its precision.
-- Fix: The end of its interval is stored. The run fails if it leaves the note changed by a row within that interval.
-- Rejected: Doing so for a file that also has more precise times. Exporters omit zeros, or export a creation date
-  until the first change, so such jobs would fail on ordinary nights.
-- Cost: One row for each version with whole seconds or less precision. Fractions of a second, and the times of earlier
-  releases, count as exact.
-- Test: `test_version_within_the_time_of_a_stored_note_asks` in `tests/notes/test_version_precision.py`.
+- Symptom: The earlier text of that day returns, with exit status 0.
+- Cause: A note's time is stored without its precision.
+- Failed attempt: The end of its interval was stored, and a differing row within it failed the run. An independent
+  test showed that this stopped ordinary exports that omit zero seconds, and that `--ignore-versions` as the answer
+  reverted other notes. It was undone.
+- Test: The expected failure `test_version_within_the_time_of_a_stored_note_asks` in
+  `tests/notes/test_version_precision.py`.

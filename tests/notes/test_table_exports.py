@@ -21,7 +21,7 @@ from tests.notes.note_files import (
 from tests.notes.test_nightly_exports import prepare_resources, prepare_rows
 
 STATUS_OPTIONS = ["--status-column=deleted", "--current-status=", "--retracted-status=Y"]
-KEEP_COPIES = ["--double-entries=keep"]
+KEEP_COPIES = ["--retract-any-copy"]
 EXAMPLE_HEADER = ("mrn", "prompt", "completion")
 
 
@@ -491,21 +491,22 @@ def test_replaced_directory_keeps_either_note_after_a_text_retraction(
     (tmp_path / "out").rename(tmp_path / "old")
     rows = [(note_id, "a", 1) for note_id in note_ids] + [(3, "b", 1)]
     rows += [("", "a", 2)] * retraction_count
-    if answer:
-        answer_deletion_once(tmp_path, answer, rows)
+    # Format version 3 does not show whether its retraction matched any note.
+    if answer or (is_version_3 and note_ids == [2]):
+        answer_deletion_once(tmp_path, answer or "keep", rows)
     for _ in range(2):
         assert not prepare_status_files(tmp_path, rows)
         assert sorted(read_all_notes(tmp_path)) == list(expected)
 
 
-@pytest.mark.parametrize("options", [[], ["--deleted-notes=erase", "--double-entries=erase"]])
+@pytest.mark.parametrize("options", [[], ["--deleted-notes=erase", "--double-entries=keep"]])
 @pytest.mark.parametrize(
     ("versions", "index"), [((1, 2), 0), ((1, 2), 1), ((1, 2), 2), (("", ""), 2)]
 )
 def test_text_retraction_that_matches_two_notes_is_refused(tmp_path, versions, index, options):
     rows = [(1, "a", versions[0]), (2, "a", versions[0])]
     rows.insert(index, ("", "a", versions[1]))
-    assert "--double-entries keep" in prepare_status_files(tmp_path, rows, options=options)
+    assert "--retract-any-copy" in prepare_status_files(tmp_path, rows, options=options)
 
 
 @pytest.mark.parametrize("versions", [(1, 2), ("", "")])
@@ -651,6 +652,7 @@ def test_removed_example_with_text_parts_is_erased_in_an_earlier_backup(tmp_path
         assert run_unanswered(tmp_path, "a.jsonl", None, *options, output="new")[key] == 1
 
 
+@pytest.mark.xfail(strict=True, reason="a second source with the same numbers has the same rows")
 def test_patient_column_with_another_default_name_asks_once(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
     report = run_unanswered(tmp_path, "a.csv", b"patient_id,note_id,text\n7,2,b\n")
@@ -675,3 +677,15 @@ def test_blank_label_or_partly_null_template_options_are_refused(tmp_path, field
     assert prepare_resources(tmp_path, record, options=["--ignore-other-columns"])["error"]
     pyarrow.parquet.write_table(pyarrow.Table.from_pylist([record]), tmp_path / "b.parquet")
     assert next(iter(fields)) in (run_prepare(tmp_path, "b.parquet", None)["error"] or "")
+
+
+@pytest.mark.parametrize(("note_ids", "expected"), [([2], []), ([2, 1], ["a"])])
+def test_replaced_directory_applies_an_unmatched_text_retraction(tmp_path, note_ids, expected):
+    prepare_status_rows(tmp_path, ("", "a", 2), (1, "a", 1), (2, "a", 1), options=KEEP_COPIES)
+    downgrade_text_retraction(tmp_path)
+    (tmp_path / "out").rename(tmp_path / "old")
+    rows = [("", "a", 2), *((note_id, "a", 1) for note_id in note_ids)]
+    assert prepare_status_files(tmp_path, rows)
+    for options in (KEEP_COPIES if expected else ["--deleted-notes=erase"], []):
+        assert not prepare_status_files(tmp_path, rows, options=options)
+        assert read_all_notes(tmp_path) == expected

@@ -76,6 +76,7 @@ def prepare_data(
     ignores_other_columns: options.IgnoresOtherColumns = False,
     server_aliases: options.ServerAliases = None,
     trusts_note_ids: options.TrustsNoteIds = False,
+    retracts_any_copy: options.RetractsAnyCopy = False,
     allows_prefix_change: options.AllowsPrefixChange = False,
     allows_omitted_status: options.AllowsOmittedStatus = False,
     same_text: options.SameTextOption = None,

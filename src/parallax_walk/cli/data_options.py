@@ -91,6 +91,12 @@ TrustsNoteIds = Annotated[
     bool,
     _create_option("--trust-note-ids", "An identifier always names the same note."),
 ]
+RetractsAnyCopy = Annotated[
+    bool,
+    _create_option(
+        "--retract-any-copy", "A retraction without an identifier may erase any one of its matches."
+    ),
+]
 AllowsPrefixChange = Annotated[
     bool,
     _create_option("--allow-prefix-change", "R17, and 17 under the prefix R, are one note."),

@@ -73,9 +73,8 @@ class Answers:
         # For each new set of JSON fields that ignores a default column because a wider table does,
         # that table's fields, and the question to ask unless the export has all of them.
         self.inherited_roles: dict[frozenset[str], tuple[frozenset[str], str]] = {}
-        # The tables and sources from before this run.
+        # The tables from before this run.
         self.earlier_tables: list[TableAnswer] = []
-        self.earlier_keys: list[SourceKey] = []
         # For each new set of JSON fields, the roles whose named field was taken as an omitted null.
         self.omitted_roles: dict[frozenset[str], set[str]] = {}
         # For each role, all fields of this run's JSON files in which an object has its named field.
@@ -89,7 +88,6 @@ class Answers:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
         self.earlier_tables = list(self.stored.tables)
         self.non_status_names.update(*(fold_names(table.names) for table in self.earlier_tables))
-        self.earlier_keys = [source.key for source in self.stored.sources]
 
     def has_answer(self, question: str) -> bool:
         """Whether this run or any stored source has had an answer to `question`."""

@@ -20,7 +20,6 @@ from parallax_walk.notes.note import (
     SourceRecord,
     is_example,
 )
-from parallax_walk.notes.note_intervals import NoteIntervals
 from parallax_walk.notes.note_prefixes import register_prefix
 from parallax_walk.notes.patients import PatientTracker
 from parallax_walk.notes.replacements import Replacements
@@ -93,7 +92,6 @@ class NoteImporter:
         self._retractions = Retractions(self._tables)
         self._deletions = UndatedDeletions(self._retractions)
         self._matches = TextMatches(self._tables, self._retractions, self._patients.find_patient)
-        self._intervals = NoteIntervals(self._tables, self._retractions, self._is_moved)
         self._precision = VersionPrecision(
             self._retractions, skips_bad_rows, self._is_moved, self._patients.find_patient
         )
@@ -131,7 +129,6 @@ class NoteImporter:
                 continue
             if record.file != self._file:
                 self._file, self._last_note_id_before_file = record.file, self._tables.last_note_id
-            self._intervals.track_row(record)
             self._earlier_subjects.record_subject(record)
             if other := self._replacements.find_other_target(record, self._skips_bad_rows):
                 self._import_record(other)
@@ -147,7 +144,6 @@ class NoteImporter:
         self._truncated_rows.check_replaced_texts()
         self._deletions.check_answers()
         self._matches.check_answers()
-        self._intervals.check_amendments()
         for id_digest, deletion in self._deletions.pending.items():
             stored = self._tables.find_note("id_digest = ?", id_digest)
             if self._deletions.confirm_deletion(deletion, id_digest, stored):
@@ -210,7 +206,6 @@ class NoteImporter:
                     self._patients.review_merge(record)
                 self._returned_notes.track_note(record.patient_id, id_digest)
                 patient = self._patients.register_patient(record)
-                self._intervals.add_version(record, id_digest, None)
                 self._add_note(record, patient, None, None, id_digest, text_hash, text_digest)
             return
         stored = self._find_by_id(record, id_digest, is_converted)
@@ -246,9 +241,6 @@ class NoteImporter:
                 self._matches.record_skipped_row(record, id_digest, text_digest)
         else:
             self._unmatched_supersessions.pop(id_digest, None)
-            if stored and not self._ignores_versions:
-                self._intervals.review_row(record, text_digest, stored)
-            self._intervals.add_version(record, id_digest, stored)
             self._store_note(record, stored, id_digest, text_hash, text_digest)
 
     def _precedes_note(self, record: NoteRecord, text_digest: bytes, stored: StoredNote) -> bool:
@@ -526,9 +518,7 @@ class NoteImporter:
         if stored is None or stored.id_digest is None:
             return False
         # Unlike `match_count`, it does not depend on the record number.
-        other_match_count = self._retractions.count_other_matches(record, stored) or int(
-            self._matches.is_survivor(record, stored.id_digest, text_digest)
-        )
+        other_match_count = self._retractions.count_other_matches(record, stored)
         if not (is_repeated or other_match_count):
             return False
         match_count = max(match_count, other_match_count)
@@ -577,8 +567,7 @@ class NoteImporter:
         if id_digest and not self._restores_withdrawn:
             if self._deletions.is_deleted(record, id_digest, stored):
                 return True
-            is_known = stored or self._matches.is_survivor(record, id_digest, text_digest)
-            if not is_known and self._retractions.apply_text_retraction(
+            if stored is None and self._retractions.apply_text_retraction(
                 record, id_digest, text_digest, is_kept_after_text_retraction
             ):
                 self._matches.record_exclusion(record, id_digest, text_digest)

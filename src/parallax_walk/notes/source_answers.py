@@ -23,6 +23,7 @@ class Question(StrEnum):
     ALLOWS_MISSING_SUBJECT = "allows_missing_subject"
     TRUSTS_NOTE_IDS = "trusts_note_ids"
     HAS_COMPLETE_NOTES = "has_complete_notes"
+    RETRACTS_ANY_COPY = "retracts_any_copy"
     ALLOWS_PREFIX_CHANGE = "allows_prefix_change"
     ALLOWS_OMITTED_STATUS = "allows_omitted_status"
 
@@ -34,6 +35,7 @@ TRANSIENT_QUESTIONS = (
     Question.DOUBLE_ENTRIES,
     Question.BINARY_IDS,
     Question.EARLIER_ID_TYPE,
+    Question.RETRACTS_ANY_COPY,
     Question.ALLOWS_PREFIX_CHANGE,
     Question.ALLOWS_OMITTED_STATUS,
 )

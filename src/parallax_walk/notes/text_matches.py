@@ -24,13 +24,13 @@ _MATCH_SUFFIX = b"text match"
 _SURVIVOR_INFIX = b"survivor"
 _AMBIGUITY_REASON = (
     "a retraction without an identifier matches several notes with one text; add the note's "
-    "identifier to the retraction, or pass --double-entries keep if they are copies of one note, "
+    "identifier to the retraction, or pass --retract-any-copy if they are copies of one note, "
     "so that any one may be erased. If an earlier run had the retraction, you can instead import "
     "only the notes that exist, with --restore-withdrawn"
 )
 _SURVIVOR_REASON = (
-    "a retraction without an identifier meant this note, or another with its text that the "
-    "replaced directory had; pass --deleted-notes keep if this note exists now, or else "
+    "a retraction without an identifier may mean this note, but the replaced directory still "
+    "had its text; pass --deleted-notes keep if this note exists now, or else "
     "--deleted-notes erase"
 )
 
@@ -119,12 +119,22 @@ class TextMatches:
                 digest and self._has_absent_survivor(digest)
             ):
                 continue
+            text_digest = digest[:DIGEST_BYTES]
+            retraction = replace(
+                record, version=next(iter(retractions.read_versions(digest)), None)
+            )
+            if self.is_survivor(record, id_digest, text_digest) and any(
+                compare_record(retraction, note.version) > 0
+                for note in self._list_candidates(retraction, text_digest)
+            ):
+                # Another copy is stored instead, about which `check_answers` asks.
+                continue
             answer = require_answer(
                 record.answers, Question.DELETED_NOTES, record.format_location(), _SURVIVOR_REASON
             )
             self.delete_match(id_digest)
             if answer == DeletedNotes.KEEP:
-                text_row = id_digest + digest[:DIGEST_BYTES]
+                text_row = id_digest + text_digest
                 for row in (id_digest, text_row, encode_text_retraction_key(id_digest)):
                     retractions.delete_row(row)
                 for version in retractions.read_versions(digest):
@@ -147,7 +157,7 @@ class TextMatches:
             and not self.is_survivor(record, note.id_digest, text_digest)
         ]
         for record in records:
-            if record.answers.get_answer(Question.DOUBLE_ENTRIES) != DeletedNotes.KEEP:
+            if not record.answers.get_answer(Question.RETRACTS_ANY_COPY):
                 raise UncertainSourcesError(record.format_location(), _AMBIGUITY_REASON)
 
     def _list_candidates(self, record: NoteRecord, text_digest: bytes) -> list[StoredNote]:

@@ -1,7 +1,6 @@
 """Reads and compares the versions of a note."""
 
 import contextlib
-import functools
 import math
 import re
 from datetime import UTC, datetime
@@ -51,22 +50,17 @@ class TimeVersion(bytes):
 
     text = time_format = ""
 
-    @functools.cached_property
-    def resolution_s(self) -> float:
-        directives = _DIRECTIVE.findall(self.time_format)
-        if not directives and (match := _ISO_TIME.match(self.text)):
-            directives = [name for name, digits in match.groupdict().items() if digits]
-        resolutions_s = [_DIRECTIVE_RESOLUTIONS_S.get(name, _DAY_S) for name in directives]
-        return min(resolutions_s, default=_DAY_S)
-
     def encode_interval_end(self) -> bytes:
         """Return the exclusive end of the interval of `text`. Microseconds count as exact."""
         number, separator, offset = self.decode().partition(_OFFSET_SEPARATOR)
         start_s = float(number.removeprefix(_TIME_PREFIX))
-        has_microseconds = start_s != round(start_s, 3) or _MICROSECONDS.search(self.text)
-        if self.resolution_s < 1 and has_microseconds:
+        directives = _DIRECTIVE.findall(self.time_format)
+        if not directives and (match := _ISO_TIME.match(self.text)):
+            directives = [name for name, digits in match.groupdict().items() if digits]
+        if "f" in directives and (start_s != round(start_s, 3) or _MICROSECONDS.search(self.text)):
             return bytes(self)
-        end_s = round(start_s + self.resolution_s, 6)
+        resolutions_s = [_DIRECTIVE_RESOLUTIONS_S.get(name, _DAY_S) for name in directives]
+        end_s = round(start_s + min(resolutions_s, default=_DAY_S), 6)
         return f"{_TIME_PREFIX}{end_s}{separator}{offset}".encode()
 
 

@@ -110,8 +110,6 @@ def find_layout(
         and options.patient_column is None
     ):
         _check_patient_absence(names, table, options, "patient" in columns)
-    if layout.patient is not None and "patient" not in columns and not options.is_removal:
-        _check_patient_name(names, names[layout.patient], options)
     if columns or options.ignores_other_columns:
         present = {role: "" for role, name in columns.items() if not name} | {
             role: names[index]
@@ -295,25 +293,6 @@ def _check_patient_absence(
             "pass --patient-column NAME, or import notes that belong to no patient in a separate "
             "run with --patient-column ''"
         )
-
-
-def _check_patient_name(names: Sequence[str], name: str, options: ReadOptions) -> None:
-    """A patient column that changes to another default name may hold other numbers."""
-    earlier_keys = [
-        key
-        for key in options.answers.earlier_keys
-        if key.patient_column and key.note_id_prefix in (options.note_id_prefix, None)
-    ]
-    known_names = {_PUNCTUATION.sub("", key.patient_column or "") for key in earlier_keys}
-    if _PUNCTUATION.sub("", name.casefold()) in known_names:
-        return
-    for key in earlier_keys:
-        if key.names - {key.patient_column} == fold_names(names) - fold_names([name]):
-            raise SourceFileError(
-                f"earlier tables like this one had the patient column {key.patient_column!r}; if "
-                "this one's has the same numbers, pass --patient-column NAME once in a separate "
-                "run, and otherwise correct the export"
-            )
 
 
 def _check_other_prefixes(names: Sequence[str], layout: Layout, options: ReadOptions) -> None:
