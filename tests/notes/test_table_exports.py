@@ -689,3 +689,10 @@ def test_replaced_directory_applies_an_unmatched_text_retraction(tmp_path, note_
     for options in (KEEP_COPIES if expected else ["--deleted-notes=erase"], []):
         assert not prepare_status_files(tmp_path, rows, options=options)
         assert read_all_notes(tmp_path) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="a second source without identifiers has the same rows")
+def test_table_that_loses_its_default_identifier_column_asks(tmp_path):
+    prepare_rows(tmp_path, (1, 1, "a"))
+    report = prepare_rows(tmp_path, (1, "amended"), header=("mrn", "text"))
+    assert report["error"] or read_all_notes(tmp_path) == ["amended"]
