@@ -409,6 +409,22 @@ def test_one_colliding_record_number_hides_no_changed_subject_form(sites):
     assert "--moved-notes" in (report["error"] or "")
 
 
+def test_remedy_for_a_target_stored_by_identifier_keeps_a_successor_with_its_text(sites):
+    site = sites["fhir_master_identifier"]
+    (text,) = read_all_notes(site)
+    target = {"reference": "DocumentReference/77", "identifier": {"system": "s", "value": "m1"}}
+    relation = {"code": "replaces", "target": target}
+    successor = build_document(
+        text, id="78", subject={"reference": "Patient/1"}, relatesTo=[relation]
+    )
+    report = run_unanswered(site, "b.ndjson", encode_json_lines([successor]))
+    assert "--restore-withdrawn" in report["error"]
+    run_remove(site, "--note-id=m1")
+    for options in (["--restore-withdrawn"], []):
+        report = run_unanswered(site, "b.ndjson", None, *options)
+        assert (report["error"], read_all_notes(site)) == (None, [text])
+
+
 def test_successor_with_an_id_asks_about_a_document_stored_by_identifier(sites):
     site = sites["fhir_master_identifier"]
     target = {"reference": "DocumentReference/77", "identifier": {"system": "s", "value": "m1"}}

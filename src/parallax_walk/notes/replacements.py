@@ -55,7 +55,8 @@ class Replacements:
                     record.format_location(),
                     "a document replaces an id that is not stored, and an earlier release may have "
                     "stored that target under its identifier; if so, pass that identifier to "
-                    "`parallax data remove --note-id`, or else pass --skip-bad-rows",
+                    "`parallax data remove --note-id`, and import a successor with the same text "
+                    "alone with --restore-withdrawn. Otherwise pass --skip-bad-rows",
                 )
             if self._may_be_stored(target, patient):
                 raise UncertainSourcesError(
