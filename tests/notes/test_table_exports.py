@@ -696,3 +696,12 @@ def test_table_that_loses_its_default_identifier_column_asks(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
     report = prepare_rows(tmp_path, (1, "amended"), header=("mrn", "text"))
     assert report["error"] or read_all_notes(tmp_path) == ["amended"]
+
+
+def test_replaced_directory_does_not_ask_if_the_remaining_copy_is_retracted(tmp_path):
+    rows = [(1, "a", 1), (2, "a", 1), ("", "a", 2)]
+    prepare_status_rows(tmp_path, *rows, options=KEEP_COPIES)
+    (tmp_path / "out").rename(tmp_path / "old")
+    for _ in range(2):
+        assert not prepare_status_files(tmp_path, [*rows, ("", "a", 3)])
+        assert read_all_notes(tmp_path) == []

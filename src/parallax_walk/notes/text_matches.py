@@ -91,6 +91,7 @@ class TextMatches:
         """Call it when the retraction `record` erases a note by its text."""
         digest = self._get_digest(record, text_digest)
         self._retractions.write_version(id_digest + _MATCH_SUFFIX, digest)
+        self._retractions.delete_row(digest + _SURVIVOR_INFIX + id_digest)
         candidates = {note.id_digest for note in self._list_candidates(record, text_digest)}
         self._erasures.append((replace(record, text=b""), text_digest, candidates - {id_digest}))
 
