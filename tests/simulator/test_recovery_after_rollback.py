@@ -4,22 +4,36 @@ import pytest
 
 from parallax_walk.admin.changes import order_rollback
 from tests.simulator.scripted import ScriptedSimulation
-from tests.simulator.test_surviving_weights import restore_all_sites
+from tests.simulator.test_surviving_weights import get_saved_step, restore_all_sites
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the surviving ledger ends before the rollback"
-)
-def test_recovery_does_not_serve_a_version_that_its_weights_rolled_back():
+@pytest.fixture
+def simulation():
     simulation = ScriptedSimulation(3)
     simulation.wait_for_saves(20)
     backups, manifest = simulation.create_backups(), simulation.manifest
-    abandoned_hashes = {record.published.weights_hash for record in simulation.checker.chosen}
-    abandoned_hashes.discard(manifest.genesis.weights_hash)
     simulation.authority._push_manifest(order_rollback(manifest, manifest.genesis.published))
     simulation.wait_for_saves(10)
     for backup, current in zip(backups, simulation.create_backups(), strict=True):
         backup.blobs |= current.blobs
     restore_all_sites(simulation, backups)
+    return simulation
+
+
+def test_recovery_does_not_serve_a_version_that_its_weights_rolled_back(simulation):
+    saved_step, genesis = get_saved_step(simulation), simulation.manifest.genesis
+    versions = simulation.hosts[0].engine.publisher.list_published()
+    assert versions[-1].weights_hash != genesis.weights_hash
     record = simulation.run_recover().entry.record
-    assert record.published.weights_hash not in abandoned_hashes
+    assert record.published.weights_hash == genesis.weights_hash
+    assert record.recovery.source_step >= saved_step
+    assert set(versions) <= set(record.recovery.versions)
+    simulation.wait_for_saves(30)
+    assert simulation.checker.chosen[-1].published.step > record.published.step
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no record shows that the rollback was carried out"
+)
+def test_recovery_does_not_compare_versions_with_one_that_was_rolled_back(simulation):
+    assert simulation.run_recover().entry.record.review.baseline is None

@@ -71,6 +71,7 @@ def create_recovery_entry(
     choices: RecoveryDetails = NO_CHOICES,
     previous_lossy_generation: int = 0,
     removed_site_count: int = 0,
+    dropped_target_hash: bytes | None = None,
 ) -> Entry:
     """Return the first record of `generation`. `sources` has a site for each available hash.
 
@@ -78,6 +79,7 @@ def create_recovery_entry(
     and the newest surviving one of `versions` then get steps from `step_offset` on.
     Unpublished weights are staged. If they have a linear hash, a holder stages them later, unless
     no published version is left to serve. `choices` names the histories that are kept.
+    A version with `dropped_target_hash` replaces a newest one that precedes the dropped order.
     """
     parent, weights = point.parent.record, point.weights
     step, published, review = parent.step, parent.published, parent.review
@@ -92,6 +94,9 @@ def create_recovery_entry(
         if source.update_count > published.update_count:
             # The review predates `source`, and its baseline would admit much worse versions.
             review = replace(review, baseline=source, verified=None, baseline_regret=0.0)
+        if source.step <= parent.step:
+            targets = [item for item in versions if item.weights_hash == dropped_target_hash]
+            source = max(targets, key=lambda item: item.step, default=source)
         is_paced = review.next_measurement_step and source == published
         next_step = step_offset + get_update_count(review.next_measurement_step, parent.step_offset)
         review = replace(review, next_measurement_step=next_step if is_paced else 0)
@@ -158,7 +163,7 @@ def describe_recovery(record: Record) -> str:
     if serial := details.dropped_order_serial:
         summary += (
             f" The rollback or import of manifest {serial} is dropped; order it again if you "
-            "still need it."
+            "still need it. These weights may already descend from it."
         )
     return summary
 

@@ -312,6 +312,7 @@ class RecoveryPlanner:
             choices,
             get_lossy_generation(manifest),
             count_removed_sites(context),
+            order.version.weights_hash if order and dropped_serial else None,
         )
         summary = describe_recovery(entry.record)
         if weights.provenance is Provenance.UNKNOWN:
