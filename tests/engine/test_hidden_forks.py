@@ -19,6 +19,7 @@ from parallax_walk.protocol.forks import (
 from parallax_walk.protocol.records import LedgerRow, RecoveryDetails
 from parallax_walk.status import PauseCause
 from parallax_walk.storage.layout import ELECTIONS_KEY
+from parallax_walk.testbed.simulator.trainer import SimulatedTrainer
 from tests.engine.test_recovery_survey import request_plan
 from tests.simulator.forked import ForkedSimulation, disable_checker
 from tests.simulator.scripted import ScriptedSimulation
@@ -309,8 +310,12 @@ def test_abandoned_branch_is_recognized_after_more_elections_than_a_record_lists
     assert is_history_abandoned(anchor, recovery)
 
 
-@pytest.mark.parametrize("has_empty_ledger", [False, True])
-def test_lagging_site_refuses_a_plan_that_abandons_its_own_history(monkeypatch, has_empty_ledger):
+@pytest.mark.parametrize(
+    ("has_empty_ledger", "election_count"), [(False, 2), (True, 2), (False, HIDING_ELECTION_COUNT)]
+)
+def test_lagging_site_refuses_a_plan_that_abandons_its_own_history(
+    monkeypatch, has_empty_ledger, election_count
+):
     simulation = ForkedSimulation()
     disable_checker(monkeypatch)
     witness, planner = simulation.witness, simulation.others[-1]
@@ -319,7 +324,7 @@ def test_lagging_site_refuses_a_plan_that_abandons_its_own_history(monkeypatch, 
     if not has_empty_ledger:
         simulation.wait_for_events("saved", 10)
     backups = simulation.create_backups()
-    simulation.run_elections(2)
+    simulation.run_elections(election_count)
     simulation.wait_for_events("saved", 10)
     simulation.start_site(witness)
     simulation.loop.run_for(10)
@@ -334,11 +339,74 @@ def test_lagging_site_refuses_a_plan_that_abandons_its_own_history(monkeypatch, 
     newest_site = max(anchors, key=lambda site: anchors[site].slot)
     assert anchors[planner].step < anchors[newest_site].step
 
+    check_only_newest_site_plans(simulation, planner, newest_site)
+    explanation = request_plan(simulation, witness).explanation
+    assert f"up to step {anchors[newest_site].step} " in explanation
+
+
+def fence_sites(simulation):
     manifest = simulation.manifest
     simulation.sign_manifest(replace(manifest, generation=1, serial=manifest.serial + 1))
-    simulation.install_newest_manifest(planner)
+    simulation.install_newest_manifest(simulation.witness)
     simulation.loop.run_for(5)
-    error, plan = request_plan(simulation, planner), request_plan(simulation, newest_site)
+
+
+def check_only_newest_site_plans(simulation, lagging_site, newest_site):
+    anchor = simulation.hosts[newest_site].engine.replica.anchor
+    fence_sites(simulation)
+    error, plan = request_plan(simulation, lagging_site), request_plan(simulation, newest_site)
     assert isinstance(error, ConfigurationError), error.explanation
     assert "--url" in str(error)
-    assert plan.entry.record.recovery.source_step >= anchors[newest_site].step
+    assert plan.entry.record.recovery.source_step >= anchor.step
+
+
+def test_former_holder_refuses_to_replace_a_save_by_its_fenced_proposal(monkeypatch):
+    simulation = ForkedSimulation()
+    disable_checker(monkeypatch)
+    witness = simulation.witness
+    simulation.stop_sites([witness])
+    simulation.restore_others()
+    simulation.wait_for_events("saved", 10)
+    replicas = {site: simulation.hosts[site].engine.replica for site in simulation.others}
+    anchor = max((replica.anchor for replica in replicas.values()), key=lambda item: item.slot)
+    holder, step = anchor.next_holder.site, anchor.step
+    assert replicas[holder].anchor == replicas[holder].latest.chain.tail == anchor
+    simulation.set_isolated([witness, holder], True)
+    # Only the first visit after the regeneration ends, so both sides have one more update.
+    trainers, start_visit = [], SimulatedTrainer.start_visit
+
+    def start_first_visit(trainer, *arguments):
+        trainers.append(trainer)
+        if len(trainers) == 1:
+            start_visit(trainer, *arguments)
+
+    simulation.loop.run_for(0.5)
+    monkeypatch.setattr(SimulatedTrainer, "start_visit", start_first_visit)
+    simulation.wait_for_events("saved", 1)
+    simulation.start_site(witness)
+    simulation.loop.run_for(10)
+    simulation.set_isolated([witness, holder], False)
+    simulation.loop.run_for(10)
+    newest_site = max(replicas, key=lambda site: replicas[site].anchor.slot)
+    assert replicas[holder].anchor.step == step
+    assert replicas[holder].latest.chain.tail.step == replicas[newest_site].anchor.step
+    check_only_newest_site_plans(simulation, holder, newest_site)
+
+
+def test_plan_after_a_fork_names_newer_files_of_an_unknown_election(monkeypatch):
+    simulation, _ = create_fork(monkeypatch, election_count=0)
+    backups = simulation.create_backups()
+    simulation.run_elections(2)
+    simulation.wait_for_events("saved", 10)
+    simulation.start_site(simulation.witness)
+    simulation.loop.run_for(10)
+    simulation.stop_sites(simulation.others)
+    for site in simulation.others:
+        blobs = dict(simulation.machines[site].disk.blobs)
+        simulation.restore_sites([site], backups, "file_copy")
+        simulation.machines[site].disk.blobs.update(blobs)
+    simulation.start_sites(simulation.others)
+    simulation.loop.run_for(10)
+    fence_sites(simulation)
+    explanation = request_plan(simulation, simulation.others[0]).explanation
+    assert "also store weights that may be newer" in explanation

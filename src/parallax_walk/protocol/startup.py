@@ -45,6 +45,14 @@ def check_ancestry(ready: Ready, anchors: Mapping[int, Record]) -> None:
         ready.immediate_outputs.append(RequestAncestry(ahead, anchor.slot))
 
 
+def is_anchor_extended(anchor: Record, reply: AncestryReply) -> bool:
+    """Return whether `reply` shows that its sender's ledger contains `anchor`."""
+    # The records that follow one election form a single line.
+    return (reply.slot, reply.election_id) == (anchor.slot, anchor.election_id) or any(
+        row.record.slot >= anchor.slot and is_same_history(anchor, row.record) for row in reply.rows
+    )
+
+
 def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryReply) -> None:
     """Adopt the sender's certificate if it extends the anchor. Missing rows prove nothing."""
     state, anchor, committed = ready.state, ready.state.anchor, reply.committed
@@ -53,8 +61,6 @@ def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryRepl
     if not is_ancestry_hidden(anchor, committed.anchor):
         return
     rows = [row for row in reply.rows if row.record.slot >= anchor.slot]
-    # The records that follow one election form a single line.
-    has_same_election = (reply.slot, reply.election_id) == (anchor.slot, anchor.election_id)
     anchor_row = LedgerRow(anchor, state.committed.certificate)
     if conflicts := [row for row in rows if is_conflict(anchor, row.record)]:
         # Only a row with votes proves the fork to other sites.
@@ -62,7 +68,7 @@ def receive_ancestry(ready: Ready, environment: Environment, reply: AncestryRepl
         if row.signed_certificate is not None:
             check_certificate(environment, row.record, row.signed_certificate)
         record_fork(ready, Fork(anchor_row, row))
-    elif has_same_election or any(is_same_history(anchor, row.record) for row in rows):
+    elif is_anchor_extended(anchor, reply):
         check_certificate(environment, committed.anchor, committed.certificate)
         commit_chain(ready, committed.get_prefix(1))
     elif reply.slot == anchor.slot and reply.election_id is not None:

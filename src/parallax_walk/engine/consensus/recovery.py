@@ -19,11 +19,18 @@ from parallax_walk.engine import timeouts
 from parallax_walk.engine.consensus.replica import Replica
 from parallax_walk.engine.consensus.surveys import Survey, Surveys
 from parallax_walk.engine.context import Context
+from parallax_walk.engine.messages import AncestryRequest
 from parallax_walk.engine.versions.archive import Archive
 from parallax_walk.engine.visits.record_builder import count_removed_sites, create_committee
 from parallax_walk.errors import ConfigurationError, ParallaxError
 from parallax_walk.protocol.chain import Chain
-from parallax_walk.protocol.forks import Fork, is_abandoned, is_same_history, list_kept_elections
+from parallax_walk.protocol.forks import (
+    Fork,
+    is_abandoned,
+    is_ancestry_hidden,
+    is_same_history,
+    list_kept_elections,
+)
 from parallax_walk.protocol.inventory import (
     Inventory,
     Provenance,
@@ -34,6 +41,7 @@ from parallax_walk.protocol.inventory import (
     list_unknown_hashes,
 )
 from parallax_walk.protocol.leases import RECOVERY_DELAY_S
+from parallax_walk.protocol.messages import AncestryReply
 from parallax_walk.protocol.records import LedgerRow, Record, RecoveryDetails
 from parallax_walk.protocol.recovery import (
     NO_CHOICES,
@@ -45,6 +53,7 @@ from parallax_walk.protocol.recovery import (
     select_recovered_chain,
 )
 from parallax_walk.protocol.resumption import SiteReport
+from parallax_walk.protocol.startup import is_anchor_extended
 from parallax_walk.protocol.steps import compute_step_offset
 from parallax_walk.protocol.surviving_weights import (
     RecoveryPoint,
@@ -88,11 +97,16 @@ class RecoveryPlanner:
         self._requests: list[_Request] = []
         # By generation and site, when the leases that the site granted before have expired.
         self._lease_expiry_times: dict[tuple[int, int], float] = {}
+        # By site, whether its ledger contains this site's anchor, although its own hides that.
+        self._is_descendant: dict[int, bool] = {}
+        self._ancestry_requested_at = float("-inf")
+        context.network.subscribe(AncestryReply, self._receive_ancestry)
 
     def plan_recovery(self, callback: PlanCallback) -> None:
         self._open_request(callback, has_waited=False)
 
     def _open_request(self, callback: PlanCallback, has_waited: bool) -> None:
+        self._is_descendant.clear()
         survey = self._surveys.open_survey(self._context.manifest.generation)
         deadline = self._context.get_time() + timeouts.SURVEY_TIMEOUT_S
         self._requests.append(_Request(survey, deadline, callback, has_waited))
@@ -102,10 +116,13 @@ class RecoveryPlanner:
             survey = request.survey
             reports = self._surveys.get_reports(survey)
             is_complete = self._context.topology.get_view().reachable <= reports.keys()
+            if unverified_sites := self._list_unverified_sites(reports):
+                self._request_ancestry(unverified_sites)
+                is_complete = False
             if is_complete or self._context.get_time() >= request.deadline:
                 self._requests.remove(request)
                 inventories = self._list_inventories(survey)
-                error = self._find_unverified_ledger(survey)
+                error = self._find_unverified_ledger(survey) or self._find_descendant(reports)
                 self._surveys.close_survey(survey)
                 finish = partial(self._finish_request, request, reports, inventories)
                 hashes, fork = list_unknown_hashes(inventories.values()), self._find_fork()
@@ -118,6 +135,51 @@ class RecoveryPlanner:
                     )
                 else:
                     finish(_LedgerSearch([]))
+
+    def _list_hidden_sites(self, reports: Mapping[int, SiteReport]) -> list[int]:
+        """After a fork, return the sites that are too many elections ahead to show their side."""
+        return [
+            site
+            for site, report in sorted(reports.items())
+            if self._replica.state.fork is not None
+            and is_ancestry_hidden(self._replica.anchor, report.acceptor.chain.anchor)
+        ]
+
+    def _list_unverified_sites(self, reports: Mapping[int, SiteReport]) -> list[int]:
+        sites = self._list_hidden_sites(reports)
+        return [site for site in sites if site not in self._is_descendant]
+
+    def _request_ancestry(self, sites: list[int]) -> None:
+        now = self._context.get_time()
+        if now - self._ancestry_requested_at >= timeouts.SURVEY_RESEND_INTERVAL_S:
+            self._ancestry_requested_at = now
+            for site in sites:
+                self._context.network.send(site, AncestryRequest(self._replica.anchor.slot))
+
+    def _receive_ancestry(self, origin: int, reply: AncestryReply) -> None:
+        if self._requests and reply.slot == self._replica.anchor.slot:
+            self._is_descendant[origin] = is_anchor_extended(self._replica.anchor, reply)
+            self._context.request_poll()
+
+    def _find_descendant(self, reports: Mapping[int, SiteReport]) -> ConfigurationError | None:
+        """Return an error if a hidden site continues this ledger, or has not said whether."""
+        for site in self._list_hidden_sites(reports):
+            if site not in self._is_descendant:
+                return ConfigurationError(
+                    f"{self._context.get_site_id(site)} has not answered which of the two "
+                    "histories it has; run the command again, or first stop its node"
+                )
+            if self._is_descendant[site]:
+                return self._create_prefix_error(site, reports[site].acceptor.chain.tail)
+        return None
+
+    def _create_prefix_error(self, site: int, tail: Record) -> ConfigurationError:
+        return ConfigurationError(
+            "the ledger has two histories, and this site's ledger ends at step "
+            f"{self._replica.anchor.step}, which {self._context.get_site_id(site)} continues to "
+            f"step {tail.step}; run the command again with the --url of the site with the highest "
+            "slot in the history that you keep"
+        )
 
     def _find_fork(self) -> Fork | None:
         """Return the site's fork, or else two recovery records with the anchor's recovery id."""
@@ -161,42 +223,41 @@ class RecoveryPlanner:
         return own == other and (state.fork is None or is_same_history(anchor, state.anchor))
 
     def _check_descendants_kept(
-        self, reports: Mapping[int, SiteReport], choices: RecoveryDetails, weights: WeightLabel
+        self, reports: Mapping[int, SiteReport], choices: RecoveryDetails
     ) -> None:
         """Raise ConfigurationError if `choices` abandon later updates of this site's own history.
 
         After a fork alarm a site adopts no later election, so its ledger can be a mere prefix.
         """
+        anchor = self._replica.anchor
         for site, report in reports.items():
             chain = report.acceptor.chain
             if (
-                chain.anchor.position > self._replica.anchor.position
-                and chain.tail.update_count > weights.update_count
+                chain.anchor.position > anchor.position
+                and chain.tail.update_count > anchor.update_count
                 and is_abandoned(chain.tail, choices)
             ):
-                raise ConfigurationError(
-                    "the ledger has two histories, and this site's ledger ends at step "
-                    f"{self._replica.anchor.step}, which {self._context.get_site_id(site)} "
-                    f"continues to step {chain.tail.step}; run the command again with the --url of "
-                    "the site with the highest slot in the history that you keep"
-                )
+                raise self._create_prefix_error(site, chain.tail)
 
     def _describe_discarded_history(self, reports: Mapping[int, SiteReport]) -> str:
+        return (
+            "Two copies of the authority signed recoveries. This keeps the history of "
+            f"{self._context.get_site_id(self._context.site)}; the other's updates and versions "
+            f"are lost. {self._describe_other_sites(reports)}"
+        )
+
+    def _describe_other_sites(self, reports: Mapping[int, SiteReport]) -> str:
         get_site_id = self._context.get_site_id
         anchors = {
             site: anchor
             for site, report in sorted(reports.items())
             if not self._has_own_history(anchor := report.acceptor.chain.anchor)
         }
-        summary = (
-            "Two copies of the authority signed recoveries. This keeps the history of "
-            f"{get_site_id(self._context.site)}; the other's updates and versions are lost."
-        )
         if not anchors:
-            return f"{summary} No answering site has them."
+            return "No answering site has them."
         site = max(anchors, key=lambda item: anchors[item].step)
         return (
-            f"{summary} {len(anchors)} of {len(reports)} answering sites have them, up to step "
+            f"{len(anchors)} of {len(reports)} answering sites have them, up to step "
             f"{anchors[site].step} (update {anchors[site].update_count}) at {get_site_id(site)}, "
             "whose --url keeps them instead."
         )
@@ -272,11 +333,13 @@ class RecoveryPlanner:
         parent, weights = point.parent.record, point.weights
         if self._find_fork() is not None:
             self._check_descendants_kept(
-                {site: reports[site] for site in site_inventories}, choices, weights
+                {site: reports[site] for site in site_inventories}, choices
             )
         loss = explain_loss(state, newest, weights, reports)
         if manifest.conflicting_recoveries:
             loss = self._describe_discarded_history(reports)
+        elif state.fork is not None:
+            loss = f"{loss} {self._describe_other_sites(reports)}"
         versions = list_kept_versions([*listed, parent.published], inventories, weights, previous)
         order, dropped_serial, order_notice = manifest.rollback, 0, ""
         if loss is not None and order is not None and order.serial > parent.rollback_serial:
@@ -320,9 +383,20 @@ class RecoveryPlanner:
                 f" Step {weights.step} is an estimate: the weights are the newest file of "
                 f"{context.get_site_id(entry.record.author)}, which no surviving record names."
             )
+        unordered_hashes = point.unordered_hashes | {
+            # Files that are newer than their site's ledger cannot show which history they are of.
+            label.weights_hash
+            for inventory in site_inventories.values()
+            for label in inventory.labels
+            if state.fork is not None
+            and label.weights_hash in sources
+            and label.step > weights.step
+            and label.origin is not None
+            and is_abandoned(label.origin, choices)
+        }
         if unordered_sites := [
             context.get_site_id(site)
-            for site in sorted({sources[item] for item in point.unordered_hashes})
+            for site in sorted({sources[item] for item in unordered_hashes})
         ]:
             summary += (
                 f" {', '.join(unordered_sites)} also store weights that may be newer: no record "
