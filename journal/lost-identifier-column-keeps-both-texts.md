@@ -3,6 +3,7 @@
 - Found by: An independent reading of the import, confirmed by a test.
 - Symptom: The amendment is stored beside the old text, with exit status 0.
 - Cause: Only the loss of a column that an option named, or of the patient column, asks.
-- Open: Not attempted. A second source without identifiers has the same rows.
-- Test: The expected failure `test_table_that_loses_its_default_identifier_column_asks` in
-  `tests/notes/test_table_exports.py`.
+- Fix: A new table asks if it lacks only the default identifier column of a known source, which keeps its column.
+- Cost: A second source without identifiers needs `--note-id-column ''` once.
+- Open: JSON, whose objects may omit the field, and a table whose other columns change too.
+- Test: `test_similar_sources_alternate_after_one_answer` in `tests/notes/test_table_exports.py`.

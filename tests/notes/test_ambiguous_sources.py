@@ -242,7 +242,13 @@ def test_every_format_names_the_same_patient(tmp_path):
         "f.parquet": encode_table([{"meta": {"ward": "x", "subject_id": 42.0}, "text": "g"}]),
     }
     for name, content in sources.items():
-        run_prepare(tmp_path, name, content, "--held-out-fraction=0")
+        if name == "b.jsonl":
+            for line, column in zip(
+                content.splitlines(), ("patient_id", "patient.id"), strict=True
+            ):
+                options = [f"--patient-column={column}", "--held-out-fraction=0"]
+                run_prepare(tmp_path, name, line, *options)
+        assert run_prepare(tmp_path, name, content, "--held-out-fraction=0")["error"] is None
     assert read_units(tmp_path)["training"] == [set("abcdefg"), {"other"}]
 
 

@@ -73,7 +73,8 @@ def test_version_format_belongs_to_its_table(tmp_path):
 )
 def test_answer_about_identity_belongs_to_its_table(tmp_path, option, row):
     prepare_rows(tmp_path, (1, 1, "a"), options=[option])
-    report = prepare_rows(tmp_path, row, header=("patient_id", "note_id", "text"))
+    header, options = ("patient_id", "note_id", "text"), ["--patient-column=patient_id"]
+    report = prepare_rows(tmp_path, row, header=header, options=options)
     assert option.partition("=")[0] in report["error"]
     assert prepare_rows(tmp_path, row)["error"] is None
 

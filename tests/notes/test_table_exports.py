@@ -652,7 +652,6 @@ def test_removed_example_with_text_parts_is_erased_in_an_earlier_backup(tmp_path
         assert run_unanswered(tmp_path, "a.jsonl", None, *options, output="new")[key] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a second source with the same numbers has the same rows")
 def test_patient_column_with_another_default_name_asks_once(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
     report = run_unanswered(tmp_path, "a.csv", b"patient_id,note_id,text\n7,2,b\n")
@@ -691,7 +690,6 @@ def test_replaced_directory_applies_an_unmatched_text_retraction(tmp_path, note_
         assert read_all_notes(tmp_path) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="a second source without identifiers has the same rows")
 def test_table_that_loses_its_default_identifier_column_asks(tmp_path):
     prepare_rows(tmp_path, (1, 1, "a"))
     report = prepare_rows(tmp_path, (1, "amended"), header=("mrn", "text"))
@@ -705,3 +703,89 @@ def test_replaced_directory_does_not_ask_if_the_remaining_copy_is_retracted(tmp_
     for _ in range(2):
         assert not prepare_status_files(tmp_path, [*rows, ("", "a", 3)])
         assert read_all_notes(tmp_path) == []
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_optional_flag_of_a_sparse_export_is_not_a_status(tmp_path, step):
+    records = [build_record(1, deleted="Y"), build_record(2, cosigned="Y"), build_record(3)]
+    report = run_prepare(tmp_path, "a.jsonl", encode_json_lines(records[::step]), *STATUS_OPTIONS)
+    assert report["error"] is None
+    assert sorted(read_all_notes(tmp_path)) == ["n2", "n3"]
+
+
+@pytest.mark.xfail(strict=True, reason="a sparse export with an optional flag has the same objects")
+def test_status_field_renamed_within_one_sparse_file_is_asked_about(tmp_path):
+    records = [build_record(1, deleted="Y"), build_record(2, removed="Y"), build_record(3)]
+    assert run_prepare(tmp_path, "a.jsonl", encode_json_lines(records), *STATUS_OPTIONS)["error"]
+
+
+@pytest.mark.parametrize("options", [[], ["--ignore-other-columns"], ["--text-column=text"]])
+@pytest.mark.parametrize(
+    ("content", "option", "column"),
+    [
+        (b"patient_id,note_id,text\n2,2,b\n", "--patient-column", "patient_id"),
+        (b"mrn,text\n2,b\n", "--note-id-column", ""),
+    ],
+)
+def test_similar_sources_alternate_after_one_answer(tmp_path, content, option, column, options):
+    (tmp_path / "parts").mkdir()
+    first = b"mrn,note_id,text\n1,1,a%d\n"
+    run_unanswered(tmp_path, "parts/a.csv", first % 0, *options)
+    for extra_options in ([], ["--skip-bad-rows"]):
+        report = run_unanswered(tmp_path, "parts/b.csv", content, *options, *extra_options)
+        assert option in (report["error"] or "")
+    assert not run_unanswered(tmp_path, "parts/b.csv", None, f"{option}={column}", *options)[
+        "error"
+    ]
+    for number, paths in enumerate([["parts/a.csv", "parts/b.csv"]] * 2 + [["parts"]], 1):
+        (tmp_path / "parts/a.csv").write_bytes(first % number)
+        for path in paths:
+            assert run_unanswered(tmp_path, path, None, *options)["error"] is None
+        assert sorted(read_all_notes(tmp_path)) == [f"a{number}", "b"]
+
+
+@pytest.mark.xfail(strict=True, reason="a second source or a sparse export has the same rows")
+@pytest.mark.parametrize(
+    "record", [{"patient_id": 7, "document_id": 2, "text": "b"}, {"mrn": 1, "text": "amended"}]
+)
+def test_other_changes_of_default_columns_ask(tmp_path, record):
+    run_unanswered(tmp_path, "a.jsonl", encode_json_lines([build_record(1)]))
+    assert run_unanswered(tmp_path, "a.jsonl", encode_json_lines([record]))["error"]
+
+
+def prepare_status_lines(tmp_path, *lines, options=()):
+    content = "\n".join(["mrn,deleted,note_id,text,changed", *lines, ""]).encode()
+    options = [*STATUS_OPTIONS, "--version-column=changed", *options]
+    return run_unanswered(tmp_path, "a.csv", content, *options)["error"]
+
+
+@pytest.mark.parametrize("note_id", [1, 2])
+@pytest.mark.parametrize(
+    ("copy_count", "version", "expected_count"), [(2, 3, 0), (3, 3, 1), (2, 1, 1)]
+)
+def test_retractions_by_text_and_identifier_erase_two_copies(
+    tmp_path, note_id, copy_count, version, expected_count
+):
+    prepare_status_rows(tmp_path, *((number + 1, "a", 2) for number in range(copy_count)))
+    lines = ["1,Y,,a,4", f"1,Y,{note_id},a,{version}"]
+    for options in (KEEP_COPIES, KEEP_COPIES, []):
+        assert not prepare_status_lines(tmp_path, *lines, options=options)
+        assert read_all_notes(tmp_path) == ["a"] * expected_count
+
+
+def test_replaced_directory_does_not_ask_if_a_retraction_names_the_remaining_copy(tmp_path):
+    lines = ["1,Y,,a,2", "1,,1,a,1", "1,,2,a,1", "1,,3,b,1"]
+    assert not prepare_status_lines(tmp_path, *lines, options=KEEP_COPIES)
+    (tmp_path / "out").rename(tmp_path / "old")
+    for options in ([], ["--deleted-notes=keep"]):
+        assert not prepare_status_lines(tmp_path, *lines, "1,Y,2,a,3", options=options)
+        assert read_all_notes(tmp_path) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, reason="only the latest retraction of a text is stored")
+def test_replaced_directory_applies_two_text_retractions_above_their_notes(tmp_path):
+    rows = [("", "a", 3), (2, "a", 2), (1, "a", 1), (3, "b", 1)]
+    prepare_status_rows(tmp_path, *rows, options=KEEP_COPIES)
+    (tmp_path / "out").rename(tmp_path / "old")
+    assert not prepare_status_files(tmp_path, [("", "a", 4), *rows])
+    assert read_all_notes(tmp_path) == ["b"]

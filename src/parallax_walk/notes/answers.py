@@ -73,8 +73,9 @@ class Answers:
         # For each new set of JSON fields that ignores a default column because a wider table does,
         # that table's fields, and the question to ask unless the export has all of them.
         self.inherited_roles: dict[frozenset[str], tuple[frozenset[str], str]] = {}
-        # The tables from before this run.
+        # The tables and sources from before this run.
         self.earlier_tables: list[TableAnswer] = []
+        self._earlier_keys: list[SourceKey] = []
         # For each new set of JSON fields, the roles whose named field was taken as an omitted null.
         self.omitted_roles: dict[frozenset[str], set[str]] = {}
         # For each role, all fields of this run's JSON files in which an object has its named field.
@@ -83,11 +84,17 @@ class Answers:
         # and those that occur in an earlier table or in an object with the status field.
         self.status_candidates: set[str] = set()
         self.non_status_names: set[str] = set()
+        # Whether a JSON object of this run has a null status, which a sparse export would omit.
+        self.has_null_status = False
 
     def inherit_answers(self, encoded: bytes) -> None:
         self.stored = msgspec.json.decode(encoded, type=StoredAnswers)
         self.earlier_tables = list(self.stored.tables)
         self.non_status_names.update(*(fold_names(table.names) for table in self.earlier_tables))
+        self._earlier_keys = [source.key for source in self.stored.sources]
+
+    def list_earlier_keys(self, prefix: str) -> list[SourceKey]:
+        return [key for key in self._earlier_keys if key.note_id_prefix in (prefix, None)]
 
     def has_answer(self, question: str) -> bool:
         """Whether this run or any stored source has had an answer to `question`."""

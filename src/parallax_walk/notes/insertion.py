@@ -468,6 +468,14 @@ class NoteImporter:
         else:
             self._matches.delete_match(id_digest)
         is_new = self._record_retraction(record, stored, id_digest, digest)
+        if (
+            id_digest
+            and stored is None
+            and record.status == NoteStatus.RETRACTED
+            and (match := self._matches.pop_other_copy(record, id_digest))
+        ):
+            retraction, note = match
+            self._erase_note(retraction, note, None, note.text_digest)
         if stored is None and (patient or record.patient_id is None):
             text_unit = tables.find_unit("digest = ?", digest)
             stored = self._find_by_text(patient, text_unit, id_digest, digest)
@@ -493,22 +501,29 @@ class NoteImporter:
         has_other_patient = record.patient_id is not None and owner.is_patient and owner != patient
         if has_other_patient and stored.text_digest != digest:
             self._patients.record_conflict(record, owner, patient)
+        if id_digest is None and stored.id_digest is not None:
+            self._retractions.increment_match_count(record, stored)
+        self._erase_note(record, stored, id_digest, digest)
+        # After a merge, a patient can have a text once from each number.
+        condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
+        if id_digest is None and (copy := tables.find_note(condition, digest, owner.unit_id)):
+            self._retract_note(record, copy, None, digest)
+
+    def _erase_note(
+        self, record: NoteRecord, stored: StoredNote, id_digest: bytes | None, digest: bytes
+    ) -> None:
+        owner = self._tables.get_unit(stored.unit_id)
         self._deletions.record_preceding_version(record, stored)
         if id_digest is not None:
             self._retractions.add_identified_text(stored, owner)
         else:
             self._record_retraction(record, stored, stored.id_digest, digest)
             if stored.id_digest is not None:
-                self._retractions.increment_match_count(record, stored)
                 self._deletions.record_text_retraction(record, stored)
-                self._matches.record_erasure(record, stored.id_digest, digest)
+                self._matches.record_erasure(record, stored.id_digest, stored)
         self._withdrawals.retain_split(stored, owner)
-        tables.delete_note(stored)
+        self._tables.delete_note(stored)
         self._counts.retracted_count += 1
-        # After a merge, a patient can have a text once from each number.
-        condition = "text_digest = ? AND unit_id = ? AND id_digest IS NULL"
-        if id_digest is None and (copy := tables.find_note(condition, digest, owner.unit_id)):
-            self._retract_note(record, copy, None, digest)
 
     def _retracts_other_note(
         self, record: NoteRecord, stored: StoredNote | None, text_digest: bytes, is_repeated: bool

@@ -38,12 +38,16 @@ _SURVIVOR_REASON = (
 def inherit_survivors(writer: StoreWriter, key: DigestKey, previous: NotesDatabase) -> None:
     """Record each note of `previous` that an applied retraction of its text may have meant."""
     retractions = f"SELECT * FROM retractions WHERE length(digest) = {2 * DIGEST_BYTES}"
-    notes = """SELECT id_digest, version FROM notes
-        WHERE text_digest = ?1 AND +id_digest IS NOT NULL AND (?2 = ?3
-            OR +unit_id = (SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = ?2))"""
+    notes = "SELECT id_digest, version FROM notes WHERE text_digest = ? AND +id_digest IS NOT NULL"
+    unit = "SELECT coalesce(successor_id, unit_id) FROM units WHERE digest = ?"
     for digest, version in previous.read_rows(retractions):
-        parameters = (digest[:DIGEST_BYTES], digest[DIGEST_BYTES:], key.digest_patient_id(""))
-        for id_digest, note_version in previous.read_rows(notes, *parameters):
+        text_digest, patient_digest = digest[:DIGEST_BYTES], digest[DIGEST_BYTES:]
+        if patient_digest == key.digest_patient_id(""):
+            rows = previous.read_rows(notes, text_digest)
+        else:
+            query = f"{notes} AND unit_id = ({unit})"
+            rows = previous.read_rows(query, text_digest, patient_digest)
+        for id_digest, note_version in rows:
             with contextlib.suppress(ValueError):
                 if version and note_version and compare_versions(note_version, version, None) > 0:
                     continue
@@ -64,6 +68,8 @@ class TextMatches:
         self._last_old_note_id = tables.last_note_id
         # Each retraction that erased a note, its text digest, and its candidates at that time.
         self._erasures: list[tuple[NoteRecord, bytes, set[bytes | None]]] = []
+        # By identifier, the retraction, note and candidates of an erasure under RETRACTS_ANY_COPY.
+        self._chosen_copies: dict[bytes, tuple[NoteRecord, StoredNote, set[bytes | None]]] = {}
         # Each row that a retraction kept out, with that retraction's version, and its text digest.
         self._exclusions: list[tuple[NoteRecord, bytes]] = []
         # By identifier, each skipped row of a match that has a survivor.
@@ -73,11 +79,27 @@ class TextMatches:
         """Prefer a note with the text of `match` that the retraction `record` can mean."""
         if match.id_digest is None:
             return match
-        return min(
-            self._list_candidates(record, match.text_digest),
-            key=lambda note: self.is_survivor(record, note.id_digest, note.text_digest),
-            default=match,
-        )
+        notes = self._list_candidates(record, match.text_digest)
+        for note in notes:
+            if not self.is_survivor(record, note.id_digest, note.text_digest):
+                return note
+        return notes[0] if notes else match
+
+    def pop_other_copy(
+        self, record: NoteRecord, id_digest: bytes
+    ) -> tuple[NoteRecord, StoredNote] | None:
+        """If `record` retracts a copy that this run chose for a text retraction, choose another."""
+        if id_digest not in self._chosen_copies:
+            return None
+        retraction, copy, candidates = self._chosen_copies[id_digest]
+        if compare_record(record, copy.version) < 0:
+            return None
+        del self._chosen_copies[id_digest]
+        for note in self._list_candidates(retraction, copy.text_digest):
+            is_survivor = self.is_survivor(retraction, note.id_digest, note.text_digest)
+            if note.id_digest in candidates and not is_survivor:
+                return retraction, note
+        return None
 
     def is_survivor(self, record: NoteRecord, id_digest: bytes | None, text_digest: bytes) -> bool:
         """Whether the replaced directory kept the note in a retraction no earlier than `record`."""
@@ -87,13 +109,16 @@ class TextMatches:
             for version in self._retractions.read_versions(digest)
         )
 
-    def record_erasure(self, record: NoteRecord, id_digest: bytes, text_digest: bytes) -> None:
-        """Call it when the retraction `record` erases a note by its text."""
+    def record_erasure(self, record: NoteRecord, id_digest: bytes, match: StoredNote) -> None:
+        """Call it when the retraction `record` erases `match` by its text."""
+        text_digest = match.text_digest
         digest = self._get_digest(record, text_digest)
         self._retractions.write_version(id_digest + _MATCH_SUFFIX, digest)
         self._retractions.delete_row(digest + _SURVIVOR_INFIX + id_digest)
         candidates = {note.id_digest for note in self._list_candidates(record, text_digest)}
         self._erasures.append((replace(record, text=b""), text_digest, candidates - {id_digest}))
+        if len(candidates) > 1 and record.answers.get_answer(Question.RETRACTS_ANY_COPY):
+            self._chosen_copies[id_digest] = (record, match, candidates)
 
     def record_exclusion(self, record: NoteRecord, id_digest: bytes, text_digest: bytes) -> None:
         """Call it when a stored retraction keeps out the current `record` by its text."""
@@ -177,7 +202,13 @@ class TextMatches:
         tables, prefix = self._tables, digest + _SURVIVOR_INFIX
         query = "SELECT digest FROM retractions WHERE digest BETWEEN ? AND ?"
         rows = tables.execute(query, (prefix, prefix + b"\xff" * DIGEST_BYTES)).fetchall()
-        return any(not tables.find_note("id_digest = ?", row[len(prefix) :]) for (row,) in rows)
+        return any(
+            not (tables.find_note("id_digest = ?", survivor) or self._is_retracted_by_id(survivor))
+            for survivor in (row[len(prefix) :] for (row,) in rows)
+        )
+
+    def _is_retracted_by_id(self, id_digest: bytes) -> bool:
+        return bool(self._retractions.read_versions(id_digest)) and not self._read_match(id_digest)
 
     def _read_match(self, id_digest: bytes) -> bytes:
         """Return the digest of the retraction that matched the note's text, or no bytes."""

@@ -110,6 +110,11 @@ def find_layout(
         and options.patient_column is None
     ):
         _check_patient_absence(names, table, options, "patient" in columns)
+    if not options.is_removal:
+        if layout.patient is not None and "patient" not in columns:
+            _check_patient_name(names, names[layout.patient], options)
+        if layout.note_id is None and "note_id" not in columns and not may_omit_names:
+            _check_identifier_absence(names, options)
     if columns or options.ignores_other_columns:
         present = {role: "" for role, name in columns.items() if not name} | {
             role: names[index]
@@ -200,16 +205,26 @@ def describe_unobserved_field(names: frozenset[str], options: ReadOptions) -> st
     """Return the error if a field that objects with `names` omit may be misspelled or renamed.
 
     It is neither if the run's files with that field also have each of `names` without a role.
-    A new field that holds a retracted or draft status must occur in an object with that field.
+    If the run has an explicit null status, a new field that holds a retracted or draft status must
+    occur in an object with the status field.
     """
     answers = options.answers
     for role in sorted(answers.omitted_roles.get(names, ())):
         columns = _get_named_columns(sorted(names), options)
-        candidates = answers.status_candidates - answers.non_status_names
-        if role in answers.observed_names and all(
-            any(_match_role([name], other, columns.get(other)) for other in _ROLES)
-            for name in names - (answers.observed_names[role] - candidates)
-        ):
+        ignored_names = {
+            name
+            for name in names
+            if not any(_match_role([name], other, columns.get(other)) for other in _ROLES)
+        }
+        if role in answers.observed_names and ignored_names <= answers.observed_names[role]:
+            candidates = answers.status_candidates - answers.non_status_names
+            if answers.has_null_status and ignored_names & candidates:
+                return (
+                    f"this object omits {options.status_column!r}, which is null in others, and a "
+                    "new field holds a retracted or draft status; if that field is the status, "
+                    "import it in a separate run with --status-column, and otherwise add the null "
+                    "status to this object"
+                )
             continue
         name, option = getattr(options, f"{role}_column"), _format_option(role)
         return (
@@ -293,6 +308,41 @@ def _check_patient_absence(
             "pass --patient-column NAME, or import notes that belong to no patient in a separate "
             "run with --patient-column ''"
         )
+
+
+def _check_patient_name(names: Sequence[str], name: str, options: ReadOptions) -> None:
+    """A patient column that changes to another default name may hold other numbers."""
+    keys = options.answers.list_earlier_keys(options.note_id_prefix)
+    known_names = {_PUNCTUATION.sub("", key.patient_column or "") for key in keys}
+    if _PUNCTUATION.sub("", name.casefold()) in known_names:
+        return
+    other_names = fold_names(names) - fold_names([name])
+    for key in keys:
+        if key.patient_column and key.names - {key.patient_column} == other_names:
+            raise SourceFileError(
+                f"earlier tables like this one had the patient column {key.patient_column!r}; if "
+                f"{name!r} has the same numbers, pass --patient-column {name!r} once in a separate "
+                "run for this table, and otherwise correct the export"
+            )
+
+
+def _check_identifier_absence(names: Sequence[str], options: ReadOptions) -> None:
+    """Without its identifier, an amendment is stored beside the text that it replaces."""
+    if _is_earlier_source(names, options):
+        return
+    name_set = fold_names(names)
+    for key in options.answers.list_earlier_keys(options.note_id_prefix):
+        lost_names = list(key.names - name_set) if name_set < key.names else []
+        if len(lost_names) == 1 and _match_role(lost_names, "note_id", None):
+            raise SourceFileError(
+                f"earlier tables like this one had the column {lost_names[0]!r}; correct the "
+                "export, or pass --note-id-column '' once in a separate run if this table has none"
+            )
+
+
+def _is_earlier_source(names: Sequence[str], options: ReadOptions) -> bool:
+    keys = options.answers.list_earlier_keys(options.note_id_prefix)
+    return fold_names(names) in (key.names for key in keys)
 
 
 def _check_other_prefixes(names: Sequence[str], layout: Layout, options: ReadOptions) -> None:
@@ -418,6 +468,11 @@ def _check_default_names(
     for role in () if fold_names(names) == known_names else ("note_id", "line"):
         is_inherited = table.columns.get(role) == "" and getattr(options, f"{role}_column") is None
         if is_inherited and _match_role(names, role, None):
+            if not _match_role(list(known_names), role, None) and _is_earlier_source(
+                names, options
+            ):
+                # `table` ignores no such column, so a known source keeps its own.
+                continue
             option = _format_option(role)
             reason = (
                 f"a table with similar columns has {option} ''; pass that or {option} NAME once "

@@ -96,6 +96,10 @@ class RecordParser:
             if self._options.partition_values:
                 fields = fields | find_partition_columns(list(fields), self._options)
             names = tuple(fields)
+            if self._options.status_column and None in fields.values():
+                self._options.answers.has_null_status |= "status" in list_observed_roles(
+                    [name for name in names if fields[name] is None], self._options
+                )
             if null_names := self._list_null_names(names):
                 fields = fields | dict.fromkeys(null_names)
             try:
