@@ -206,3 +206,30 @@ def test_new_directory_follows_the_one_in_node_toml_or_the_option(tmp_path, vers
     run_prepare(tmp_path, "a.csv", None, output="configured")
     for output in ("named", "configured"):
         assert read_splits(tmp_path, output) == dict(list(version_1_splits.items())[1:])
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+@pytest.mark.parametrize(("content", "removed_count"), [("mrn\nMRN-002", 2), ("mrn\n", 1), ("", 1)])
+def test_every_patients_file_is_applied(tmp_path, order, content, removed_count):
+    run_prepare(tmp_path, "a.csv", encode_rows(HEADER, *ROWS[:20]))
+    (tmp_path / "a.txt").write_text("mrn\nMRN-001")
+    (tmp_path / "b.txt").write_text(content)
+    report = run_remove(tmp_path, *(f"--patients-file={tmp_path / name}.txt" for name in order))
+    assert report["removed_count"] == removed_count
+    assert b"<001>" not in read_directory_bytes(tmp_path / "out")
+    if content:
+        assert report["error"] is None
+    else:
+        assert "b.txt is empty" in report["error"]
+
+
+@pytest.mark.parametrize("option", ["--note-id-prefix", "--note-id-column", "--config"])
+def test_removal_refuses_conflicting_option_values(tmp_path, option):
+    run_prepare(tmp_path, "a.csv", encode_rows(HEADER, *ROWS[:20]), "--note-id-prefix=B")
+    splits = read_splits(tmp_path)
+    with pytest.raises(ConfigurationError, match=f"{option} has several values"):
+        run_remove(tmp_path, option, "A", "--note-id=NOTE-001", f"{option}=B", "--note-id=NOTE-002")
+    assert read_splits(tmp_path) == splits
+    prefix = "--note-id-prefix=B"
+    report = run_remove(tmp_path, prefix, "--note-id=NOTE-001", prefix, "--note-id=NOTE-002")
+    assert (report["removed_count"], report["error"]) == (2, None)

@@ -18,6 +18,7 @@ from parallax_walk.cli.data_report import (
     format_store_counts,
     read_store_counts,
 )
+from parallax_walk.cli.repeated_options import SingleValueCommand
 from parallax_walk.config.loading import read_text_file
 from parallax_walk.errors import ConfigurationError, StorageError
 from parallax_walk.notes.digests import DEFAULT_HELD_OUT_FRACTION
@@ -161,14 +162,15 @@ def prepare_data(
         raise typer.Exit(error_status) from None
 
 
-@data_app.command("remove")
+@data_app.command("remove", cls=SingleValueCommand)
 def remove_data(
     directory: NotesDirectory,
     patient_ids: Annotated[
         list[str] | None, typer.Option("--patient", help="Remove every note of this patient.")
     ] = None,
-    patients_file: Annotated[
-        Path | None, typer.Option(help="A file with one patient identifier on each line.")
+    patients_files: Annotated[
+        list[Path] | None,
+        typer.Option("--patients-file", help="A file with one patient identifier on each line."),
     ] = None,
     note_ids: Annotated[
         list[str] | None, typer.Option("--note-id", help="Remove the note with this identifier.")
@@ -202,16 +204,20 @@ def remove_data(
     read_options = options.create_read_options(
         locals() | {"allows_markup": True, "ignores_other_columns": True, "is_removal": True}
     )
-    listed_ids, has_header = _read_patient_ids(patients_file, read_options)
-    patient_ids = [*(patient_ids or ()), *listed_ids]
-    if not (patient_ids or note_ids or sources or has_header):
-        if patients_file is not None:
-            raise ConfigurationError(
-                f"--patients-file {patients_file} is empty, as after a failed export; "
-                "a list without patients needs a header line, such as "
-                f"{patient_column or 'mrn'}"
+    patient_ids, empty_file_errors = list(patient_ids or ()), []
+    for path in patients_files or ():
+        listed_ids, has_header = _read_patient_ids(path, read_options)
+        patient_ids += listed_ids
+        if not (listed_ids or has_header):
+            empty_file_errors.append(
+                f"--patients-file {path} is empty, as after a failed export; "
+                f"a list without patients needs a header line, such as {patient_column or 'mrn'}"
             )
-        raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
+    if not (patient_ids or note_ids or sources):
+        if empty_file_errors:
+            raise ConfigurationError("; ".join(empty_file_errors))
+        if not patients_files:
+            raise ConfigurationError("pass --patient, --patients-file, --note-id or --notes")
     reader = SourceReader(sources or (), directory, read_options)
     records = reader.read_records() if sources else ()
     note_ids = [add_prefix(note_id_prefix, note_id) for note_id in note_ids or ()]
@@ -239,6 +245,8 @@ def remove_data(
             f"{reader.count_unread_rows():,} row(s) of --notes have neither a note identifier nor "
             "a usable text, and removed nothing; correct them, or pass --skip-bad-rows"
         )
+    if empty_file_errors:
+        error = "; ".join(filter(None, [*empty_file_errors, error]))
     fields = asdict(report) | {"first_problems": reader.report.first_problems}
     _print_result(directory, lines, fields, error, as_json)
 
@@ -258,9 +266,9 @@ def show_data_status(directory: NotesDirectory, as_json: JsonOption = False) -> 
     print(json.dumps(counts) if as_json else format_store_counts(counts))
 
 
-def _read_patient_ids(path: Path | None, read_options: ReadOptions) -> tuple[list[str], bool]:
+def _read_patient_ids(path: Path, read_options: ReadOptions) -> tuple[list[str], bool]:
     """Return the identifiers in `path`, and whether it has a header line."""
-    lines = [line.strip('" \t') for line in read_text_file(path).splitlines()] if path else []
+    lines = [line.strip('" \t') for line in read_text_file(path).splitlines()]
     has_header = bool(lines) and is_patient_column(lines[0], read_options)
     return list(filter(None, lines[has_header:])), has_header
 
