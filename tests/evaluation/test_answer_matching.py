@@ -1,14 +1,16 @@
 """Accuracy counts the answers that the node serves, under the model's generation_config."""
 
+import numpy as np
 import pytest
 import torch
 import transformers
 
 from parallax_walk.config.notes_config import NotesConfig, SyntheticNotesConfig
 from parallax_walk.evaluation import local_scoring, scoring
+from parallax_walk.evaluation.answer_matching import match_answers
 from parallax_walk.model.pinning import pin_model
 from parallax_walk.notes.note import PromptCompletion
-from parallax_walk.training.batches import create_example_row
+from parallax_walk.training.batches import create_example_row, stack_rows
 from tests.evaluation.test_scoring import run_steps
 from tests.model.checkpoints import save_model
 
@@ -71,3 +73,43 @@ def test_local_evaluation_applies_the_penalty_equally_often_to_any_notes(tmp_pat
         shapes.append([])
         score_units_locally(monkeypatch, scorer, units)
     assert shapes[0] == shapes[1] == shapes[2] != []
+
+
+def match_predictions(model, row, predicted_tokens, mode):
+    batch = stack_rows([row], np.zeros((1, len(row.labels)), np.int64))
+    logits = torch.nn.functional.one_hot(
+        torch.tensor([predicted_tokens]), model.module.config.vocab_size
+    )
+    return match_answers(model, batch, logits.float(), mode)[0]
+
+
+@pytest.mark.parametrize("mode", ["fixed_time", "early_exit"])
+@pytest.mark.parametrize("penalty", [1.0, 1.1])
+def test_any_stop_token_ends_an_exact_answer(tmp_path, mode, penalty):
+    model = create_scorer(save_model(tmp_path, "llama"), repetition_penalty=penalty).model
+    model.tokenizer.stop_tokens = frozenset({0, 9})
+    row = create_example_row([5, 6, 0], [False, True, True])
+    for tokens, expected in (([6, 0], True), ([6, 9], True), ([6, 7], False), ([9, 0], False)):
+        assert match_predictions(model, row, tokens, mode) == expected
+
+
+@pytest.mark.parametrize("mode", ["fixed_time", "early_exit"])
+@pytest.mark.parametrize("options", [{"min_new_tokens": 2}, {"begin_suppress_tokens": [7]}])
+def test_bans_apply_to_each_answer_of_a_conversation(tmp_path, mode, options):
+    model = create_scorer(save_model(tmp_path, "llama"), **options).model
+    for answer, expected in (([6, 7, 0], True), ([7, 0], False)):
+        tokens = [5, 6, 7, 0, 5, 5, *answer]
+        row = create_example_row(tokens, [token != 5 for token in tokens])
+        assert match_predictions(model, row, tokens[1:], mode) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accuracy compares token ids")
+def test_other_tokens_with_the_expected_text_are_exact(tmp_path):
+    model = create_scorer(save_model(tmp_path, "llama")).model
+    tokens = {
+        model.tokenizer.decode_tokens([token]): token
+        for token in range(model.module.config.vocab_size)
+    }
+    text = next(text for text in tokens if len(text) == 2 and text.isalpha())
+    row = create_example_row([5, tokens[text], 0, 5], [False, True, True, False])
+    assert match_predictions(model, row, [tokens[text[0]], tokens[text[1]], 0], "early_exit")
