@@ -10,7 +10,7 @@ and one whose disk takes no writes does not vote either.
 
 **Fix.** `GET /admin/sites` reports `can_vote`, and only such acceptors count toward the quorum, for removals, new keys and disconnected sites.
 Losing an acceptor that cannot vote costs nothing, so a site with a failed disk can still be removed. A recovery replaces the committee,
-so its manifests are checked as before.
+so its manifests are checked as before. So is a push [during a manifest conflict](reconciled-push-waited-for-a-commit.md).
 
 **Cost.** After a reboot, such a push is refused for up to one visit. A node of release 0.4.0 lacks the field, so a push there counts as before.
 

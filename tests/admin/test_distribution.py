@@ -21,7 +21,9 @@ from parallax_walk.protocol.records import Entry, Kind
 from parallax_walk.status import RecoveryPlan, SiteStatus
 from tests.admin.consortia import create_consortium
 
-RUNNING = SimpleNamespace(pause_reason=None, acceptors=[f"s{index}" for index in range(7)])
+RUNNING = SimpleNamespace(
+    pause_reason=None, has_manifest_conflict=False, acceptors=[f"s{index}" for index in range(7)]
+)
 
 
 @pytest.fixture
@@ -47,7 +49,9 @@ def test_push_refuses_removals_that_can_break_the_quorum(authority):
 
 def test_push_refuses_any_removal_from_four_acceptors_even_while_paused(authority):
     current = authority.load_manifest()
-    status = SimpleNamespace(pause_reason="paused", acceptors=RUNNING.acceptors[:4])
+    status = SimpleNamespace(
+        pause_reason="paused", has_manifest_conflict=False, acceptors=RUNNING.acceptors[:4]
+    )
     with pytest.raises(ConfigurationError, match="can lose only 0"):
         check_push_safety(current, changes.remove_site(current, "s1"), status, list_sites())
 
@@ -120,7 +124,10 @@ def test_clock_skew_is_a_warning_in_both_directions():
 
 def test_push_counts_sites_with_replaced_keys_as_disconnected(tmp_path):
     current = manifest = create_consortium(tmp_path, site_count=5).load_manifest()
-    status, sites = SimpleNamespace(acceptors=RUNNING.acceptors[:5]), list_sites()[:5]
+    status, sites = (
+        SimpleNamespace(has_manifest_conflict=False, acceptors=RUNNING.acceptors[:5]),
+        list_sites()[:5],
+    )
     for index in range(3):
         if index < 2:
             check_push_safety(current, manifest, status, sites)

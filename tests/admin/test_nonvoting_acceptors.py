@@ -1,6 +1,7 @@
 """`push` counts only the acceptors that can vote."""
 
 from functools import reduce
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -20,9 +21,9 @@ def current(tmp_path):
     return create_consortium(tmp_path, site_count=12).load_manifest()
 
 
-def check_push(current, manifest, nonvoting_ids):
+def check_push(current, manifest, nonvoting_ids, status=RUNNING):
     sites = [replace(site, can_vote=site.site_id not in nonvoting_ids) for site in list_sites()]
-    check_push_safety(current, manifest, RUNNING, sites)
+    check_push_safety(current, manifest, status, sites)
 
 
 def test_removal_waits_until_rebooted_acceptors_vote_again(monkeypatch):
@@ -68,3 +69,12 @@ def test_replaced_keys_count_against_the_voting_acceptors(current):
     check_push(current, manifest, {"s0"})
     with pytest.raises(ConfigurationError, match=r"keys of s5, s6, .* can lose only 1"):
         check_push(current, manifest, {"s0", "s1"})
+
+
+def test_push_that_ends_a_manifest_conflict_does_not_wait_for_rebooted_acceptors(current):
+    status = SimpleNamespace(**vars(RUNNING) | {"has_manifest_conflict": True})
+    nonvoting_ids = {"s0", "s1", "s2", "s3"}
+    check_push(current, changes.remove_site(current, "s4"), nonvoting_ids, status)
+    manifest = reduce(changes.remove_site, ("s3", "s4", "s5", "s6"), current)
+    with pytest.raises(ConfigurationError, match="can lose only 3"):
+        check_push(current, manifest, nonvoting_ids, status)

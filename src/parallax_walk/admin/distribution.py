@@ -228,8 +228,9 @@ def check_push_safety(
             "otherwise the walk may then pause"
         )
     voting_ids = reachable_ids
-    # A recovery replaces the committee, whatever its voter ids are.
-    if manifest.generation <= current.started_generation:
+    # A recovery replaces the committee, whatever its voter ids are. During a manifest conflict,
+    # nothing commits, so a rebooted acceptor can rejoin only after this push.
+    if manifest.generation <= current.started_generation and not status.has_manifest_conflict:
         voting_ids = reachable_ids & {site.site_id for site in sites if site.can_vote}
     voting_acceptor_count = len(voting_ids.intersection(status.acceptors))
     voting_advice = ""
